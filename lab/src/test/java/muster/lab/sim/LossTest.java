@@ -87,6 +87,70 @@ class LossTest {
     assertThat(stage.total(0)).isEqualTo(7);
   }
 
+  /** Each copy is lost from its start and has its own peer, so each names the other at once. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void twoCopiesThatStartTogetherDoNotBothStandDown(long seed) {
+    Stage stage = new Stage(4, 1, 0, seed);
+    SimHub first = stage.hub(0);
+    assertThat(stage.world.mayBeHarmed(first)).isTrue();
+    Authority authority = stage.world.authority;
+    SimHub second = new SimHub(stage.world, 0, first.key(), authority.signed(authority.roster()));
+    SimHub.Copy disk = first.copy();
+    for (SimHub copy : List.of(first, second)) {
+      copy.replaceDisk(disk, true);
+      copy.start();
+    }
+    stage.world.network.separate(first, stage.hub(1));
+    for (int round = 0; round < 20; round++) {
+      second.linkWith(stage.hub(1));
+      stage.run(200);
+    }
+
+    stage.world.network.join(first, stage.hub(1));
+    stage.world.network.separate(first, stage.hub(2));
+    stage.world.network.resetAll(first);
+    stage.world.network.resetAll(second);
+    for (int round = 0; round < 300; round++) {
+      second.linkWith(stage.hub(2));
+      if (round == 20) {
+        stage.world.network.join(first, stage.hub(2));
+      } else if (round > 20) {
+        List.of(1, 3).forEach(peer -> second.linkWith(stage.hub(peer)));
+      }
+      stage.run(200);
+    }
+
+    assertThat(Stream.of(first, second).map(copy -> copy.view().standing().lost()))
+        .containsExactlyInAnyOrder(true, false);
+    assertThat(notices(stage.hub(1), 0)).isLessThan(8);
+  }
+
+  /** Hub 2 cannot tell which of its losses came first, and by then both the others are lost. */
+  @Test
+  void twoLossesThatNeverHeardOfEachOtherDoNotCostTheLastSoundHub() {
+    Stage stage = new Stage(3, 2, 0);
+    SimUnit unit = stage.unit(0);
+    stage.add(unit, 7);
+    stage.settle();
+    for (int away : List.of(0, 1)) {
+      stage.wipe(2);
+      stage.isolate(unit, away);
+      stage.until(() -> stage.isComplete(2));
+      stage.run(10_000);
+    }
+    stage.world.forgive(stage.hub(2));
+
+    stage.wipe(0);
+    assertThat(stage.world.mayBeHarmed(stage.hub(1))).isTrue();
+    stage.hub(1).replaceDisk(stage.hub(1).copy(), true);
+    stage.hub(1).start();
+    stage.settle();
+
+    assertThat(notices(stage.hub(0), 2)).isEqualTo(3);
+    assertThat(stage.total(0)).isEqualTo(7);
+  }
+
   private static long notices(SimHub at, int of) {
     return at.view() == null
         ? 0

@@ -119,8 +119,14 @@ public final class Identity {
     }
     long generation = Math.min(made.counter() >>> GENERATION_SHIFT, MAX_GENERATION);
     learn(statement.standing(), roster);
-    if (!written.accountsFor(made, generation) && written.mayPrecede(statement.standing())) {
-      lose("a peer has an inventory that is newer than its disk", made.boot());
+    if (!written.accountsFor(made, generation)) {
+      if (written.precedes(statement.standing())) {
+        lose("a peer has an inventory that is newer than its disk", made.boot());
+      } else if (written.isUnorderedWith(statement.standing())) {
+        markLost(
+            written.inDoubtWith(notice(made.boot())),
+            "it cannot tell which of two disks that it has had is the later");
+      }
     }
     if (generation >= written.generation()) {
       writeBeforeSigning(written.withGeneration(generation + 1));
@@ -149,7 +155,8 @@ public final class Identity {
   private void learnedOfOwnLoss(LossNonce loss) {
     if (loss.rival() == boot) {
       // Whoever signed it has seen this run. Answering every time would use up the hub's notices.
-      yielded |= lostInThisRun;
+      // Only the higher boot number gives way, so two that name each other at once do not both.
+      yielded |= lostInThisRun && boot > loss.boot();
       lose("another hub is running with its key", loss.boot());
     } else if (written.lastLoss() == null) {
       lose("a peer knows of a loss that its disk does not", loss.boot());
@@ -170,8 +177,16 @@ public final class Identity {
   }
 
   private void lose(String cause, long rival) {
+    markLost(written.lostWith(notice(rival)), cause);
+  }
+
+  private LossNotice notice(long rival) {
     Hash nonce = new LossNonce(boot, rival).toHash(setup.random());
-    writeBeforeSigning(written.lostWith(LossNotice.sign(setup.cluster(), key(), hub, nonce)));
+    return LossNotice.sign(setup.cluster(), key(), hub, nonce);
+  }
+
+  private void markLost(SelfRecord next, String cause) {
+    writeBeforeSigning(next);
     lostInThisRun = true;
     turn.warn("this hub is lost, since " + cause + "; " + outlook());
   }
@@ -189,6 +204,10 @@ public final class Identity {
   /** The notice that inventories must list to be from after the loss; null if it is not lost. */
   @Nullable LossNotice openLoss() {
     return written.lost() ? written.lastLoss() : null;
+  }
+
+  boolean isOnlyInDoubt(Roster roster) {
+    return written.isOnlyInDoubtIn(roster);
   }
 
   List<LossNotice> notices() {

@@ -39,7 +39,7 @@ public final class Recovery {
       log.sightings().forEach(sighting -> identity.learn(sighting.standing(), roster));
     }
     if (loss != null) {
-      if (hasRecovered(held, logs, loss)) {
+      if (hasRecovered(held, logs, loss) || hasNothingToWaitFor(held, logs)) {
         turn.note("this hub has recovered from its loss, and counts again");
         identity.settle(epoch, roster);
       }
@@ -62,6 +62,23 @@ public final class Recovery {
                 && sighting.standing().lists(loss)
                 && sighting.standing().countsFor(sighting.hub(), held.roster(), quorum.epoch());
     return covered(held, logs, admitted, quorum.witnesses());
+  }
+
+  /**
+   * A disk that is only in doubt must not wait for hubs that wait for it. It is enough to hold all
+   * that every other hub had after the last loss of any, since a saved record was then on one.
+   */
+  private boolean hasNothingToWaitFor(Holdings held, List<WitnessLog> logs) {
+    Roster roster = held.roster();
+    Quorum quorum = roster.quorum();
+    Predicate<Sighting> admitted =
+        holdsChange(roster, quorum, quorum.epoch())
+            .and(sighting ->
+                sighting.hub() != identity.hub()
+                    && sighting.after() != null
+                    && identity.notices().stream().allMatch(sighting.standing()::lists));
+    return identity.isOnlyInDoubt(roster)
+        && covered(held, logs, admitted, quorum.hubs().size() - 1);
   }
 
   private int nextSettled(Holdings held, List<WitnessLog> logs, int settled) {

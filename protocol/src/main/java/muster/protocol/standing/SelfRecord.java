@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param boots its recent runs, oldest first, ending with the present one
  * @param lastLoss its own newest loss notice
  * @param notices in the order in which it learned them, with {@code lastLoss} where it recovered
- * @param settledAt the roster in which it became settled in {@code settledEpoch}
+ * @param settledAt the roster in which it became settled in {@code settledEpoch}; empty if
+ *     it has certainly lost data since
  */
 record SelfRecord(
     long generation,
@@ -61,16 +62,18 @@ record SelfRecord(
     return boots.size() == MAX_BOOTS && madeInGeneration < boots.getFirst().generation();
   }
 
-  /** Whether a statement of this hub with that standing may be from after this disk's last loss. */
-  boolean mayPrecede(Standing made) {
-    if (lastLoss == null || made.lists(lastLoss)) {
-      return true;
+  /** Whether a statement of this hub with that standing is from after this disk's last loss. */
+  boolean precedes(Standing made) {
+    return lastLoss == null || made.lists(lastLoss);
+  }
+
+  /** Whether its run recovered from a loss of which this disk's recovery knew nothing. */
+  boolean isUnorderedWith(Standing made) {
+    if (lastLoss == null || lost || made.lost()) {
+      return false;
     }
-    // A run that recovered from a loss of which our own recovery knew nothing.
     int hub = lastLoss.hub();
-    return !lost
-        && !made.lost()
-        && notices.subList(notices.indexOf(lastLoss) + 1, notices.size()).stream()
+    return notices.subList(notices.indexOf(lastLoss) + 1, notices.size()).stream()
             .anyMatch(late -> late.hub() == hub && made.lists(late));
   }
 
@@ -95,6 +98,17 @@ record SelfRecord(
   SelfRecord lostWith(LossNotice notice) {
     return new SelfRecord(generation, boots, true, notice, notices, 0, NEW.settledAt)
         .knowing(notice);
+  }
+
+  /** Lost, although this may well be the newest disk. It remembers where it was settled. */
+  SelfRecord inDoubtWith(LossNotice notice) {
+    return new SelfRecord(generation, boots, true, notice, notices, settledEpoch, settledAt)
+        .knowing(notice);
+  }
+
+  /** Whether nothing but such a doubt keeps it from counting under this roster. */
+  boolean isOnlyInDoubtIn(Roster roster) {
+    return lost && roster.hasPrefix(settledAt) && settledEpoch == roster.quorum().epoch();
   }
 
   SelfRecord settledIn(int epoch, Entry roster) {
