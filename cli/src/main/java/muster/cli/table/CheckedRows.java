@@ -74,6 +74,14 @@ final class CheckedRows {
     return mapping.kind();
   }
 
+  Op op() {
+    return mapping.op();
+  }
+
+  boolean hasTimes() {
+    return mapping.hasTimes();
+  }
+
   long skipped() {
     return skipped;
   }

@@ -7,16 +7,16 @@ import muster.proof.log.FieldRecord;
 /**
  * Stands for a file's rows, in whatever order they come.
  *
- * @param records covers only what is imported
- * @param rows covers the other cells too, which tell two days' equal deliveries apart
+ * @param cells covers the file alone, whatever is made of it
+ * @param rows covers the records, and the other cells too, which tell two days' equal deliveries
+ *     apart
  */
-record Fingerprint(Hash records, Hash rows) {
+record Fingerprint(Hash cells, Hash rows) {
   static final Fingerprint NONE = new Fingerprint(Hash.ZERO, Hash.ZERO);
 
   Fingerprint with(FieldRecord record, String rowJson) {
-    Hash leaf = record.leafHash();
-    Hash row = Hash.of(new Encoder().hash(leaf).text(rowJson));
-    return new Fingerprint(sum(records, leaf), sum(rows, row));
+    Hash row = Hash.of(new Encoder().hash(record.leafHash()).text(rowJson));
+    return new Fingerprint(sum(cells, Hash.of(new Encoder().text(rowJson))), sum(rows, row));
   }
 
   private static Hash sum(Hash a, Hash b) {

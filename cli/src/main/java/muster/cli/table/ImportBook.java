@@ -18,7 +18,6 @@ import muster.client.disk.Disk;
 import muster.client.disk.DiskFile;
 import muster.client.disk.FolderDisk;
 import muster.client.read.ApiJson;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,8 @@ final class ImportBook implements Closeable {
    * One import.
    *
    * @param content the {@link Fingerprint} of its rows
-   * @param records the fingerprint of its records alone
+   * @param cells the fingerprint of its cells alone
+   * @param timed whether its times came from a column
    * @param starts the log, encoded, just before each attempt to append the rows
    * @param from the first position of the attempt that is known to have been queued
    * @param to the position after it, or 0 while there is none
@@ -46,9 +46,11 @@ final class ImportBook implements Closeable {
       int version,
       String id,
       String content,
-      String records,
+      String cells,
       String file,
       String kind,
+      Op op,
+      boolean timed,
       long rows,
       List<byte[]> starts,
       long from,
@@ -58,21 +60,38 @@ final class ImportBook implements Closeable {
       return to > 0;
     }
 
+    boolean isLike(Entry other) {
+      return kind.equals(other.kind) && op == other.op;
+    }
+
     Entry attempted(byte[] start) {
       List<byte[]> all = new ArrayList<>(starts);
       all.removeIf(known -> Arrays.equals(known, start));
       all.add(start);
-      return new Entry(version, id, content, records, file, kind, rows, all, from, to, replacedBy);
+      return new Entry(
+          version, id, content, cells, file, kind, op, timed, rows, all, from, to, replacedBy);
     }
 
     Entry queuedAt(long newFrom, long newTo) {
       return new Entry(
-          version, id, content, records, file, kind, rows, starts, newFrom, newTo, replacedBy);
+          version,
+          id,
+          content,
+          cells,
+          file,
+          kind,
+          op,
+          timed,
+          rows,
+          starts,
+          newFrom,
+          newTo,
+          replacedBy);
     }
 
     Entry replaced(String successor) {
       return new Entry(
-          version, id, content, records, file, kind, rows, starts, from, to, successor);
+          version, id, content, cells, file, kind, op, timed, rows, starts, from, to, successor);
     }
   }
 
@@ -121,17 +140,6 @@ final class ImportBook implements Closeable {
 
   boolean hasRecords(String id) {
     return Files.exists(folder.resolve(id + ".records"));
-  }
-
-  /** False if the kept records show that the import had another op. */
-  boolean mayHave(String id, Op op) throws IOException {
-    if (!hasRecords(id)) {
-      return true;
-    }
-    try (InputStream in = records(id)) {
-      FieldRecord first = Spool.source(in).next();
-      return first == null || first.op() == op;
-    }
   }
 
   InputStream records(String id) throws IOException {

@@ -25,7 +25,6 @@ import muster.client.outbox.Outbox.Span;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -69,7 +68,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--separate",
-      description = "These rows are new, although an earlier import had the same records or name.")
+      description = "These rows are new, although they look like a version of an earlier import.")
   private boolean separate;
 
   @Option(names = "--dry-run", description = "Check the file and show the result. Write nothing.")
@@ -99,8 +98,8 @@ public final class ImportCommand implements Callable<Integer> {
       ImportPlan plan;
       Entry queued;
       try (ImportBook book = new ImportBook(folder)) {
-        plan = ImportPlan.of(book, rows, file.toString(), replaces);
-        guardAgainstRepeats(plan, book);
+        plan = ImportPlan.of(book, rows, file.toRealPath().toString(), replaces);
+        guardAgainstRepeats(plan, rows, book);
         if (dryRun) {
           preview(rows);
           report(plan, rows, null);
@@ -136,25 +135,11 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  /** Loading a file that was edited, or only respelled by a spreadsheet, would double each sum. */
-  private void guardAgainstRepeats(ImportPlan plan, ImportBook book) throws IOException {
-    if (separate || mapping.op() == Op.SET) {
-      return;
-    }
-    Entry twin = plan.twin(book);
-    if (twin != null) {
-      throw CommandFailure.badInput(
-          "%s makes the same records as import %s of %s, but its other cells differ."
-              .formatted(file, twin.id(), twin.file()),
-          "If it is the same data, it is in already. If it is new data, give --separate.");
-    }
-    Entry namesake = plan.namesake(book, mapping.op());
-    if (namesake != null) {
-      throw CommandFailure.badInput(
-          "%s had other rows in import %s, and those would count too."
-              .formatted(file, namesake.id()),
-          "If this is a newer version, give --replaces %s. If all its rows are new, give --separate."
-              .formatted(namesake.id()));
+  private void guardAgainstRepeats(ImportPlan plan, CheckedRows rows, ImportBook book)
+      throws IOException {
+    Repeats repeats = new Repeats(rows, plan.entry(), book);
+    for (Entry earlier : separate ? List.<Entry>of() : plan.rivals(book)) {
+      repeats.requireApartFrom(earlier);
     }
   }
 
@@ -163,6 +148,10 @@ public final class ImportCommand implements Callable<Integer> {
       throws IOException {
     Entry entry = plan.entry();
     Entry old = plan.withdrawn();
+    if (old != null && !old.queued()) {
+      // Only an import that is surely in the log can be taken back.
+      old = queue(new ImportPlan(old, null), rows, book, courier);
+    }
     boolean hasRows = !entry.queued();
     try (Spool spool = new Spool(folder)) {
       Span empty = courier.append(spool);

@@ -1,5 +1,8 @@
 package muster.cli.table;
 
+import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -22,19 +25,13 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
   static ImportPlan of(ImportBook book, CheckedRows rows, String file, @Nullable String replaces)
       throws IOException {
     Hash content = rows.fingerprint().rows();
-    String records = rows.fingerprint().records().hex();
     List<Entry> entries = book.entries();
-    Entry same = null;
-    for (Entry entry : entries) {
-      boolean live = entry.replacedBy() == null;
-      // A file that was replaced comes back only in place of another, never by being run again.
-      if (entry.content().equals(content.hex())
-          && entry.queued()
-          && (live || (same == null && replaces == null))) {
-        same = entry;
-      }
-    }
     Entry old = replaces == null ? null : named(entries, replaces);
+    Entry same = withContent(entries, content, old != null);
+    Entry overtaker = same == null ? null : overtaker(entries, same, file, old);
+    if (overtaker != null) {
+      same = null;
+    }
     if (same != null && (old == null || old.id().equals(same.id()) || old.replacedBy() != null)) {
       return new ImportPlan(same, null);
     }
@@ -45,16 +42,19 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
       return new ImportPlan(same, old);
     }
     // A request id counts once for good, so rows that come back need another id.
-    Encoder name = new Encoder().hash(content).text(old == null ? "" : old.id());
+    Entry before = old == null ? overtaker : old;
+    Encoder name = new Encoder().hash(content).text(before == null ? "" : before.id());
     String id = Hash.of(name).hex().substring(0, ID_DIGITS);
     Entry fresh =
         new Entry(
             ImportBook.VERSION,
             id,
             content.hex(),
-            records,
+            rows.fingerprint().cells().hex(),
             file,
             rows.kind(),
+            rows.op(),
+            rows.hasTimes(),
             rows.count(),
             List.of(),
             0,
@@ -64,38 +64,44 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
         entries.stream().filter(entry -> entry.id().equals(id)).findAny().orElse(fresh), old);
   }
 
-  /**
-   * An import that stays in force, and that these rows may only repeat: it has the same records.
-   */
-  @Nullable Entry twin(ImportBook book) throws IOException {
-    return rivals(book).stream()
-        .filter(other -> other.records().equals(entry.records()))
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** An import that stays in force, and of which these rows may be a newer version. */
-  @Nullable Entry namesake(ImportBook book, Op op) throws IOException {
-    for (Entry other : rivals(book)) {
-      if (other.file().equals(entry.file())
-          && other.kind().equals(entry.kind())
-          && book.mayHave(other.id(), op)) {
-        return other;
-      }
-    }
-    return null;
-  }
-
   boolean changesNothing() {
     return entry.queued() && withdrawn == null;
   }
 
-  private List<Entry> rivals(ImportBook book) throws IOException {
-    return entry.queued() || withdrawn != null
+  /** The imports that would count beside these rows. One that was cut short may be in the log. */
+  List<Entry> rivals(ImportBook book) throws IOException {
+    return entry.queued()
         ? List.of()
         : book.entries().stream()
-            .filter(other -> other.queued() && other.replacedBy() == null)
+            .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
+            .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
             .toList();
+  }
+
+  /** A file that was replaced comes back only in place of another, never by being run again. */
+  private static @Nullable Entry withContent(List<Entry> entries, Hash content, boolean replacing) {
+    return entries.stream()
+        .filter(entry -> entry.queued() && entry.content().equals(content.hex()))
+        .filter(entry -> entry.replacedBy() == null || !replacing)
+        .max(comparing((Entry entry) -> entry.replacedBy() == null).thenComparingLong(Entry::to))
+        .orElse(null);
+  }
+
+  /**
+   * Under {@code set} the last record wins, so values that return must be appended again. This is
+   * the last import since {@code same}, unless the user is only running the same old file again.
+   */
+  private static @Nullable Entry overtaker(
+      List<Entry> entries, Entry same, String file, @Nullable Entry old) {
+    List<Entry> later =
+        entries.stream()
+            .filter(other -> other.isLike(same) && other.to() > same.to())
+            .sorted(comparingLong(Entry::to))
+            .toList();
+    boolean rewritten =
+        !same.file().equals(file) || later.stream().anyMatch(other -> other.file().equals(file));
+    boolean returns = old == null ? rewritten && !same.timed() : old.replacedBy() == null;
+    return same.op() == Op.SET && returns && !later.isEmpty() ? later.getLast() : null;
   }
 
   private static Entry named(List<Entry> entries, String id) {
@@ -118,10 +124,6 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
       throw CommandFailure.badInput(
           "Import " + old.id() + " has been replaced by " + old.replacedBy() + ".",
           "Give --replaces " + old.replacedBy() + ".");
-    }
-    if (!old.queued()) {
-      throw CommandFailure.badInput(
-          "Import " + old.id() + " did not finish.", "Import " + old.file() + " again first.");
     }
     if (!book.hasRecords(old.id())) {
       throw CommandFailure.failed(

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,12 +133,73 @@ class ImportTest {
     assertThat(values("grown")).isEqualTo(Map.of("A", "40", "B", "-2", "C", "1"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          edited   | add --value n          |                | depot,n~A,40~B,-2                | depot,n~A,40~B,-3
+          longer   | add --value n          |                | depot,n~A,40                     | depot,n~C,1~A,40
+          dated    | add --value n --time t |                | depot,n,t~A,4,2027-01-02T03:04:05 | depot,n,t~A,5,2027-01-02T03:04:00
+          timed    | add --value n          | --time t       | depot,n~A,4                      | depot,n,t~A,4,2027-01-02
+          zoned    | add --value n --time t | --zone +05:45  | depot,n,t~A,4,2027-01-02         | depot,n,t~A,4,2027-01-02
+          respelt  | log                    |                | depot,day~A,2027-01-02           | depot,day~A,1/2/2027
+          older    | set --value n --time t |                | depot,n,t~A,2,2027-01-02         | depot,n,t~B,1,2027-01-03~A,1,2027-01-01
+          """)
+  void anotherVersionOfAFileIsRefusedUnderAnyName(
+      String kind, String op, @Nullable String more, String first, String second)
+      throws IOException {
+    String options = "--key depot --op " + op;
+    String id = idOf(run(kind, csv(first.replace('~', '\n')), options));
+    Map<String, String> before = values(kind);
+    Path renamed = csv(second.replace('~', '\n'));
+    options += more == null ? "" : " " + more;
+
+    assertThat(run(kind, renamed, options).exitedWith(2).err()).contains("--replaces " + id);
+    assertThat(values(kind)).isEqualTo(before);
+    run(kind, renamed, options + " --replaces " + id).exitedWith(0);
+  }
+
+  @Test
+  void theNextDaysFileNeedsNoOption() throws IOException {
+    String set = "--op set --key depot --value n --time t";
+    for (String rows : List.of("A,5,2027-01-01", "A,5,2027-01-02\nA,1,2026-12-31")) {
+      run("daily", csv("depot,n,t\n" + rows), ADD + " --time t").exitedWith(0);
+      run("latest", csv("depot,n,t\n" + rows), set).exitedWith(0);
+    }
+    run("daily", csv("depot,n\nA,7\nB,5"), ADD).exitedWith(0);
+
+    assertThat(values("daily")).isEqualTo(Map.of("A", "18", "B", "5"));
+    assertThat(values("latest")).isEqualTo(Map.of("A", "5"));
+  }
+
+  @Test
+  void replacingTheWrongImportDoesNotCountTheRightOneTwice() throws IOException {
+    String right = idOf(run("mixed", csv(PLAIN), ADD));
+    String wrong = idOf(run("mixed", csv("depot,n\nC,1\n"), ADD));
+
+    Ran ran = run("mixed", csv(PLAIN + "D,1\n"), ADD + " --replaces " + wrong);
+
+    assertThat(ran.exitedWith(2).err()).contains("--replaces " + right);
+  }
+
+  @Test
+  void aFileThatIsEditedAfterItsImportWasCutShortCountsOnce() throws IOException {
+    Path file = csv(PLAIN);
+    String id = idOf(run("halted", file, ADD));
+    forgetThatItFinished(id);
+    Files.writeString(file, PLAIN + "C,1\n");
+
+    assertThat(run("halted", file, ADD).exitedWith(2).err()).contains("--replaces " + id);
+    run("halted", file, ADD + " --replaces " + id).exitedWith(0);
+    assertThat(values("halted")).isEqualTo(Map.of("A", "40", "B", "-2", "C", "1"));
+  }
+
   @Test
   void anImportThatWasCutShortAfterItsAppendCanBeRunAgainAndReplaced() throws IOException {
     String options = "--op set --key depot --value n";
     String id = idOf(run("cut", csv(PLAIN), options));
-    Path note = cluster.folder.unit(0).resolve("imports").resolve(id + ".json");
-    Files.writeString(note, Files.readString(note).replaceAll("\"to\":\\d+", "\"to\":0"));
+    forgetThatItFinished(id);
     assertThat(run("cut", csv(PLAIN), options).json().path("changed").asBoolean()).isTrue();
 
     run("cut", csv("depot,n\nA,4\n"), options + " --replaces " + id).exitedWith(0);
@@ -173,6 +235,27 @@ class ImportTest {
     String first = idOf(run("state", csv(PLAIN), options));
     run("state", csv("depot,n\nA,4\n"), options + " --replaces " + first).exitedWith(0);
     assertThat(values("state")).isEqualTo(Map.of("A", "4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overwritten", "renamed", "replacing"})
+  void aRoadThatClosesAgainIsClosed(String how) throws IOException {
+    String options = "--op set --key road --value state";
+    String closed = "road,state\nR1,closed\n";
+    Path monday = csv(closed);
+    run(how, monday, options).exitedWith(0);
+    Path tuesday = how.equals("overwritten") ? monday : csv("");
+    String open = idOf(run(how, Files.writeString(tuesday, "road,state\nR1,open\n"), options));
+    if (!tuesday.equals(monday)) {
+      assertThat(run(how, monday, options).json().path("changed").asBoolean(true)).isFalse();
+    }
+    Path wednesday = how.equals("renamed") ? csv(closed) : Files.writeString(monday, closed);
+    options += how.equals("replacing") ? " --replaces " + open : "";
+
+    run(how, wednesday, options).exitedWith(0);
+
+    assertThat(values(how)).isEqualTo(Map.of("R1", "\"closed\""));
+    assertThat(run(how, wednesday, options).json().path("changed").asBoolean(true)).isFalse();
   }
 
   @Test
@@ -235,6 +318,11 @@ class ImportTest {
   private static Ran run(String kind, Path file, String options) {
     List<Object> common = List.of("import", cluster.folder.unit(0), file, "--json", "--kind", kind);
     return muster(Stream.concat(common.stream(), Stream.of(options.split(" "))).toArray());
+  }
+
+  private static void forgetThatItFinished(String id) throws IOException {
+    Path note = cluster.folder.unit(0).resolve("imports").resolve(id + ".json");
+    Files.writeString(note, Files.readString(note).replaceAll("\"to\":\\d+", "\"to\":0"));
   }
 
   private static String idOf(Ran ran) {

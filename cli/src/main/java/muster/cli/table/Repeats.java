@@ -1,0 +1,147 @@
+package muster.cli.table;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import muster.cli.CommandFailure;
+import muster.cli.Output;
+import muster.cli.table.ImportBook.Entry;
+import muster.cli.write.Spool;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+
+/**
+ * Refuses rows that may be another version of an earlier import's, whatever their file is called.
+ * An edited file would count twice under {@code add} and {@code log}, and an older one would hide
+ * newer reports under {@code set}. It keeps 8 or 16 bytes in memory for each row.
+ */
+final class Repeats {
+  private final CheckedRows rows;
+  private final Entry fresh;
+  private final ImportBook book;
+  private final Map<Likeness, long[]> marks = new EnumMap<>(Likeness.class);
+  private long[] latestMillis = {};
+
+  /** What an edit, or a spreadsheet's own spelling, is likely to leave alone in some row. */
+  private enum Likeness {
+    KEY,
+    KEY_AND_AMOUNT,
+    /** Spreadsheets drop seconds. */
+    KEY_AND_MINUTE;
+
+    long mark(FieldRecord record) {
+      Encoder mark = new Encoder().text(record.key());
+      switch (this) {
+        case KEY -> {}
+        case KEY_AND_AMOUNT -> mark.bytes(record.value());
+        case KEY_AND_MINUTE -> mark.i64(Math.floorDiv(record.timeMillis(), 60_000));
+      }
+      return Hash.of(mark).w0();
+    }
+  }
+
+  Repeats(CheckedRows rows, Entry fresh, ImportBook book) {
+    this.rows = rows;
+    this.fresh = fresh;
+    this.book = book;
+  }
+
+  /** Throws unless the rows are plainly not a version of that import's. */
+  void requireApartFrom(Entry earlier) throws IOException {
+    if (!earlier.isLike(fresh)) {
+      return;
+    }
+    boolean timed = earlier.timed() && fresh.timed();
+    if (fresh.op() == Op.SET) {
+      if (timed && book.hasRecords(earlier.id())) {
+        requireNoOlderThan(earlier);
+      }
+    } else if (earlier.file().equals(fresh.file())) {
+      throw repeat(earlier, "it has the same name");
+    } else if (earlier.cells().equals(fresh.cells())) {
+      throw repeat(earlier, "it has the same cells");
+    } else if (!book.hasRecords(earlier.id())) {
+      throw repeat(earlier, "the unit's copy of that is gone");
+    } else if (timed) {
+      requireUnlike(earlier, Likeness.KEY_AND_MINUTE, " at one time");
+    } else if (fresh.op() == Op.ADD) {
+      requireUnlike(earlier, Likeness.KEY_AND_AMOUNT, " with one amount");
+    } else {
+      requireUnlike(earlier, Likeness.KEY, "");
+    }
+  }
+
+  private void requireUnlike(Entry earlier, Likeness likeness, String how) throws IOException {
+    long[] own = marks(likeness);
+    try (InputStream in = book.records(earlier.id())) {
+      Spool.Source records = Spool.source(in);
+      for (FieldRecord record; (record = records.next()) != null; ) {
+        if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
+          throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
+        }
+      }
+    }
+  }
+
+  private void requireNoOlderThan(Entry earlier) throws IOException {
+    long[] keys = marks(Likeness.KEY);
+    if (latestMillis.length == 0) {
+      latestMillis = new long[keys.length];
+      // They come in order of time, and a search finds the same one of equal keys every time.
+      Spool.Source own = rows.records();
+      for (FieldRecord row; (row = own.next()) != null; ) {
+        latestMillis[Arrays.binarySearch(keys, Likeness.KEY.mark(row))] = row.timeMillis();
+      }
+    }
+    try (InputStream in = book.records(earlier.id())) {
+      Spool.Source records = Spool.source(in);
+      for (FieldRecord record; (record = records.next()) != null; ) {
+        int index = Arrays.binarySearch(keys, Likeness.KEY.mark(record));
+        if (index >= 0 && latestMillis[index] < record.timeMillis()) {
+          throw older(earlier, record);
+        }
+      }
+    }
+  }
+
+  private long[] marks(Likeness likeness) throws IOException {
+    long[] sorted = marks.get(likeness);
+    if (sorted == null) {
+      sorted = new long[Math.toIntExact(rows.count())];
+      Spool.Source own = rows.records();
+      int filled = 0;
+      for (FieldRecord row; (row = own.next()) != null; ) {
+        sorted[filled++] = likeness.mark(row);
+      }
+      Arrays.sort(sorted);
+      marks.put(likeness, sorted);
+    }
+    return sorted;
+  }
+
+  private CommandFailure repeat(Entry earlier, String cause) {
+    return CommandFailure.badInput(
+        "%s may be a version of import %s (%s), since %s. Both would count."
+            .formatted(fresh.file(), earlier.id(), earlier.file(), cause),
+        "If it is a newer version, give --replaces %s. If all its rows are new, give --separate."
+            .formatted(earlier.id()));
+  }
+
+  private CommandFailure older(Entry earlier, FieldRecord later) {
+    return CommandFailure.badInput(
+        "%s would hide a later report of \"%s\", from %s, in import %s (%s)."
+            .formatted(
+                fresh.file(),
+                Output.plain(later.key()),
+                Instant.ofEpochMilli(later.timeMillis()),
+                earlier.id(),
+                earlier.file()),
+        "Leave out the older rows. If they should win, give --replaces %s or --separate."
+            .formatted(earlier.id()));
+  }
+}
