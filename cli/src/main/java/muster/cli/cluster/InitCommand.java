@@ -82,6 +82,10 @@ public final class InitCommand implements Callable<Integer> {
     CommandFailure.requireWithin("--hubs", hubs, 1, Roster.MAX_HUBS);
     CommandFailure.requireWithin("--units", units, 0, Roster.MAX_UNITS);
     CommandFailure.requireWithin("--base-port", basePort, 1, MAX_PORT - hubs + 1);
+    String tooMany = Roster.objectionToSize(hubs, units);
+    if (tooMany != null) {
+      throw CommandFailure.badInput(tooMany + ".", "Use fewer hubs or fewer units.");
+    }
     long maxAgeMillis = maxAgeMillis(maxAge);
     Quorum quorum = budget.quorum(hubs);
     ClusterPlan plan =

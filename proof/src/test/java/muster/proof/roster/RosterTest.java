@@ -109,6 +109,16 @@ class RosterTest {
   }
 
   @Test
+  void theAuthorityRefusesToGrowPastWhatHubsAndCheckersCanCarry() {
+    Roster full = new TestCluster("full", 1_000, 2_000, 300, 1).roster;
+    List<NewHub> hub = List.of(newHub(1_000));
+
+    assertThat(full.objection(new EnrolUnits(List.of(newUnit(2_000))))).contains("at most 2,000");
+    assertThat(full.objection(new ChangeHubs(hub, List.of(), 300, 1, false))).contains("1,998");
+    assertThat(full.objection(new ChangeHubs(hub, List.of(0), 300, 1, false))).isNull();
+  }
+
+  @Test
   void aRosterNeedsAGenesisWhoseBudgetFits() {
     assertThatThrownBy(() -> Roster.of(roster.records().subList(1, 2)))
         .hasMessageContaining("genesis");
