@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class UnitCommand implements Callable<Integer> {
   private static final String TOKEN_FILE = "token.json";
+  private static final int TOKEN_VERSION = 1;
 
   @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.")
   private Path folder;
@@ -41,6 +42,8 @@ public final class UnitCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   private volatile boolean stopping;
+
+  private record KeptToken(int version, @Nullable String token) {}
 
   @Override
   public Integer call() throws IOException {
@@ -95,12 +98,16 @@ public final class UnitCommand implements Callable<Integer> {
   /** The same token after each restart, so that apps need not read it again. */
   private String token() throws IOException {
     Path file = folder.resolve(TOKEN_FILE);
-    String token =
-        Files.exists(file) ? ApiJson.MAPPER.readTree(file.toFile()).path("token").asText() : "";
-    if (token.isEmpty()) {
-      token = Hash.random(new SecureRandom()).hex();
-      PrivateJson.replace(file, Map.of("token", token));
+    if (!Files.exists(file)) {
+      String token = Hash.random(new SecureRandom()).hex();
+      PrivateJson.replace(file, new KeptToken(TOKEN_VERSION, token));
     }
-    return token;
+    KeptToken kept = ApiJson.MAPPER.readValue(file.toFile(), KeptToken.class);
+    if (kept.version != TOKEN_VERSION || kept.token == null || kept.token.isEmpty()) {
+      throw CommandFailure.failed(
+          file + " is damaged, or needs another version of Muster.",
+          "Delete it to get a new token, which apps must then read from api.json.");
+    }
+    return kept.token;
   }
 }

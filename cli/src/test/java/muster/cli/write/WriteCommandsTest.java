@@ -31,6 +31,7 @@ import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The writing commands, against real hubs. */
@@ -164,6 +165,16 @@ class WriteCommandsTest {
     cluster.start(1, UnaryOperator.identity());
     muster("append", unit, file(ONE), "--wait", "60s").exitedWith(0);
     assertThat(total()).isEqualTo(4);
+  }
+
+  @Test
+  @Timeout(60)
+  void aTokenFileOfAnotherVersionIsLeftAlone() throws IOException {
+    String later = "{\"version\": 2, \"token\": \"sealed\"}";
+    Path file = Files.writeString(unit.resolve("token.json"), later);
+
+    assertThat(muster("unit", unit).exitedWith(1).err()).contains("another version");
+    assertThat(file).hasContent(later);
   }
 
   @Test
