@@ -89,6 +89,7 @@ public final class HubNode implements Node {
   private final Salvage salvage;
   private final Ingestion ingestion;
   private final Company company;
+  private final Tidings tidings;
   private final Publisher publisher;
 
   private Effect.@Nullable Enrolled enrolled;
@@ -138,6 +139,7 @@ public final class HubNode implements Node {
     donors = new DonorQueue(weather, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
+    tidings = new Tidings(peers, desk::heard, turn);
     company = new Company(self, now.millis());
     publisher = new Publisher(ledger, voice, intake, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
@@ -362,6 +364,7 @@ public final class HubNode implements Node {
 
   private void slowChores() {
     intake.expire();
+    tidings.tick();
     if (company.noteGap(intake.keptBytes() > 0, turn.millis())) {
       enrol();
     }

@@ -76,6 +76,10 @@ public final class Intake {
     return Map.copyOf(heard);
   }
 
+  public @Nullable Heard lastHeard(long unit) {
+    return heard.get(UnitId.ordinal(unit));
+  }
+
   /** Takes a run that a peer pushed. One that is early waits for those before it. */
   public void push(Run run) {
     if (pressure() < 1) {
@@ -85,6 +89,11 @@ public final class Intake {
       } else if (outcome == Outcome.GAP && !run.records().isEmpty()) {
         parking.park(run, false);
       }
+    }
+    // A run that cannot be taken still shows that its unit is alive.
+    Heard last = lastHeard(run.unit());
+    if (last == null || !last.isRecent(turn.now())) {
+      hear(run.head());
     }
   }
 
@@ -120,7 +129,7 @@ public final class Intake {
 
   /** Notes that a unit has been heard from, and says whether it really signed this head. */
   public boolean hear(Head head) {
-    Heard last = heard.get(UnitId.ordinal(head.unit()));
+    Heard last = lastHeard(head.unit());
     if (last != null && last.head().equals(head)) {
       return true;
     }

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -20,6 +22,7 @@ import muster.protocol.intake.Outcome;
 import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
+import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused.Cause;
@@ -72,6 +75,11 @@ public final class UnitDesk {
     if (session != null) {
       session.closed = true;
     }
+  }
+
+  /** The last head of each unit that is connected. */
+  public Stream<Heard> heard() {
+    return sessions.values().stream().map(s -> intake.lastHeard(s.unit)).filter(Objects::nonNull);
   }
 
   public int waitingUnits() {

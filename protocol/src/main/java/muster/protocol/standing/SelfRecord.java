@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param boots its recent runs, oldest first, ending with the present one
  * @param lastLoss its own newest loss notice
  * @param notices in the order in which it learned them, with {@code lastLoss} where it recovered
- * @param settledAt the roster in which it became settled in {@code settledEpoch}; empty if
- *     it has certainly lost data since
+ * @param settledAt the roster in which it became settled in {@code settledEpoch}; empty if it has
+ *     certainly lost data since
  */
 record SelfRecord(
     long generation,
@@ -74,7 +74,7 @@ record SelfRecord(
     }
     int hub = lastLoss.hub();
     return notices.subList(notices.indexOf(lastLoss) + 1, notices.size()).stream()
-            .anyMatch(late -> late.hub() == hub && made.lists(late));
+        .anyMatch(late -> late.hub() == hub && made.lists(late));
   }
 
   SelfRecord withGeneration(long later) {

@@ -1,0 +1,57 @@
+package muster.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import muster.protocol.prove.Reasons;
+import org.junit.jupiter.api.Test;
+
+/** A hub that misses bundles still knows which units are silent. Here only unit 2 is. */
+class SilenceTest {
+  private final Stage stage = new Stage(5, 1, 0);
+
+  @Test
+  void aHubThatCannotTakeWhatItIsPushed() {
+    stage.hub(0).disk().setFull(true);
+
+    assertOnlyTheCutOffUnitFallsSilent();
+  }
+
+  @Test
+  void aHubWithNoLinkToTheHubOfAUnit() {
+    stage.world.network.separate(stage.hub(0), stage.hub(1));
+
+    assertOnlyTheCutOffUnitFallsSilent();
+  }
+
+  @Test
+  void aHubThatHasJustStartedDoesNotWaitForHeartbeats() {
+    stage.hub(4).cutPower();
+    stage.run(10_000);
+    stage.world.units.forEach(unit -> stage.add(unit, 1));
+    stage.world.units.forEach(stage::awaitSaved);
+
+    stage.hub(4).start();
+    stage.run(3_000);
+
+    assertThat(silentAt(4)).isEmpty();
+  }
+
+  /** Unit 0 is idle, and unit 1 writes too often to send heartbeats. */
+  private void assertOnlyTheCutOffUnitFallsSilent() {
+    stage.unit(0).move(List.of(3));
+    stage.world.network.isolate(List.of(stage.unit(2)), stage.world.machines());
+    for (int i = 0; i < 30; i++) {
+      stage.add(stage.unit(1), 1);
+      stage.run(5_000);
+    }
+
+    assertThat(silentAt(0)).containsExactly(stage.unit(2).id);
+  }
+
+  private List<Long> silentAt(int hub) {
+    return Reasons.silentIn(stage.view(hub), stage.hub(hub).now()).stream()
+        .map(Reasons.Silence::unit)
+        .toList();
+  }
+}
