@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SignatureMemo;
+import muster.proof.log.Entry;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.Wire;
@@ -63,6 +65,20 @@ class SabotageTest {
     stage.awaitSaved(unit);
 
     assertThat(stage.total(0)).isEqualTo(2);
+  }
+
+  @Test
+  void aPeerThatNamesNoLogAsItsRosterStopsNoHub() {
+    Stage stage = new Stage(5, 1, 1);
+    Saboteur saboteur = begin(stage);
+    Entry noLog = new Entry(-1, 1 << 20, Hash.ZERO);
+    stage.world.network.tamper((from, frame) -> saboteur.claimingRoster(noLog, from, frame));
+    stage.run(2 * Stage.MAX_AGE_MILLIS);
+
+    stage.add(stage.unit(0), 1);
+    stage.awaitSaved(stage.unit(0));
+
+    stage.until(() -> stage.isComplete(0) && stage.total(0) == 1);
   }
 
   /** The two ways' least delays then add up to more than a long holds. */

@@ -74,6 +74,20 @@ final class Saboteur {
     return frames;
   }
 
+  /** Has the hub sign each of its reports as if this entry were its roster. */
+  List<byte[]> claimingRoster(Entry roster, Machine from, byte[] frame) {
+    if (!from.equals(hub) || !(Wire.decode(frame) instanceof Report real)) {
+      return List.of(frame);
+    }
+    Standing standing = new Standing(roster, 0, false, List.of(), List.of());
+    Inventory inventory =
+        resigned(real.inventory().fields(), standing, hub.view().holdings().frontier());
+    return List.of(
+        Wire.encode(new Message.StandingBody(standing)),
+        Wire.encode(
+            new Report(inventory, real.base(), real.growth(), real.spelled(), real.echo())));
+  }
+
   private List<byte[]> wellFormed(Message real) {
     try {
       List<byte[]> frames = forged(real).stream().map(Wire::encode).toList();

@@ -85,8 +85,9 @@ final class Needs {
   List<Want> particular(Sighting offer, Source source, List<Damage> damage) {
     Holdings held = ledger.holdings();
     List<Want> wants = new ArrayList<>(0);
-    if (!offer.standing().roster().equals(held.roster().entry())) {
-      wantBranch(offer.standing().roster(), source, wants);
+    Entry roster = offer.standing().roster();
+    if (roster.unit() == UnitId.ROSTER && !roster.equals(held.roster().entry())) {
+      wantBranch(roster, source, wants);
     }
     for (List<Entry> entries : offer.spelled().values()) {
       for (Entry entry : entries) {
