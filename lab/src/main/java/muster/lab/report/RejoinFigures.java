@@ -125,17 +125,21 @@ final class RejoinFigures {
     for (History history : run.histories()) {
       List<Read> reads =
           history.all(Read.class).stream()
-              .filter(read -> read.hub() == hub)
+              .filter(read -> read.hub() == hub && showsAllThatIsHeld(read))
               .filter(read -> read.askedMillis() >= fromMillis && read.atMillis() <= toMillis)
               .toList();
       Map<Integer, Proved> proofs = reads.isEmpty() ? Map.of() : history.proofs();
       for (Read read : reads) {
-        if (read.reply() instanceof Read.Answered answer
-            && answer.label() != Read.Label.HISTORICAL) {
+        if (read.reply() instanceof Read.Answered answer) {
           found.put(read.atMillis(), requireNonNull(proofs.get(answer.proof())));
         }
       }
     }
     return found;
+  }
+
+  /** A query may be answered at an older frontier, as far as the index has got. */
+  private static boolean showsAllThatIsHeld(Read read) {
+    return read.purpose() == Read.Purpose.CATCH_UP || read.purpose() == Read.Purpose.COVER;
   }
 }
