@@ -31,6 +31,7 @@ public final class Weather {
   private long waitMillis;
   private long uplinkQueueMillis;
   private long downlinkQueueMillis;
+  private long pulledAtMillis = Long.MIN_VALUE / 2;
 
   public Weather(Peers peers, Turn turn) {
     this.peers = peers;
@@ -143,6 +144,16 @@ public final class Weather {
 
   public boolean downlinkCongested() {
     return downlinkQueueMillis > tolerableMillis();
+  }
+
+  /** Whether the downlink has a queue that is not a catch-up's own, which would give way. */
+  public boolean downlinkOverloaded() {
+    return downlinkCongested() && turn.millis() - pulledAtMillis > RECENT_MILLIS;
+  }
+
+  /** A catch-up is taking whatever room the downlink has. */
+  public void notePulling() {
+    pulledAtMillis = turn.millis();
   }
 
   private long usualSilenceMillis() {

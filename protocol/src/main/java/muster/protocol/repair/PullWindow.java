@@ -51,6 +51,9 @@ final class PullWindow {
 
   void answered(int bytes, long tookMillis) {
     answerMillis += (tookMillis - answerMillis) / 8;
+    if (askedBytes > 2 * MIN_BYTES) {
+      weather.notePulling();
+    }
     if (weather.downlinkCongested()) {
       shrink();
     } else if (askedBytes > windowBytes / 2) {
@@ -77,9 +80,9 @@ final class PullWindow {
   private void shrink() {
     if (turn.millis() - shrunkAtMillis > 100 + answerMillis) {
       shrunkAtMillis = turn.millis();
-      // Take out just what stands in the queue. More would leave the link idle.
-      double queuedShare = weather.downlinkQueueMillis() / (answerMillis + 1);
-      windowBytes = Math.max(MIN_BYTES, windowBytes * (1 - Math.clamp(queuedShare, 0.04, 0.3)));
+      // Answers come in bursts, so a link with no queue at all would stand idle between them.
+      double queuedShare = weather.downlinkQueueMillis() / (answerMillis + 1) / 2;
+      windowBytes = Math.max(MIN_BYTES, windowBytes * (1 - Math.clamp(queuedShare, 0.02, 0.3)));
     }
   }
 }

@@ -68,7 +68,7 @@ final class FlushBudget {
     flushers = (int) sessions.stream().filter(this::isFlushing).count();
     long lateMillis = LATE_SAVE_MILLIS + 2 * weather.distanceMillis();
     if (weather.uplinkCongested()
-        || weather.downlinkCongested()
+        || weather.downlinkOverloaded()
         || weather.clusterStrained()
         || (canSave && Session.mostHaveWaited(sessions, lateMillis))) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, SHRINK * bytesPerSecond);
