@@ -136,6 +136,7 @@ final class NodeLoop {
       case Effect.ToPeers send -> links.toPeers(send.hubs(), send.message());
       case Effect.ToUnit send -> links.toUnit(send.session(), send.message());
       case Effect.Serve serve -> links.serve(serve.hub(), serve.pull());
+      case Effect.Fetch fetch -> links.fetch(fetch.pull());
       case Effect.Throttle throttle -> links.throttle(throttle.session(), throttle.paused());
       case Effect.Enrolled enrolled -> {
         links.enrol(enrolled.roster(), enrolled.peers());

@@ -147,6 +147,17 @@ public final class Network {
     }
   }
 
+  /** Reads the hub's own records for the node, as it would for a peer. */
+  public void fetch(PeerMessage.Pull pull) {
+    links
+        .threads()
+        .bulkDonors
+        .execute(() -> {
+          Event fetched = new Event.Fetched(links.donor().apply(pull).runs());
+          links.threads().onLoop(() -> links.node().accept(fetched));
+        });
+  }
+
   public void toUnit(long session, Message message) {
     units.send(session, message);
   }
@@ -178,6 +189,7 @@ public final class Network {
   private void recount(Event event) {
     if (!(event instanceof Event.FromPeer
         || event instanceof Event.ToRelay
+        || event instanceof Event.Fetched
         || event instanceof Event.FromUnit)) {
       List<Integer> up =
           peers.values().stream()

@@ -242,6 +242,10 @@ final class SimHub extends Machine {
       case Effect.ToPeers(List<Integer> hubs, Message message) -> toPeers(hubs, Lane.LIVE, message);
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->
           toPeers(List.of(hub), pull.lane(), new Donor(live.store()).answer(pull));
+      case Effect.Fetch(PeerMessage.Pull pull) -> {
+        Event fetched = new Event.Fetched(new Donor(live.store()).answer(pull).runs());
+        later(syncMicros / 4, () -> handle(fetched));
+      }
       case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
       case Effect.Enrolled next -> enrolled = next;
       case Effect.Publish(HubView next) -> publish(next);

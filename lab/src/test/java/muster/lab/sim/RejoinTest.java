@@ -4,15 +4,21 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import muster.protocol.save.Release;
 import muster.protocol.view.Coverage;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 
 /** A hub that is far behind, as the others and its operator see it. */
 class RejoinTest {
+  private static final int HUBS = 5;
   private static final int RECORDS = 21_000;
 
-  private final Stage stage = new Stage(5, 1, 0);
+  private final Stage stage = new Stage(HUBS, 1, 0);
   private final SimUnit unit = stage.unit(1);
 
   @Test
@@ -28,6 +34,79 @@ class RejoinTest {
 
     stage.hub(0).disk().setFull(false);
     stage.until(() -> stage.view(0).sync().catchUp() == null && stage.held(0, unit) == RECORDS);
+  }
+
+  @Test
+  void recordsThatOneHubAloneHoldsArePushedToAllAndNotPulled() {
+    strand(RECORDS);
+    stage.world.network.heal();
+
+    stage.until(() -> isHeldByAll(RECORDS));
+    stage.run(1_000);
+
+    for (int hub = 1; hub < HUBS; hub++) {
+      assertThat(stage.view(hub).sync().pulledRecords()).isZero();
+    }
+    unit.start();
+    stage.settle();
+  }
+
+  @Test
+  void theyArePulledIfThePushesDoNotArrive() {
+    strand(RECORDS);
+    stage.world.network.tamper((_, frame) -> isRelease(frame) ? List.of() : List.of(frame));
+    stage.world.network.heal();
+
+    stage.until(() -> isHeldByAll(RECORDS));
+
+    unit.start();
+    stage.settle();
+  }
+
+  @Test
+  void theyArePulledByTooFewHubsToProveAnything() {
+    strand(RECORDS);
+    stage.isolate(unit, 0, 1);
+
+    stage.until(() -> stage.held(1, unit) == RECORDS);
+  }
+
+  @Test
+  void thePushesEndThoughTheUnitGoesOnWriting() {
+    strand(1_000);
+    AtomicInteger releases = new AtomicInteger();
+    stage.world.network.tamper((_, frame) -> {
+      releases.addAndGet(isRelease(frame) ? 1 : 0);
+      return List.of(frame);
+    });
+    stage.world.network.heal();
+    unit.start();
+    stage.world.agenda.every(20, () -> stage.add(unit, 1, 1));
+    stage.until(() -> stage.held(1, unit) > 3_000);
+
+    int sent = releases.get();
+    assertThat(sent).isPositive();
+    stage.throughout(() -> releases.get() == sent);
+  }
+
+  /** Leaves records at hub 0, which is cut off, and turns their unit off. */
+  private void strand(int records) {
+    stage.isolate(unit, 0);
+    stage.run(Stage.MAX_AGE_MILLIS);
+    stage.add(unit, new int[records]);
+    stage.awaitAccepted(unit, records);
+    unit.cutPower();
+    stage.run(Stage.MAX_AGE_MILLIS);
+  }
+
+  private boolean isHeldByAll(long records) {
+    return IntStream.range(0, HUBS).allMatch(hub -> stage.held(hub, unit) == records);
+  }
+
+  private static boolean isRelease(byte[] frame) {
+    return Wire.decode(frame) instanceof Bundle bundle
+        && bundle.counter() == Release.COUNTER
+        && bundle.carriesRecords();
   }
 
   private List<Integer> witnesses(int needed) {

@@ -35,6 +35,7 @@ import muster.protocol.save.Bundler;
 import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
+import muster.protocol.save.Release;
 import muster.protocol.save.UnitDesk;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.Recovery;
@@ -85,6 +86,7 @@ public final class HubNode implements Node {
   private final Bundler bundler;
   private final UnitDesk desk;
   private final Puller puller;
+  private final Release release;
   private final DonorQueue donors;
   private final Salvage salvage;
   private final Ingestion ingestion;
@@ -136,7 +138,8 @@ public final class HubNode implements Node {
             weather,
             turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, weather, random, turn);
-    donors = new DonorQueue(weather, turn);
+    release = new Release(ledger, peers, witnesses, fanout, weather, turn);
+    donors = new DonorQueue(weather, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
     tidings = new Tidings(peers, desk::heard, turn);
@@ -160,6 +163,7 @@ public final class HubNode implements Node {
       case Event.UnitUp(long session, long unit) -> desk.open(session, unit);
       case Event.UnitDown(long session) -> desk.close(session);
       case Event.FromUnit(long session, Message message) -> desk.receive(session, message);
+      case Event.Fetched(List<Run> runs) -> release.fetched(runs);
       case Event.Synced(long mark) -> synced(mark);
       case Event.DiskState(boolean writable) -> diskState(writable);
       case Event.DamageFound _ -> damageFound();
@@ -236,9 +240,13 @@ public final class HubNode implements Node {
       return;
     }
     fanout.relay(bundle);
-    bundle.runs().forEach(intake::push);
+    if (bundle.counter() == Release.COUNTER) {
+      bundle.runs().forEach(intake::pushOld);
+    } else {
+      bundle.runs().forEach(intake::push);
+      signer.consider(bundle);
+    }
     bundle.heartbeats().forEach(intake::hear);
-    signer.consider(bundle);
   }
 
   private void receipt(Peer peer, BundleReceipt message, boolean firstHand) {
@@ -346,19 +354,20 @@ public final class HubNode implements Node {
   private void chores() {
     long now = turn.millis();
     weather.tick();
-    uplink.tick(intake.addedBytes(), peers.all().size());
+    uplink.tick(intake.addedBytes() - puller.pulledBytes(), peers.all().size());
     greetings.tick();
     routes.tick();
     fanout.tick();
     listener.tick();
     puller.tick();
+    release.tick();
     donors.tick();
     desk.tick();
     if (now >= slowChoresAtMillis) {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;
       slowChores();
     }
-    boolean busy = now < busyUntilMillis || puller.isBusy() || donors.isBusy();
+    boolean busy = now < busyUntilMillis || puller.isBusy() || donors.isBusy() || release.isBusy();
     choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
   }
 

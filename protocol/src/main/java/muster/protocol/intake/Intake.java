@@ -82,19 +82,19 @@ public final class Intake {
 
   /** Takes a run that a peer pushed. One that is early waits for those before it. */
   public void push(Run run) {
-    if (pressure() < 1) {
-      Outcome outcome = add(run, true);
-      if (outcome == Outcome.ADDED) {
-        note(run.head());
-      } else if (outcome == Outcome.GAP && !run.records().isEmpty()) {
-        parking.park(run, false);
-      }
+    if (addOrPark(run)) {
+      note(run.head());
     }
     // A run that cannot be taken still shows that its unit is alive.
     Heard last = lastHeard(run.unit());
     if (last == null || !last.isRecent(turn.now())) {
       hear(run.head());
     }
+  }
+
+  /** The same for a run that may be of any age, and so is no news of its unit. */
+  public void pushOld(Run run) {
+    addOrPark(run);
   }
 
   /** Takes a run that was pulled or brought by hand, which may also mend damage. */
@@ -156,6 +156,17 @@ public final class Intake {
 
   public void expire() {
     parking.expire();
+  }
+
+  private boolean addOrPark(Run run) {
+    if (pressure() >= 1) {
+      return false;
+    }
+    Outcome outcome = add(run, true);
+    if (outcome == Outcome.GAP && !run.records().isEmpty()) {
+      parking.park(run, false);
+    }
+    return outcome == Outcome.ADDED;
   }
 
   private Outcome add(Run run, boolean mayFork) {

@@ -21,6 +21,9 @@ public sealed interface Effect {
   /** Has {@link Donor} answer off this thread, and sends that on the lane that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}
 
+  /** Has {@link Donor} answer the hub's own pull off this thread. {@link Event.Fetched} follows. */
+  record Fetch(PeerMessage.Pull pull) implements Effect {}
+
   /** Sends a message to a unit. After a {@link HubMessage.Refused}, closes the connection. */
   record ToUnit(long session, Message message) implements Effect {}
 

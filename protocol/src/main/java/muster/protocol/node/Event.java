@@ -1,5 +1,6 @@
 package muster.protocol.node;
 
+import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.protocol.replica.Replica;
@@ -30,6 +31,9 @@ public sealed interface Event {
   record UnitDown(long session) implements Event {}
 
   record FromUnit(long session, Message message) implements Event {}
+
+  /** What an {@link Effect.Fetch} has read. */
+  record Fetched(List<Run> runs) implements Event {}
 
   /** Every write up to this mark is durable. */
   record Synced(long mark) implements Event {}

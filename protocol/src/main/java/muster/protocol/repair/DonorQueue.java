@@ -1,8 +1,10 @@
 package muster.protocol.repair;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import muster.protocol.link.Budget;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Weather;
@@ -28,6 +30,9 @@ public final class DonorQueue {
 
   private static final int BUSY_LAG_MILLIS = 4;
 
+  /** Serving this much takes about 1% of a core, so a hub that lags even then has another cause. */
+  private static final double BUSY_BYTES_PER_SECOND = 5e6;
+
   /** By then the asker has turned to another hub. */
   private static final long STALE_MILLIS = 10_000;
 
@@ -37,6 +42,7 @@ public final class DonorQueue {
   private record Waiting(Peer peer, Pull pull, long atMillis) {}
 
   private final Weather weather;
+  private final LongPredicate pushing;
   private final Turn turn;
   private final Budget budget;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
@@ -44,25 +50,27 @@ public final class DonorQueue {
   private long adjustedAtMillis;
   private boolean heldBack;
 
-  public DonorQueue(Weather weather, Turn turn) {
+  /** {@code pushing} names the logs that every hub is about to be sent anyway. */
+  public DonorQueue(Weather weather, LongPredicate pushing, Turn turn) {
+    this.pushing = pushing;
     this.weather = weather;
     this.turn = turn;
     this.budget = new Budget(START_BYTES_PER_SECOND, 100, turn.millis());
     this.adjustedAtMillis = turn.millis();
   }
 
-  public void offer(Peer peer, Pull pull) {
+  public void offer(Peer peer, Pull asked) {
     if (!peer.partner()) {
       return;
     }
-    if (pull.lane() == Lane.BULK) {
-      List<Want> granted = handouts.grant(peer.hub(), pull.wants(), turn.millis());
-      if (granted.isEmpty()) {
-        turn.emit(new Effect.Serve(peer.hub(), new Pull(pull.id(), Lane.LIVE, 0, granted)));
-      } else {
-        queue(peer, new Pull(pull.id(), Lane.BULK, pull.maxBytes(), granted));
-      }
-    } else if (budget.debtMillis(turn.millis()) < LIVE_CREDIT_MILLIS) {
+    List<Want> wants = new ArrayList<>(asked.wants());
+    wants.removeIf(want -> Handouts.counts(want) && pushing.test(want.unit()));
+    boolean bulk = asked.lane() == Lane.BULK;
+    List<Want> granted = bulk ? handouts.grant(peer.hub(), wants, turn.millis()) : wants;
+    Pull pull = new Pull(asked.id(), asked.lane(), asked.maxBytes(), granted);
+    if (granted.isEmpty()) {
+      turn.emit(new Effect.Serve(peer.hub(), new Pull(pull.id(), Lane.LIVE, 0, granted)));
+    } else if (!bulk && budget.debtMillis(turn.millis()) < LIVE_CREDIT_MILLIS) {
       serve(peer, pull);
     } else {
       queue(peer, pull);
@@ -93,9 +101,8 @@ public final class DonorQueue {
       double rate = budget.perSecond();
       if (weather.uplinkCongested()) {
         rate *= 0.7;
-      } else if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate > START_BYTES_PER_SECOND) {
-        // Live traffic may be what keeps the CPU busy, so this never stops a catch-up.
-        rate = Math.max(START_BYTES_PER_SECOND, rate * 0.8);
+      } else if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= BUSY_BYTES_PER_SECOND) {
+        rate = Math.max(BUSY_BYTES_PER_SECOND, rate * 0.8);
       } else if (heldBack || rate < START_BYTES_PER_SECOND) {
         rate *= weather.isNear() ? NEAR_GROWTH : GROWTH;
       } else {

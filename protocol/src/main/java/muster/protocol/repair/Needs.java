@@ -124,7 +124,8 @@ final class Needs {
       from = Math.max(from, span.to());
     }
     coveredUpTo[UnitId.ordinal(unit)] = from;
-    long most = Math.max(1, (long) (maxBytes / recordBytes));
+    // A want for a single record passes for an audit, which no donor declines.
+    long most = Math.max(2, (long) (maxBytes / recordBytes));
     boolean fits = (from - ledger.writtenSize(unit)) * recordBytes < MAX_AHEAD_BYTES;
     return from < to && fits
         ? new Want(unit, from, Math.min(to, from + most), null, List.of())

@@ -66,6 +66,7 @@ public final class Puller {
   private long lastId;
   private long plannedAtMillis;
   private long pulledRecords;
+  private long pulledBytes;
 
   /** Extra time to wait for a push, which grows when pulls turn out to have been needless. */
   private double cautionMillis;
@@ -95,6 +96,10 @@ public final class Puller {
 
   public long pulledRecords() {
     return pulledRecords;
+  }
+
+  public long pulledBytes() {
+    return pulledBytes;
   }
 
   public boolean isBusy() {
@@ -142,6 +147,7 @@ public final class Puller {
   private void take(Asked asked, List<Run> runs) {
     Source source = asked.source();
     long before = intake.addedRecords();
+    long bytesBefore = intake.addedBytes();
     boolean bulk = asked.pull().lane() == Lane.BULK;
     boolean helpful = false;
     int index = 0;
@@ -153,6 +159,7 @@ public final class Puller {
       }
     }
     pulledRecords += intake.addedRecords() - before;
+    pulledBytes += intake.addedBytes() - bytesBefore;
     if (helpful) {
       source.served();
     } else if (bulk && runs.isEmpty() && asked.pull().wants().stream().allMatch(Handouts::counts)) {

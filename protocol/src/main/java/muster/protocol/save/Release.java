@@ -1,0 +1,240 @@
+package muster.protocol.save;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import muster.proof.log.Run;
+import muster.proof.log.UnitId;
+import muster.protocol.intake.Ledger;
+import muster.protocol.inventory.Witnesses;
+import muster.protocol.link.Budget;
+import muster.protocol.link.Peer;
+import muster.protocol.link.Peers;
+import muster.protocol.link.Weather;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.protocol.view.Holdings;
+import muster.protocol.view.Sighting;
+import muster.protocol.wire.Lane;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.Pull;
+import muster.protocol.wire.Want;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pushes the records that this hub alone holds when it comes back to the others. Pulled, they would
+ * reach each hub at another time, and no hub could prove anything until it had all that its
+ * witnesses list. Pushed, they reach all together, as live records do.
+ *
+ * <p>Pulls for those logs are declined meanwhile, but only while the pushes keep arriving.
+ */
+public final class Release {
+  /** The counter of a bundle that has no live records, and asks for no receipts. */
+  public static final long COUNTER = 0;
+
+  /** Fewer are pulled in one go. */
+  private static final long MIN_RECORDS = 100;
+
+  private static final double START_BYTES_PER_SECOND = 250e3;
+  private static final double MAX_BYTES_PER_SECOND = 6e6;
+  private static final double GROWTH = 1.5;
+  private static final double SHRINK = 0.7;
+  private static final long BURST_MILLIS = 50;
+  private static final long HEARD_MILLIS = 4_000;
+
+  /** A peer that links after the first pushes would have to pull them. */
+  private static final long GATHER_MILLIS = 500;
+
+  private static final long STALL_MILLIS = 5_000;
+
+  /** After a stall, pulls get this long, however often the links come and go. */
+  private static final long REST_MILLIS = 60_000;
+
+  private record Sent(int ordinal, long end, boolean endsLog, long atMillis) {}
+
+  private final Ledger ledger;
+  private final Peers peers;
+  private final Witnesses witnesses;
+  private final Fanout fanout;
+  private final Weather weather;
+  private final Turn turn;
+  private final Budget budget;
+
+  /** The ordinals of the logs being released, each with how far it has been sent. */
+  private final Map<Integer, Long> logs = new HashMap<>();
+
+  private final Deque<Sent> unlisted = new ArrayDeque<>();
+  private List<Sighting> heard = List.of();
+  private boolean joined;
+  private @Nullable Want fetching;
+  private int mostHeard;
+  private long gatheredAtMillis;
+  private long movedAtMillis;
+  private long adjustedAtMillis;
+  private long restUntilMillis;
+
+  /** The least time from sending a run until most peers list it. */
+  private long usualMillis;
+
+  public Release(
+      Ledger ledger, Peers peers, Witnesses witnesses, Fanout fanout, Weather weather, Turn turn) {
+    this.ledger = ledger;
+    this.peers = peers;
+    this.witnesses = witnesses;
+    this.fanout = fanout;
+    this.weather = weather;
+    this.turn = turn;
+    this.budget = new Budget(START_BYTES_PER_SECOND, BURST_MILLIS, turn.millis());
+    this.restUntilMillis = turn.millis();
+  }
+
+  public boolean isBusy() {
+    return !logs.isEmpty();
+  }
+
+  /** Whether this log's records are on their way to every hub, so that nobody need pull them. */
+  public boolean covers(long unit) {
+    return logs.containsKey(UnitId.ordinal(unit));
+  }
+
+  public void tick() {
+    int heardBefore = heard.size();
+    heard = heardNow();
+    if (!joined && heard.size() > heardBefore && turn.millis() >= restUntilMillis) {
+      findSoleLogs();
+    }
+    joined = heard.size() >= ledger.roster().quorum().witnesses();
+    if (logs.isEmpty()) {
+      return;
+    }
+    if (heard.size() > mostHeard) {
+      mostHeard = heard.size();
+      movedAtMillis = turn.millis();
+      gatheredAtMillis = turn.millis() + GATHER_MILLIS;
+    }
+    noteListed();
+    logs.keySet().removeIf(ordinal -> soleRecords(ordinal) <= 0);
+    if (turn.millis() - movedAtMillis > STALL_MILLIS + 4 * weather.distanceMillis()) {
+      logs.clear();
+      restUntilMillis = turn.millis() + REST_MILLIS;
+    }
+    adjust();
+    fetch();
+  }
+
+  /** Takes the answer to its {@link Effect.Fetch}. */
+  public void fetched(List<Run> runs) {
+    long size = Objects.requireNonNull(fetching).size();
+    fetching = null;
+    for (Run run : runs) {
+      int ordinal = UnitId.ordinal(run.unit());
+      boolean endsLog = run.end() == size;
+      if (logs.replace(ordinal, endsLog ? Long.MAX_VALUE : run.end()) != null) {
+        fanout.send(new Bundle(peers.self(), COUNTER, List.of(), runs, List.of(), List.of()), 0);
+        budget.spend(run.byteSize(), turn.millis());
+        unlisted.add(new Sent(ordinal, run.end(), endsLog, turn.millis()));
+        fetch();
+      }
+    }
+  }
+
+  private List<Sighting> heardNow() {
+    List<Sighting> all = new ArrayList<>();
+    for (Peer peer : peers.all()) {
+      Sighting newest = witnesses.of(peer.hub()).newest();
+      if (peer.direct()
+          && peer.partner()
+          && newest != null
+          && turn.millis() - newest.arrivedAt().millis() < HEARD_MILLIS
+          && newest.comparable(ledger.holdings())) {
+        all.add(newest);
+      }
+    }
+    return all;
+  }
+
+  private void findSoleLogs() {
+    if (logs.isEmpty()) {
+      unlisted.clear();
+      mostHeard = 0;
+      usualMillis = STALL_MILLIS;
+      budget.setPerSecond(START_BYTES_PER_SECOND);
+    }
+    Holdings held = ledger.holdings();
+    List<Integer> sole =
+        IntStream.range(1, held.count())
+            .filter(ordinal -> held.branchesAt(ordinal).size() == 1 && soleRecords(ordinal) > 0)
+            .boxed()
+            .toList();
+    if (sole.stream().mapToLong(this::soleRecords).sum() >= MIN_RECORDS) {
+      sole.forEach(ordinal -> logs.putIfAbsent(ordinal, 0L));
+    }
+  }
+
+  private void noteListed() {
+    while (!unlisted.isEmpty()
+        && listedByMost(unlisted.getFirst().ordinal()) >= unlisted.getFirst().end()) {
+      Sent sent = unlisted.removeFirst();
+      if (sent.endsLog()) {
+        logs.remove(sent.ordinal());
+      }
+      usualMillis = Math.min(usualMillis, turn.millis() - sent.atMillis());
+      movedAtMillis = turn.millis();
+    }
+  }
+
+  private void adjust() {
+    if (!unlisted.isEmpty() && turn.millis() - adjustedAtMillis >= usualMillis) {
+      adjustedAtMillis = turn.millis();
+      double rate = budget.perSecond() * (isHeldUp() ? SHRINK : GROWTH);
+      budget.setPerSecond(Math.clamp(rate, START_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
+    }
+  }
+
+  /** Whatever has run short, at this hub or the others, shows as a longer wait to be listed. */
+  private boolean isHeldUp() {
+    return weather.uplinkCongested()
+        || (!unlisted.isEmpty()
+            && turn.millis() - unlisted.getFirst().atMillis() > 100 + 2 * usualMillis);
+  }
+
+  /** The shortest log goes first, since its unit can save nothing more until all of it is out. */
+  private void fetch() {
+    boolean gathered = joined && turn.millis() >= gatheredAtMillis;
+    if (!gathered || fetching != null || isHeldUp() || budget.debtMillis(turn.millis()) > 0) {
+      return;
+    }
+    Holdings held = ledger.holdings();
+    logs.keySet().stream()
+        .filter(ordinal -> logs.getOrDefault(ordinal, 0L) < held.sizeAt(ordinal))
+        .min(Comparator.comparingLong(this::soleRecords))
+        .ifPresent(ordinal -> {
+          long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByMost(ordinal));
+          Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
+          int bytes = fanout.bundleBytes(Long.MAX_VALUE);
+          fetching = want;
+          turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bytes, List.of(want))));
+        });
+  }
+
+  /** How many of a log's records no peer lists. */
+  private long soleRecords(int ordinal) {
+    long most = 0;
+    for (Sighting sighting : heard) {
+      most = Math.max(most, sighting.sizeAt(ordinal));
+    }
+    return ledger.holdings().sizeAt(ordinal) - most;
+  }
+
+  private long listedByMost(int ordinal) {
+    long[] sizes =
+        heard.stream().mapToLong(sighting -> sighting.sizeAt(ordinal)).sorted().toArray();
+    return sizes.length == 0 ? 0 : sizes[sizes.length / 2];
+  }
+}
