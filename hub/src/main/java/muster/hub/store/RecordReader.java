@@ -147,8 +147,7 @@ final class RecordReader {
       return null;
     }
     try {
-      return FieldRecord.fromBytes(
-          Arrays.copyOfRange(bytes, offset, offset + length - Checksum.BYTES));
+      return FieldRecord.fromBytes(bytes, offset, length - Checksum.BYTES);
     } catch (MalformedException notARecord) {
       return null;
     }

@@ -83,7 +83,11 @@ public final class FieldRecord {
 
   /** Parses what {@link #toArray} gives. */
   public static FieldRecord fromBytes(byte[] encoded) {
-    return new FieldRecord(encoded.clone());
+    return fromBytes(encoded, 0, encoded.length);
+  }
+
+  public static FieldRecord fromBytes(byte[] bytes, int offset, int length) {
+    return new FieldRecord(Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   public static FieldRecord read(Decoder in) {

@@ -4,7 +4,7 @@ package muster.protocol.stripe;
 final class Galois {
   static final int SIZE = 256;
 
-  static final int MODULUS = 0x11d;
+  private static final int MODULUS = 0x11d;
   private static final int[] POWERS = new int[2 * SIZE];
   private static final int[] LOGARITHMS = new int[SIZE];
 

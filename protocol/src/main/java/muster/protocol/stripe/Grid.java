@@ -43,20 +43,24 @@ public final class Grid {
    * @throws muster.protocol.replica.DamagedException if a record cannot be read
    */
   public static Grid cut(Branch branch, long from, long limit, int needed) {
-    Encoder out = new Encoder((int) Math.min(Stripe.FULL_BYTES + READ_BYTES, (limit - from) << 10));
-    Peaks.of(branch, from).write(out.u8(VERSION));
+    Encoder header = new Encoder().u8(VERSION);
+    Peaks.of(branch, from).write(header);
+    // In parts, since an array of megabytes can make the collector stop the whole hub.
+    List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
+    int bytes = header.size();
     long to = from;
-    while (to < limit && out.size() < Stripe.FULL_BYTES) {
-      int wantedBytes = Math.min(READ_BYTES, Stripe.FULL_BYTES - out.size());
-      for (FieldRecord record : branch.read(to, limit, wantedBytes)) {
-        if (out.size() < Stripe.FULL_BYTES) {
-          record.write(out);
-          to++;
-        }
+    while (to < limit && bytes < Stripe.FULL_BYTES) {
+      int leftBytes = Stripe.FULL_BYTES - bytes;
+      List<FieldRecord> records = branch.read(to, limit, Math.min(READ_BYTES, leftBytes));
+      Encoder part = new Encoder(records.stream().mapToInt(Grid::mostBytesOf).sum());
+      for (int i = 0; i < records.size() && part.size() < leftBytes; i++, to++) {
+        records.get(i).write(part);
       }
+      parts.add(part.toByteArray());
+      bytes += part.size();
     }
-    Stripe stripe = new Stripe(branch.unit(), from, to, branch.rootAt(to), out.size(), needed);
-    return new Grid(stripe, split(stripe, out.toByteArray()));
+    Stripe stripe = new Stripe(branch.unit(), from, to, branch.rootAt(to), bytes, needed);
+    return new Grid(stripe, split(stripe, parts));
   }
 
   /**
@@ -67,7 +71,7 @@ public final class Grid {
   public static Grid rebuild(Stripe stripe, Map<Integer, List<Cell>> columns) {
     Map<Integer, byte[]> whole = new TreeMap<>();
     columns.forEach((column, cells) -> whole.put(column, decode(stripe, cells)));
-    return new Grid(stripe, split(stripe, join(ReedSolomon.decode(stripe.needed(), whole))));
+    return new Grid(stripe, split(stripe, List.of(ReedSolomon.decode(stripe.needed(), whole))));
   }
 
   public Stripe stripe() {
@@ -129,12 +133,22 @@ public final class Grid {
     return cells;
   }
 
-  private static byte[][][] split(Stripe stripe, byte[] bytes) {
+  private static int mostBytesOf(FieldRecord record) {
+    return record.encodedSize() + Long.BYTES;
+  }
+
+  private static byte[][][] split(Stripe stripe, List<byte[]> parts) {
     byte[][][] cells = new byte[stripe.needed()][stripe.rows()][stripe.cellBytes()];
-    ByteBuffer source = ByteBuffer.wrap(bytes);
-    for (byte[][] column : cells) {
-      for (byte[] cell : column) {
-        source.get(cell, 0, Math.min(cell.length, source.remaining()));
+    int filled = 0;
+    for (byte[] part : parts) {
+      for (int taken = 0; taken < part.length; ) {
+        int cell = filled / stripe.cellBytes();
+        int offset = filled % stripe.cellBytes();
+        int length = Math.min(part.length - taken, stripe.cellBytes() - offset);
+        System.arraycopy(
+            part, taken, cells[cell / stripe.rows()][cell % stripe.rows()], offset, length);
+        taken += length;
+        filled += length;
       }
     }
     return cells;
