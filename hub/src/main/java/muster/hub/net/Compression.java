@@ -18,6 +18,12 @@ final class Compression {
   private static final int LEVEL = 1;
   private static final double WORTHWHILE_SHARE = 0.9;
 
+  private static final int BYTE_VALUES = 256;
+  private static final int MAX_SAMPLES = 1_024;
+
+  /** About what a body has that is one sixth text, and would shrink by a tenth. */
+  private static final double RANDOM_ENOUGH = 1.3;
+
   /** Queues are checked once for each read of a socket, so one read must not yield gigabytes. */
   private static final int MAX_RATIO = 32;
 
@@ -35,6 +41,9 @@ final class Compression {
 
   /** The body itself, unless compressing it pays. */
   static byte[] squeeze(byte[] body) {
+    if (looksRandom(body)) {
+      return body;
+    }
     byte[] squeezed = SQUEEZERS.get().compress(body);
     return squeezed.length < WORTHWHILE_SHARE * body.length
         ? padded(squeezed, body.length / MAX_RATIO + 1)
@@ -63,6 +72,17 @@ final class Compression {
     long bytes = Zstd.getFrameContentSize(body);
     long most = Math.min(Wire.MAX_FRAME_BYTES, (long) MAX_RATIO * body.length);
     return bytes > 0 && bytes <= most ? (int) bytes : 0;
+  }
+
+  /** Whether sampled bytes are equal hardly more often than random ones would be. */
+  private static boolean looksRandom(byte[] body) {
+    int[] seen = new int[BYTE_VALUES];
+    int samples = Math.min(body.length, MAX_SAMPLES);
+    int equalPairs = 0;
+    for (int i = 0; i < samples; i++) {
+      equalPairs += seen[body[(int) ((long) i * body.length / samples)] & 0xff]++;
+    }
+    return equalPairs < RANDOM_ENOUGH * samples * (samples - 1) / 2 / BYTE_VALUES;
   }
 
   private static boolean isCompressed(byte[] body) {

@@ -32,6 +32,20 @@ class CompressionTest {
   }
 
   @Test
+  void textAmongNoiseIsStillFound() {
+    Random random = new Random(2);
+    for (int records = 4; records < 400; records += 7) {
+      byte[] body = new byte[records * 700];
+      random.nextBytes(body);
+      for (int at = 0; at < body.length; at += 700) {
+        System.arraycopy(TEXT, 0, body, at, 200);
+      }
+
+      assertThat(Compression.squeeze(body)).hasSizeLessThan(body.length * 9 / 10);
+    }
+  }
+
+  @Test
   void aFrameThatWouldExpandPastTheLimitIsRefused() {
     byte[] bomb = Zstd.compress(new byte[Wire.MAX_FRAME_BYTES + 1]);
 
