@@ -200,7 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       channel.close();
     } else {
       // TLS would hold the socket for seconds, waiting to say goodbye.
-      channel.pipeline().context(tls).close();
+      closeUnderTls();
     }
   }
 
@@ -209,7 +209,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (ended) {
       lingeredMillis += millis;
       if (lingeredMillis >= LINGER_MILLIS) {
-        channel.close();
+        closeUnderTls();
       }
       return;
     }
@@ -286,6 +286,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     String text =
         Objects.requireNonNullElse(problem.getMessage(), problem.getClass().getSimpleName());
     return text.substring(0, Math.min(text.length(), 160));
+  }
+
+  private void closeUnderTls() {
+    ChannelHandlerContext context = channel.pipeline().context(tls);
+    if (context != null) {
+      context.close();
+    }
   }
 
   private int quietMillis(Purpose agreed) {

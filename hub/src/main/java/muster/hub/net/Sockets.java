@@ -98,6 +98,8 @@ final class Sockets {
     channel.closeFuture().addListener(_ -> handshake.abandon());
     SslHandler handler = new SslHandler(engine, handshake);
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
+    // The connection has its own limit on saying goodbye, and does not log a warning at it.
+    handler.setCloseNotifyFlushTimeoutMillis(0);
     Connection connection =
         new Connection(channel, handler, handshakeTraffic, nodeLoop::flushSoon, owner);
     nodeLoop.keep(connection);
