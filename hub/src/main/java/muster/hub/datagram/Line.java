@@ -31,6 +31,7 @@ public final class Line {
   }
 
   final int number;
+  final Agenda.Item item = new Agenda.Item(this::poll);
   private final Port port;
   private final Listener listener;
   private final Circuit circuit;
@@ -72,7 +73,7 @@ public final class Line {
     if (Port.nowMillis() - probedAtMillis >= PROBE_EVERY_MILLIS) {
       probedAtMillis = Port.nowMillis();
       port.run(() -> {
-        port.wake(this);
+        port.stir(this);
         circuit.probe(Port.nowMillis());
       });
     }
@@ -80,7 +81,7 @@ public final class Line {
 
   public void send(Parcel parcel) {
     port.run(() -> {
-      port.wake(this);
+      port.stir(this);
       if (!circuit.offer(parcel, Port.nowMillis())) {
         fail("it is not reading what it is sent");
       }
@@ -95,7 +96,7 @@ public final class Line {
     if (broken) {
       return;
     }
-    port.wake(this);
+    port.stir(this);
     long nowMillis = Port.nowMillis();
     try {
       Circuit.Arrival arrival = circuit.receive(packet, nowMillis);
@@ -113,8 +114,11 @@ public final class Line {
   }
 
   /** Returns when it is next due. */
-  long poll(long nowMillis) {
-    circuit.poll(nowMillis);
+  private long poll() {
+    if (broken) {
+      return Long.MAX_VALUE;
+    }
+    circuit.poll(Port.nowMillis());
     useful = circuit.isUseful();
     return circuit.dueAtMillis();
   }
@@ -122,11 +126,11 @@ public final class Line {
   private void fail(String reason) {
     if (!broken) {
       end();
-      listener.broken(reason);
+      port.afterReading(() -> listener.broken(reason));
     }
   }
 
-  private void end() {
+  void end() {
     broken = true;
     port.remove(this);
   }

@@ -10,11 +10,10 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -47,8 +46,10 @@ public final class Port implements AutoCloseable {
   private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
   private final Map<Integer, Line> lines = new HashMap<>();
 
-  /** The lines that have news or a timer. Most of a hub's units are quiet at any moment. */
-  private final Set<Line> awake = new LinkedHashSet<>();
+  private final Agenda agenda = new Agenda();
+
+  /** What a round has brought for other threads. */
+  private final Queue<Runnable> handovers = new ArrayDeque<>();
 
   /** Each line's backlog has a bound, and this thread waits for nothing on its way to them. */
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -97,6 +98,14 @@ public final class Port implements AutoCloseable {
   }
 
   /**
+   * For a listener: runs the task once the socket has been read. Work that is given to another
+   * thread then wakes it once in a round, and not for each message.
+   */
+  public void afterReading(Runnable handover) {
+    handovers.add(handover);
+  }
+
+  /**
    * Starts a circuit, in place of any earlier one with that number.
    *
    * @param number a hub's id, or a higher number for a unit's connection
@@ -109,7 +118,12 @@ public final class Port implements AutoCloseable {
       Tally tally,
       Line.Listener listener) {
     Line line = new Line(this, self, number, address, secrets, tally, listener);
-    run(() -> awake.remove(lines.put(number, line)));
+    run(() -> {
+      Line replaced = lines.put(number, line);
+      if (replaced != null) {
+        replaced.end();
+      }
+    });
     return line;
   }
 
@@ -144,14 +158,11 @@ public final class Port implements AutoCloseable {
 
   void remove(Line line) {
     lines.remove(line.number, line);
-    awake.remove(line);
   }
 
-  /** Has the line polled in each round, until it has nothing left to wait for. */
-  void wake(Line line) {
-    if (line.equals(lines.get(line.number))) {
-      awake.add(line);
-    }
+  /** Has the line polled in this round. */
+  void stir(Line line) {
+    agenda.stir(line.item);
   }
 
   void transmit(ByteBuffer packet, SocketAddress address) {
@@ -179,21 +190,19 @@ public final class Port implements AutoCloseable {
       reads++;
     }
     boolean busy = behind || reads > 0 || !tasks.isEmpty();
-    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-      task.run();
-    }
-    long dueAtMillis = nowMillis() + MAX_SLEEP_MILLIS;
-    for (var each = awake.iterator(); each.hasNext(); ) {
-      long nextMillis = each.next().poll(nowMillis());
-      dueAtMillis = Math.min(dueAtMillis, nextMillis);
-      if (nextMillis == Long.MAX_VALUE) {
-        each.remove();
-      }
-    }
+    runAll(tasks);
+    runAll(handovers);
+    long dueAtMillis = Math.min(agenda.work(nowMillis()), nowMillis() + MAX_SLEEP_MILLIS);
     if (!busy) {
       sleepUntil(dueAtMillis);
     } else if (reads < MAX_READS_IN_A_ROUND) {
       LockSupport.parkNanos(ROUND_NANOS);
+    }
+  }
+
+  private static void runAll(Queue<Runnable> queue) {
+    for (Runnable next = queue.poll(); next != null; next = queue.poll()) {
+      next.run();
     }
   }
 

@@ -25,12 +25,12 @@ final class Inflow implements Line.Listener {
     int bytes = Compression.expandedBytes(body);
     links.hubTraffic().messagesIn.increment();
     links.port().hold(bytes);
-    take(
-        message,
+    Runnable taken =
         () -> {
           links.port().release(bytes);
           connection.heardElsewhere();
-        });
+        };
+    links.port().afterReading(() -> take(message, taken));
   }
 
   @Override

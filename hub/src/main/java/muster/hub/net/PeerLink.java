@@ -39,6 +39,7 @@ final class PeerLink implements Connection.Owner {
   private final PullQueue livePulls;
   private final BulkLane bulk;
   private @Nullable Connection live;
+  private @Nullable Inflow inflow;
   private @Nullable Line datagrams;
   private @Nullable Dialler dialler;
   private boolean dialledLive;
@@ -129,8 +130,8 @@ final class PeerLink implements Connection.Owner {
   @Override
   public void received(Connection connection, byte[] frame) {
     Message message = connection.decode(frame);
-    if (message != null) {
-      new Inflow(links, this, connection).take(message);
+    if (message != null && inflow != null) {
+      inflow.take(message);
     }
   }
 
@@ -182,7 +183,8 @@ final class PeerLink implements Connection.Owner {
     dialledLive = dialled;
     connection.adopt(this, Purpose.LIVE, links.hubTraffic());
     forgetLanes();
-    datagrams = openDatagrams(connection);
+    inflow = new Inflow(links, this, connection);
+    datagrams = openDatagrams(connection, inflow);
     if (replaced == null) {
       links.changes().write("Linked to " + hub.name());
     } else {
@@ -194,7 +196,7 @@ final class PeerLink implements Connection.Owner {
     links.node().accept(new Event.PeerUp(hub.id()));
   }
 
-  private Line openDatagrams(Connection connection) {
+  private Line openDatagrams(Connection connection, Inflow listener) {
     InetAddress host = ((InetSocketAddress) connection.channel().remoteAddress()).getAddress();
     InetSocketAddress address = new InetSocketAddress(host, hub.port());
     return links
@@ -205,7 +207,7 @@ final class PeerLink implements Connection.Owner {
             address,
             connection.secrets(),
             links.hubTraffic().datagrams(),
-            new Inflow(links, this, connection));
+            listener);
   }
 
   /** Drops all that belonged with the last live lane. */

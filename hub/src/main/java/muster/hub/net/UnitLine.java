@@ -3,6 +3,7 @@ package muster.hub.net;
 import java.util.ArrayDeque;
 import muster.client.datagram.Parcel;
 import muster.hub.datagram.Line;
+import muster.hub.datagram.Port;
 import muster.proof.codec.MalformedException;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.LineMessage;
@@ -25,6 +26,7 @@ final class UnitLine implements Line.Listener {
   private final UnitLines lines;
   private final Connection connection;
   private final Threads threads;
+  private final Port port;
   private final Runnable arrived;
   private final Line line;
   private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(2);
@@ -41,18 +43,17 @@ final class UnitLine implements Line.Listener {
     this.lines = lines;
     this.connection = connection;
     this.threads = links.threads();
+    this.port = links.port();
     this.arrived = arrived;
     // The hub sends nothing until the unit has, and then answers where that came from.
     this.line =
-        links
-            .port()
-            .open(
-                0,
-                number,
-                connection.channel().remoteAddress(),
-                connection.secrets(),
-                links.unitTraffic().datagrams(),
-                this);
+        port.open(
+            0,
+            number,
+            connection.channel().remoteAddress(),
+            connection.secrets(),
+            links.unitTraffic().datagrams(),
+            this);
     connection.send(new Frame(new LineMessage.Offer(number)));
   }
 
@@ -98,11 +99,7 @@ final class UnitLine implements Line.Listener {
   public void received(byte[] frame) {
     MalformedException.require(waitingBytes.hasRoom(), "the unit sends on when asked to hold");
     waitingBytes.add(frame.length);
-    threads.onUnitLoop(() -> {
-      waiting.add(frame);
-      arrived.run();
-      hold(!waiting.isEmpty() && (held || !waitingBytes.isUnder(HOLD_AT_BYTES)));
-    });
+    port.afterReading(() -> threads.onUnitLoop(() -> take(frame)));
   }
 
   /** On a thin link, one large record takes longer than a connection may be silent. */
@@ -114,6 +111,12 @@ final class UnitLine implements Line.Listener {
   @Override
   public void broken(String reason) {
     threads.onUnitLoop(() -> connection.close(reason));
+  }
+
+  private void take(byte[] frame) {
+    waiting.add(frame);
+    arrived.run();
+    hold(!waiting.isEmpty() && (held || !waitingBytes.isUnder(HOLD_AT_BYTES)));
   }
 
   private void hold(boolean wanted) {
