@@ -59,7 +59,7 @@ final class Inflow implements Line.Listener {
   /** Passes a bundle on before it is checked, since other hubs are waiting for it. */
   private Bundle relayed(Bundle bundle) {
     if (!bundle.forwardTo().isEmpty()) {
-      onLoop(() -> links.node().accept(new Event.ToRelay(bundle)));
+      links.threads().onLoopFirst(() -> links.node().accept(new Event.ToRelay(bundle)));
     }
     return bundle.forwardedTo(List.of());
   }

@@ -7,6 +7,8 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -22,6 +24,7 @@ public final class Threads implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
 
   private final EventLoop loop = eventLoop("node");
+  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
 
   /** Runs the units' sockets. With no second core, handing their work over would only add to it. */
   final EventLoop unitLoop = besideTheNode("units");
@@ -51,7 +54,24 @@ public final class Threads implements AutoCloseable {
 
   /** Runs a task on the loop, unless the loop has stopped. Safe on any thread. */
   public void onLoop(Runnable task) {
-    runOn(loop, task);
+    runOn(
+        loop,
+        () -> {
+          runUrgent();
+          task.run();
+        });
+  }
+
+  /** Runs a task on the loop before those that are waiting for it. */
+  void onLoopFirst(Runnable task) {
+    urgent.add(task);
+    runOn(loop, this::runUrgent);
+  }
+
+  private void runUrgent() {
+    for (Runnable task = urgent.poll(); task != null; task = urgent.poll()) {
+      task.run();
+    }
   }
 
   void onUnitLoop(Runnable task) {

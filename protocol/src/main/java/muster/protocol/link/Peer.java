@@ -30,6 +30,7 @@ public final class Peer {
   private int room;
   private boolean farBehind;
   int lagMillis;
+  double usualLagMillis;
   private @Nullable String suspicion;
   private long suspectedAtMillis = NEVER;
 
@@ -114,6 +115,7 @@ public final class Peer {
     inward.sample(nowMillis - echo.seenAtMillis() - echo.heldMillis(), nowMillis);
     room = echo.room();
     lagMillis = echo.lagMillis();
+    usualLagMillis += (lagMillis - usualLagMillis) / 64;
   }
 
   void suspect(String reason, long nowMillis) {

@@ -15,6 +15,7 @@ public final class Weather {
   private static final long RECENT_MILLIS = 3_000;
   private static final int MAX_LAG_MILLIS = 255;
   private static final long LAGGARD_MILLIS = 12;
+  private static final double HARMLESS_LAG_MILLIS = 0.5;
   private static final long NEAR_MILLIS = 10;
   private static final long STRAINED_MILLIS = 8;
   private static final long SILENCE_MARGIN_MILLIS = 100;
@@ -24,6 +25,7 @@ public final class Weather {
   private final Turn turn;
   private double lagMillis;
   private long strainMillis;
+  private long usualLagMicros;
   private long burdenMillis;
   private long distanceMillis;
   private long roundTripMillis;
@@ -61,6 +63,7 @@ public final class Weather {
       silenceMillis = quantile(measured, this::silenceOf, 2);
       waitMillis = quantile(measured, Weather::waitOf, 2);
       strainMillis = quantile(measured, peer -> peer.lagMillis, 2);
+      usualLagMicros = quantile(measured, peer -> (long) (1000 * peer.usualLagMillis), 2);
       long worstMillis = measured.stream().mapToLong(peer -> peer.lagMillis).max().orElse(0);
       burdenMillis =
           Math.min(
@@ -112,6 +115,17 @@ public final class Weather {
   public boolean isPrompt(Peer peer) {
     return silenceOf(peer) <= usualSilenceMillis()
         && waitOf(peer) <= tolerableMillis() + 2 * waitMillis;
+  }
+
+  /**
+   * From 1 for a peer that usually runs no later than most, toward 0 for one on a slower machine.
+   * Such a machine is the likeliest to stall, and its own reads are the slowest.
+   */
+  public double briskness(Peer peer) {
+    double ratio =
+        (usualLagMicros / 1000.0 + HARMLESS_LAG_MILLIS)
+            / (peer.usualLagMillis + HARMLESS_LAG_MILLIS);
+    return Math.min(1, ratio * ratio);
   }
 
   /** Whether a peer has been unheard for longer than a lost packet would explain. */

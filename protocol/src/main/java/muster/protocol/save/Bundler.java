@@ -1,18 +1,15 @@
 package muster.protocol.save;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.protocol.node.Turn;
+import muster.protocol.save.Pushes.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +22,14 @@ public final class Bundler {
   /** Heartbeats are in no hurry, and ride with the next bundle or wait this long. */
   private static final long HEARTBEAT_MILLIS = 5_000;
 
-  /** A run on its way out, and the session that wants receipts for it. */
-  private record Push(@Nullable Session session, Run run) {}
-
   private final int self;
   private final Fanout fanout;
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
   private final Turn turn;
-  private final Deque<Push> pushes = new ArrayDeque<>();
+  private final Pushes pushes = new Pushes();
   private final Map<Session, Entry> asks = new LinkedHashMap<>();
   private final Map<Long, Head> heartbeats = new LinkedHashMap<>();
-  private long queuedBytes;
   private long counter;
   private long nextAtMillis;
   private long heartbeatsAtMillis;
@@ -65,7 +58,6 @@ public final class Bundler {
 
   void push(@Nullable Session session, Run run) {
     pushes.add(new Push(session, run));
-    queuedBytes += run.byteSize();
   }
 
   void ask(Session session, Entry entry) {
@@ -77,7 +69,7 @@ public final class Bundler {
   }
 
   boolean isBackedUp() {
-    return queuedBytes > MAX_QUEUED_BYTES;
+    return pushes.bytes() > MAX_QUEUED_BYTES;
   }
 
   public long dueAtMillis() {
@@ -89,7 +81,7 @@ public final class Bundler {
 
   /** Sends one bundle. */
   public void flush() {
-    List<Push> taken = takePushes();
+    List<Push> taken = pushes.take(fanout.bundleBytes(pushes.bytes()), MAX_ENTRIES);
     List<@Nullable Session> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     for (Push push : taken) {
@@ -107,44 +99,12 @@ public final class Bundler {
     heartbeats.clear();
     heartbeatsAtMillis = turn.millis() + HEARTBEAT_MILLIS;
     Bundle bundle = new Bundle(self, ++counter, List.of(), runs, asked, heads);
-    long waitMillis = fanout.send(bundle, queuedBytes);
+    long waitMillis = fanout.send(bundle, pushes.bytes());
     nextAtMillis =
         turn.millis() + Math.max(waitMillis, pushes.isEmpty() ? fanout.lingerMillis() : 0);
     if (!sessions.isEmpty()) {
       gatherer.expect(bundle, sessions);
       signer.consider(bundle);
     }
-  }
-
-  /** Joins each unit's consecutive runs, so that other hubs check only its newest head. */
-  private List<Push> takePushes() {
-    List<Push> taken = new ArrayList<>();
-    Map<Session, Integer> lastOf = new HashMap<>();
-    int maxBytes = fanout.bundleBytes(queuedBytes);
-    int bytes = 0;
-    while (!pushes.isEmpty() && taken.size() < MAX_ENTRIES) {
-      int more = pushes.getFirst().run().byteSize();
-      if (bytes > 0 && bytes + more > maxBytes) {
-        break;
-      }
-      Push push = pushes.removeFirst();
-      bytes += more;
-      Integer last = push.session() == null ? null : lastOf.get(push.session());
-      if (last != null && taken.get(last).run().end() == push.run().start()) {
-        Run earlier = taken.get(last).run();
-        List<FieldRecord> records = new ArrayList<>(earlier.records());
-        records.addAll(push.run().records());
-        taken.set(
-            last,
-            new Push(push.session(), new Run(earlier.start(), null, records, push.run().seal())));
-      } else {
-        if (push.session() != null) {
-          lastOf.put(push.session(), taken.size());
-        }
-        taken.add(push);
-      }
-    }
-    queuedBytes -= bytes;
-    return taken;
   }
 }

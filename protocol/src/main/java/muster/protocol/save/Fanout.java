@@ -20,6 +20,13 @@ import muster.protocol.wire.PeerMessage.Bundle;
  */
 public final class Fanout {
   private static final int MIN_COPIES = 2;
+
+  /**
+   * A proof can do without a few witnesses. With more relays than that, every hub that gets a
+   * bundle second-hand would have to wait for it.
+   */
+  private static final int MAX_RELAYS = 12;
+
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
   private static final int RELAYED_BUNDLE_BYTES = 20 << 10;
   private static final double BUSY_BYTES_PER_SECOND = 5e6;
@@ -82,7 +89,8 @@ public final class Fanout {
     int copies =
         Math.max(
             MIN_COPIES, uplink.affordableCopies(bytes + Math.min(queuedBytes, MAX_BUNDLE_BYTES)));
-    List<Peer> relays = copies < direct.size() ? chooseRelays(direct, copies) : List.of();
+    List<Peer> relays =
+        copies < direct.size() ? chooseRelays(direct, Math.min(copies, MAX_RELAYS)) : List.of();
     if (relays.isEmpty()) {
       peers.sendDirect(direct.stream().map(Peer::hub).toList(), bundle);
       return uplink.spend(bytes, direct.size());
@@ -123,8 +131,7 @@ public final class Fanout {
     List<Draw> draws = new ArrayList<>();
     for (Peer peer : direct) {
       if (peer.room() > 0 && weather.isPrompt(peer) && peer.suspicion(turn.millis()) == null) {
-        draws.add(
-            new Draw(peer, random.nextExponential() / Uplink.spareBytesPerSecond(peer.room())));
+        draws.add(new Draw(peer, random.nextExponential() / weightOf(peer)));
       }
     }
     draws.sort(Comparator.comparingDouble(Draw::rank));
@@ -134,13 +141,13 @@ public final class Fanout {
   /** Shares the other hubs out among the relays, in proportion to their room. */
   private void deal(Bundle bundle, List<Peer> relays, List<Peer> rest) {
     Collections.shuffle(rest, random);
-    double total = relays.stream().mapToDouble(p -> Uplink.spareBytesPerSecond(p.room())).sum();
+    double total = relays.stream().mapToDouble(this::weightOf).sum();
     double offset = random.nextDouble();
     double share = 0;
     int dealt = 0;
     List<Integer> leaves = new ArrayList<>();
     for (Peer relay : relays) {
-      share += Uplink.spareBytesPerSecond(relay.room()) / total;
+      share += weightOf(relay) / total;
       int upTo =
           relay.equals(relays.getLast())
               ? rest.size()
@@ -156,6 +163,10 @@ public final class Fanout {
       dealt = upTo;
     }
     peers.sendDirect(leaves, bundle);
+  }
+
+  private double weightOf(Peer relay) {
+    return Uplink.spareBytesPerSecond(relay.room()) * weather.briskness(relay);
   }
 
   private static int bytesOf(Bundle bundle) {
