@@ -7,12 +7,14 @@ import java.util.stream.LongStream;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SignatureMemo;
 import muster.proof.log.Entry;
+import muster.protocol.view.Holdings;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Live hubs and units are fed mutated messages by an enrolled hub and unit. Any exception ends the
@@ -79,6 +81,33 @@ class SabotageTest {
     stage.awaitSaved(stage.unit(0));
 
     stage.until(() -> stage.isComplete(0) && stage.total(0) == 1);
+  }
+
+  /** The hub holds all that these list, but a checker does not count them for that log. */
+  @ParameterizedTest
+  @ValueSource(strings = {"another id", "also empty", "also a prefix"})
+  void aWitnessWithImpossibleEntriesSpoilsNoProof(String lie) {
+    Stage stage = new Stage(5, 1, 1);
+    SimUnit unit = stage.unit(0);
+    stage.add(unit, 1, 1);
+    stage.settle();
+    Holdings held = stage.view(0).holdings();
+    Entry whole = held.prefixAt(held.ordinalOf(unit.id), 2);
+    List<Entry> listed =
+        switch (lie) {
+          case "another id" -> List.of(Entry.empty(unit.id ^ 1));
+          case "also empty" -> List.of(whole, Entry.empty(unit.id));
+          default -> List.of(whole, held.prefixAt(held.ordinalOf(unit.id), 1));
+        };
+    Saboteur saboteur = begin(stage);
+    stage.world.network.tamper((from, frame) -> saboteur.listing(unit, listed, from, frame));
+
+    stage.isolate(unit, 0, 1, LIAR);
+    stage.until(() -> !stage.isComplete(0));
+
+    stage.throughout(() -> !stage.isComplete(0));
+    stage.isolate(unit, 0, 1, 2, LIAR);
+    stage.until(() -> stage.isComplete(0));
   }
 
   /** The two ways' least delays then add up to more than a long holds. */

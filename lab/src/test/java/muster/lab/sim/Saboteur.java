@@ -88,6 +88,21 @@ final class Saboteur {
             new Report(inventory, real.base(), real.growth(), real.spelled(), real.echo())));
   }
 
+  /** Has the hub report these entries in place of a unit's. */
+  List<byte[]> listing(SimUnit of, List<Entry> instead, Machine from, byte[] frame) {
+    if (!from.equals(hub) || !(Wire.decode(frame) instanceof Report real)) {
+      return List.of(frame);
+    }
+    Holdings held = hub.view().holdings();
+    List<Entry> entries = new ArrayList<>(held.frontier().entries());
+    entries.removeIf(entry -> entry.unit() == of.id);
+    entries.addAll(instead);
+    Inventory inventory =
+        resigned(real.inventory().fields(), hub.view().standing(), Frontier.of(entries));
+    return List.of(
+        Wire.encode(new Report(inventory, real.base(), real.growth(), instead, real.echo())));
+  }
+
   private List<byte[]> wellFormed(Message real) {
     try {
       List<byte[]> frames = forged(real).stream().map(Wire::encode).toList();

@@ -11,6 +11,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.replica.Branch;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
@@ -142,7 +143,7 @@ public final class Sighting {
       }
     }
     BitSet gaps = new BitSet();
-    spelled.forEach((ordinal, entries) -> gaps.set(ordinal, !holdsAll(held, entries)));
+    spelled.forEach((ordinal, entries) -> gaps.set(ordinal, !vouches(held, ordinal, entries)));
     for (long unit : standing().damaged()) {
       int ordinal = held.ordinalOf(unit);
       if (ordinal >= 0) {
@@ -206,12 +207,20 @@ public final class Sighting {
     return sum;
   }
 
-  private static boolean holdsAll(Holdings held, List<Entry> entries) {
+  /** A checker wants each entry on a branch of its own, and only a liar lists them otherwise. */
+  private static boolean vouches(Holdings held, int ordinal, List<Entry> entries) {
     for (Entry entry : entries) {
-      if (!held.holds(entry)) {
+      if (entry.unit() != held.unitAt(ordinal) || !held.holds(entry)) {
         return false;
       }
     }
-    return true;
+    List<Branch> branches = held.branchesAt(ordinal);
+    return entries.size() == 1
+        || (entries.size() <= branches.size()
+            && branches.stream().allMatch(branch -> prefixes(branch, entries) <= 1));
+  }
+
+  private static long prefixes(Branch branch, List<Entry> entries) {
+    return entries.stream().filter(e -> e.size() == 0 || branch.holds(e.size(), e.root())).count();
   }
 }
