@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.LongConsumer;
 import muster.cli.table.Table.Row;
 import muster.cli.write.Spool;
@@ -23,6 +24,7 @@ final class CheckedRows {
   private static final int MAX_SET_ROWS = 5_000_000;
 
   private static final int MAX_PROBLEMS = 10;
+  private static final int FEW_ROWS = 10;
 
   private final Table table;
   private final RowMapping mapping;
@@ -32,6 +34,9 @@ final class CheckedRows {
   private Fingerprint fingerprint = Fingerprint.NONE;
   private BigInteger total = BigInteger.ZERO;
   private long skipped;
+
+  /** What is wrong with the row last read, if no other follows it. */
+  private @Nullable String ifLast;
 
   private record SetRow(long keyHash, long timeMillis, long offset, long number) {}
 
@@ -52,6 +57,9 @@ final class CheckedRows {
       counted.accept(spool.count());
     }
 
+    if (ifLast != null && problems.isEmpty()) {
+      problems.add(ifLast);
+    }
     // A unit's latest record for a key is the one appended last, so the latest must come last.
     setRows.sort((a, b) -> Long.compare(a.timeMillis, b.timeMillis));
     for (int from = 0, to = 1; to <= setRows.size(); to++) {
@@ -114,11 +122,24 @@ final class CheckedRows {
     fingerprint = fingerprint.with(record, row.json());
     long offset = spool.add(record);
     if (record.op() == Op.ADD) {
-      total = total.add(new BigInteger(record.valueText()));
+      BigInteger amount = new BigInteger(record.valueText());
+      ifLast =
+          looksLikeTotal(record.key(), amount)
+              ? "%s %d: \"%s\" is the sum of the rows above; remove it if it is a total, or else move it up"
+                  .formatted(table.rowNoun(), row.number(), record.key())
+              : null;
+      total = total.add(amount);
     } else if (record.op() == Op.SET) {
       long keyHash = Hash.of(record.key().getBytes(UTF_8)).w0();
       setRows.add(new SetRow(keyHash, record.timeMillis(), offset, row.number()));
     }
+  }
+
+  /** In a short file a row may equal the rest by chance, so there it must also say so. */
+  private boolean looksLikeTotal(String key, BigInteger amount) {
+    return amount.equals(total)
+        && amount.signum() != 0
+        && (spool.count() > FEW_ROWS || key.toLowerCase(Locale.ROOT).contains("total"));
   }
 
   private void findRepeatedKeys(List<SetRow> ofOneTime) throws IOException {

@@ -74,6 +74,8 @@ class ImportTest {
           depot,n~,1            | --op log           | line 2: the key (depot) is blank
           depot,n~A,"1~B,2      | --op log           | line 2: a quote is opened and never closed
           depot,n~A,1~Total     | --op log           | line 3: it has 1 cells
+          depot,n~A,1~B,2~TOTAL,3 | --op add --value n | line 4: "TOTAL" is the sum of the rows above
+          depot,n~A,1~B,1~C,1~D,1~E,1~F,1~G,1~H,1~I,1~J,1~Jamma,10 | --op add --value n | line 12: "Jamma" is the sum
           depot,n~A,1~A,2       | --op set           | line 3: the key "A" is repeated from line 2
           depot,t,n~A,2027-01-02,1~B,2027-01-02,1~A,2027-01-01,1~A,2027-01-02,2 | --op set --time t | line 5: the key "A" is repeated from line 2
           depot,t~A,01/02/2027  | --op log --time t  | line 2: t is ambiguous
