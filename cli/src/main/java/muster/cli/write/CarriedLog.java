@@ -2,8 +2,10 @@ package muster.cli.write;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -28,12 +30,21 @@ final class CarriedLog {
     this.from = from;
   }
 
-  /** A record that supersedes another of these is made to name the other's copy. */
+  /**
+   * A record that supersedes another of these is made to name the other's copy. A retry of one that
+   * stands is left out, since a request id is known only within its own log.
+   */
   void copyTo(Spool spool, long newUnit) throws IOException {
     Map<RecordId, RecordId> superseded = new HashMap<>();
+    Set<String> standing = new HashSet<>();
+    visit(outbox.keptFrom(), from, (record, _) -> standing.add(record.requestId()));
+    standing.remove("");
     forEach((record, _) -> record.supersedes().forEach(id -> superseded.put(id, id)));
     Peaks[] copied = {Peaks.EMPTY};
     forEach((record, logAfter) -> {
+      if (standing.contains(record.requestId())) {
+        return;
+      }
       FieldRecord copy = renamed(record, superseded);
       spool.add(copy);
       copied[0] = copied[0].append(copy.leafHash());
@@ -45,12 +56,18 @@ final class CarriedLog {
 
   private void forEach(Visitor visitor) throws IOException {
     long end = outbox.queued().size();
-    for (long position = from; position < end; ) {
-      Stretch stretch = outbox.read(position, end, READ_BYTES);
-      if (stretch == null) {
-        throw new IOException(
-            "The old outbox is damaged at position " + position + ". Nothing was written.");
-      }
+    long reached = visit(from, end, visitor);
+    if (reached < end) {
+      throw new IOException(
+          "The old outbox is damaged at position " + reached + ". Nothing was written.");
+    }
+  }
+
+  /** Returns how far the outbox could be read. A unit that was once restored has a hole in it. */
+  private long visit(long start, long end, Visitor visitor) throws IOException {
+    long position = start;
+    for (Stretch stretch;
+        position < end && (stretch = outbox.read(position, end, READ_BYTES)) != null; ) {
       Peaks log = stretch.before();
       for (FieldRecord record : stretch.records()) {
         log = log.append(record.leafHash());
@@ -58,6 +75,7 @@ final class CarriedLog {
       }
       position = log.size();
     }
+    return position;
   }
 
   private static FieldRecord renamed(FieldRecord record, Map<RecordId, RecordId> names) {

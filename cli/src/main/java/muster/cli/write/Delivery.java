@@ -32,6 +32,10 @@ public final class Delivery {
     return courier.await(from, to, wait);
   }
 
+  Duration patience() {
+    return wait;
+  }
+
   /** Queues a few records, all or none, and waits for them to be saved. */
   public Sent deliver(Path unitFolder, List<FieldRecord> records, Output output)
       throws IOException {

@@ -3,6 +3,7 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.unit.UnitStatus;
 import picocli.CommandLine.Command;
@@ -24,6 +25,13 @@ public final class FlushCommand implements Callable<Integer> {
       UnitStatus before = UnitStatus.stored(courier.folder());
       if (courier.outlet() instanceof Outlet.Local local && before.unsaved() == 0) {
         local.unit().awaitHubs();
+        if (!local.unit().awaitGivenBack(delivery.patience())) {
+          String trouble = local.unit().status().trouble();
+          output.progress(
+              "NOT DONE: since a forced change, the hub lacks records that were saved. "
+                  + (trouble == null ? "Run `muster flush` again." : "Last trouble: " + trouble));
+          return Exit.NOT_YET;
+        }
       }
       return delivery.await(courier, before.saved(), before.queued()).print(output);
     }

@@ -176,6 +176,43 @@ class ExportIngestTest {
   }
 
   @Test
+  void aFlushGivesBackWhatWasSavedAfterTheLastExport() throws Exception {
+    write("u0", 3, 1, 2, 3);
+    Path backup = export("h0", "backup");
+    site.start("h1");
+    site.add("u0", "60s", 10).exitedWith(0);
+    site.stop("h0", "h1");
+    Path hubs = site.csv(List.of("h3", "h4"));
+    site.sign("add", hubs, "--retire", "h0,h1,h2", "--force", "--seen", backup).exitedWith(0);
+    for (String node : List.of("h3", "h4", "u0")) {
+      muster("join", site.dir(node), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start("h3", "h4");
+    ingest("h3", backup).exitedWith(0);
+    assertThat(site.total("h3")).isEqualTo(6);
+
+    muster("flush", site.dir("u0"), "--via", "h3", "--wait", "60s").exitedWith(0);
+
+    assertThat(site.total("h3")).isEqualTo(16);
+  }
+
+  @Test
+  void aRetryOfARecordThatStandsIsNotCarried() throws Exception {
+    site.start("h1");
+    String waybill = "{'kind':'supply','key':'water','op':'add','value':7,'id':'w-1'}";
+    site.append("u0", "60s", waybill, waybill).exitedWith(0);
+    site.add("u0", "60s", 100).exitedWith(0);
+    site.sign("revoke", "u0", "--keep", 1, "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("new", 0).exitedWith(0);
+
+    muster("carry", site.dir("u0"), site.dir("new"), "--wait", "60s").exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(107);
+  }
+
+  @Test
   void aSuccessorCarriesOnWhatTheCutOffExcludesAndNothingCountsTwice() throws Exception {
     site.start("h1");
     site.add("u0", "60s", 1, 10).exitedWith(0);

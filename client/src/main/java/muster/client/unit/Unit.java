@@ -149,6 +149,11 @@ public final class Unit implements Closeable {
     driver.await(node -> !node.isBehind(), MOVE_UP_WAIT);
   }
 
+  /** Waits until the hub has the saved records that a forced change lost, and says if it does. */
+  public boolean awaitGivenBack(Duration timeout) throws IOException {
+    return driver.await(node -> !node.owesRecords(), timeout);
+  }
+
   /** Waits until all that has been appended is saved, or the time is up. */
   public Progress flush(Duration timeout) throws IOException {
     return awaitSaved(outbox.appended().size(), timeout);

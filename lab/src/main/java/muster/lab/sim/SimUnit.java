@@ -31,7 +31,7 @@ final class SimUnit extends Machine {
 
   final long id;
   private final SigningKey key;
-  private final long keptBytes;
+  private long keptBytes;
   private final Map<Long, Connection> links = new HashMap<>();
 
   /** What was sent on links that are still being dialled. */
@@ -70,6 +70,11 @@ final class SimUnit extends Machine {
     disk = backup.afterPowerCut();
     queued = null;
     world.truth.copied(id);
+  }
+
+  /** Takes effect at the next start. */
+  void setKeptBytes(long bytes) {
+    keptBytes = bytes;
   }
 
   void start() {

@@ -66,6 +66,23 @@ class RetirementTest {
   }
 
   @Test
+  void aUnitWithNothingNewGivesBackWhatAForcedChangeLost() {
+    Stage stage = new Stage(4, 1, 0);
+    SimUnit unit = stage.unit(0);
+    unit.cutPower();
+    unit.setKeptBytes(1 << 20);
+    unit.start();
+    stage.isolate(unit, 0, 1);
+    stage.add(unit, 7);
+    stage.awaitSaved(unit);
+    forceOutHubsZeroAndOne(stage);
+
+    stage.isolate(unit, 2, 3);
+
+    stage.until(() -> stage.held(3, unit) == 1);
+  }
+
+  @Test
   void hubsThatAreForcedInWaitForWhatTheAuthorityExpects() {
     Stage stage = new Stage(3, 1, 0);
     SimUnit unit = stage.unit(0);

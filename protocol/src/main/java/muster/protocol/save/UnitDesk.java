@@ -208,6 +208,9 @@ public final class UnitDesk {
     bundler.heartbeat(run.head());
     if (ledger.hasWritten(entry)) {
       acknowledge(session, entry);
+    } else if (!wantsReceipts && ledger.roster().lastForcedEpoch() > 0) {
+      // A forced change may have left the unit with the only copy of records that were saved.
+      askToFill(session, entry.size());
     }
     if (wantsReceipts && entry.size() > 0) {
       session.savedSize = Math.min(session.savedSize, entry.size() - 1);
@@ -256,10 +259,16 @@ public final class UnitDesk {
     } else if (wantsReceipts) {
       bundler.ask(session, entry);
     }
-    if (outcome == Outcome.GAP && turn.millis() - session.fillAtMillis > FILL_EVERY_MILLIS) {
+    if (outcome == Outcome.GAP) {
+      askToFill(session, run.start());
+    }
+  }
+
+  private void askToFill(Session session, long to) {
+    if (turn.millis() - session.fillAtMillis > FILL_EVERY_MILLIS) {
       session.fillAtMillis = turn.millis();
       long held = ledger.writtenSize(session.unit);
-      session.send(new HubMessage.Fill(held < run.start() ? held : 0, run.start()));
+      session.send(new HubMessage.Fill(held < to ? held : 0, to));
     }
   }
 

@@ -57,6 +57,10 @@ public final class UnitNode {
   private boolean everWelcomed;
   private long links;
   private long accepted;
+
+  /** While the hub in use lacks saved records after a forced change, where those end. */
+  private long owedUpTo;
+
   private Hash savedRoot;
   private Copies copies;
   private @Nullable Progress reported;
@@ -139,6 +143,11 @@ public final class UnitNode {
   /** Whether a hub has shown a longer log of this unit, whose receipts are still awaited. */
   public boolean isBehind() {
     return ahead != null;
+  }
+
+  /** Whether the hub has yet to get saved records that a forced change may have lost. */
+  public boolean owesRecords() {
+    return owedUpTo > 0;
   }
 
   /** Whether a hub has said where the unit's log ends, or every hub has failed to. */
@@ -235,6 +244,8 @@ public final class UnitNode {
   private void fill(Session session, Fill fill) {
     session.fill(fill);
     if (fill.from() < log.keptFrom() && roster().lastForcedEpoch() > 0) {
+      // What the hub accepts beyond that gap settles nothing.
+      owedUpTo = Long.MAX_VALUE;
       refusal =
           session.hub.name()
               + " lacks earlier records that this unit no longer keeps; if the forced change of"
@@ -262,6 +273,7 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
+    owedUpTo = roster().lastForcedEpoch() > 0 && heldSize < log.saved() ? log.saved() : 0;
     backlog.connected();
     Peaks queued = log.queued();
     Peaks tip = tipAhead(welcome.ahead(), queued);
@@ -303,6 +315,7 @@ public final class UnitNode {
     if (size <= session.sent()) {
       session.window.answered(size, now.millis());
       accepted = Math.max(accepted, size);
+      owedUpTo = size < owedUpTo ? owedUpTo : 0;
     }
   }
 
