@@ -42,3 +42,15 @@ So the new key stays, and the typing goes. `muster carry` copies the old outbox 
 refuses unless the old unit is revoked, the new one has its name (after which no command moves the
 cut-off), and the new log is empty. The last makes a repeat harmless, and lets it work out the copies' ids
 beforehand, so that a correction goes on superseding what it corrected.
+
+We looked again for a way to keep the key, and it is a true dilemma. The records from `k` on are signed at their positions, and
+some hub may hold them. Either they may yet count, and cannot be written again, or someone with the right to say so gives them
+up. Forking at `j` for new records only would unblock the unit, but leaves `[k, end)` unsaved for good and needs an outbox with
+two branches. Enrolling the same key again saves one `keygen`, and lets a slip readmit a stolen device.
+
+## What an idle unit still has
+
+Walking the runbook for a cluster with no hub left showed a loss that need not be one. A unit had saved two records after the
+last export and still kept them, `flush` said "no records to send", and the total stayed short until the unit next wrote. Hubs
+asked for a gap's records only on a write. After a forced change they now ask on a heartbeat too, and `flush` waits for that.
+Without a forced change they do not ask, since peers have those records and the unit's link is the thin one.

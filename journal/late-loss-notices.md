@@ -34,6 +34,15 @@ notices of the inventory that it is shown, before it signs anything for that pee
 One case stays undecidable, and is settled for safety: two losses, each followed by a recovery that never
 heard of the other. That needs two sets of `R` hubs with no common member. It costs one more recovery.
 
+That recovery could stall: with `b` = 0 and `f` other hubs lost, each waited for the others, although the disk in
+doubt held everything. Making every recovery meet the one before would take `W - 1` peers in place of `R`, which is 14
+and not 7 at 20 hubs, and so stall far more often. Instead a disk that is only in doubt also recovers once it holds
+all that every other hub has, lost or not. An empty disk never does, so empty disks still cannot vouch for each other.
+
+We had called that rule safe within the budget, and as first stated it is not. Hub A shows an empty disk and then recovers
+from B; B is wiped and shows an empty disk too; and the record is on A. So each inventory must list every notice that we know,
+which puts them all after the last loss.
+
 ## Options for the twins
 
 Stopping both is simple, but a stray copy would then take a good hub out until someone restarts it. Exiting
@@ -42,5 +51,8 @@ would have systemd restart the copy, at two notices a turn. Backing off only mak
 A notice's nonce now names the run that signed it and the run whose word caused it. A run that is named has
 a living twin, since its boot number is random. It answers once, and recovers. If it has already been lost
 in this run, it stands down instead: it signs nothing more and drops its links. Its receipts never list
-the other's notice, so the other's recovery covers them, as it would those of a lost disk. Both may stand
-down if they name each other at once, which costs a restart.
+the other's notice, so the other's recovery covers them, as it would those of a lost disk.
+
+Two copies that were both lost already, and named each other at once, both stood down: 8 of 8 scripted runs. Now only the
+one with the higher boot number does, and the other answers once more. The stray copy wins half the time, since nothing that
+either can sign shows which is the stray.
