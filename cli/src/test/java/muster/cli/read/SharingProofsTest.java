@@ -265,6 +265,19 @@ class SharingProofsTest {
   }
 
   @Test
+  void aPastFrontierThatTheHubProvedItselfNeedsNoNewProof() throws Exception {
+    Reading then = read(ReadOptions.RECENT);
+    publish(after);
+    pass(31_000, 31_000);
+
+    Reading past = read(ReadOptions.RECENT.at(before.holdings().frontier()).withProof());
+    assertThat(past.status()).isEqualTo(Reading.HISTORICAL);
+    assertThat(past.results()).isEmpty();
+    assertThat(past.evidence().proofHash()).isEqualTo(then.evidence().proofHash());
+    assertThat(check(past)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  @Test
   void aFrontierThatTheHubLacksIsNamedByItsMissingRanges() throws Exception {
     Reading reading = read(ReadOptions.RECENT.at(after.holdings().frontier()));
 

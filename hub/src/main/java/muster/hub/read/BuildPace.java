@@ -2,15 +2,23 @@ package muster.hub.read;
 
 import java.util.Arrays;
 
-/** How long ordinary reads share a proof, so that building takes about a hundredth of a core. */
+/**
+ * How often proofs are built: ordinary reads take about a hundredth of a core, and all reads
+ * together half of one.
+ */
 final class BuildPace {
   static final long MIN_MILLIS = 20;
   static final long MAX_MILLIS = 1000;
   private static final int BUILDS_PER_INTERVAL = 100;
 
+  /** This many in a row need no rest, so that a fresh reader seldom waits for another's. */
+  private static final int BURST_BUILDS = 4;
+
   private final long[] recentNanos = new long[4];
   private int next;
   private volatile long costNanos;
+  private long unrestedBuilds;
+  private long restedAtNanos = System.nanoTime();
 
   /**
    * Goes by the quickest recent build: a slow one was cold code or a pause, not the proof's cost.
@@ -19,10 +27,15 @@ final class BuildPace {
     recentNanos[next] = tookNanos;
     next = (next + 1) % recentNanos.length;
     costNanos = Arrays.stream(recentNanos).min().orElseThrow();
+    unrestedBuilds++;
   }
 
-  long costNanos() {
-    return costNanos;
+  /** How long the builder must now rest, to have worked no more than half of the time. */
+  long takeRestNanos(long nowNanos) {
+    long burstNanos = 2 * BURST_BUILDS * costNanos;
+    restedAtNanos = Math.max(restedAtNanos, nowNanos - burstNanos) + 2 * unrestedBuilds * costNanos;
+    unrestedBuilds = 0;
+    return restedAtNanos - nowNanos;
   }
 
   long intervalMillis() {

@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * reads.
  */
 final class ProofDesk implements AutoCloseable {
-  private static final long REST_NANOS = 2_000_000;
+  private static final long REST_NANOS = 1_000_000;
+  private static final long QUIET_MILLIS = 2 * BuildPace.MAX_MILLIS;
 
   private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
 
@@ -129,7 +131,6 @@ final class ProofDesk implements AutoCloseable {
     while (!closed) {
       bell.acquireUninterruptibly();
       bell.drainPermits();
-      long builtBefore = built.get();
       // Taken before the view, so that the proof is no older than any read that waits for it.
       CompletableFuture<SharedProof> ordered = order.getAndSet(null);
       try {
@@ -145,8 +146,7 @@ final class ProofDesk implements AutoCloseable {
         }
       }
       // Views come a thousand times a second, and most change nothing for those who wait.
-      long buildingNanos = (built.get() - builtBefore) * pace.costNanos();
-      LockSupport.parkNanos(Math.max(REST_NANOS, buildingNanos));
+      LockSupport.parkNanos(Math.max(REST_NANOS, pace.takeRestNanos(System.nanoTime())));
     }
   }
 
@@ -156,6 +156,10 @@ final class ProofDesk implements AutoCloseable {
       return;
     }
     HubView view = state.view();
+    Waiter first = waiters.peek();
+    if (first != null) {
+      Prover.prepare(view, first.need.since());
+    }
     Need easiest = null;
     for (Waiter waiter : waiters) {
       Need need = waiter.need;
@@ -195,7 +199,7 @@ final class ProofDesk implements AutoCloseable {
     long maxAgeMillis = view.roster().maxAgeMillis();
     Claim claim =
         challenge == null
-            ? Prover.prove(view, start, maxAgeMillis)
+            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
             : Prover.prove(view, start, maxAgeMillis, challenge);
     SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
@@ -204,6 +208,15 @@ final class ProofDesk implements AutoCloseable {
       latest = proof;
     }
     return proof;
+  }
+
+  /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
+  private long[] floor(HubView view, Moment now) {
+    SharedProof last = latest;
+    List<Need> needs = waiters.stream().map(Waiter::need).toList();
+    return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)
+        ? view.holdings().sizes()
+        : Floor.of(view, now, last.frontier(), needs);
   }
 
   /** Returns once no build is reading the replica. */

@@ -52,6 +52,9 @@ final class ProofPicker {
   private final BoundedCache<Hash, SharedProof> pastByRoot =
       new BoundedCache<>(8 << 20, SharedProof::heldBytes);
 
+  /** By state root, proofs that were cited. Most frontiers that callers name are from these. */
+  private final BoundedCache<Hash, SharedProof.Name> namesByRoot = new BoundedCache<>(256);
+
   /** One past proof is built at a time. It also guards {@link #lastIndexed}. */
   private final Semaphore pastBuilds = new Semaphore(1, true);
 
@@ -124,6 +127,7 @@ final class ProofPicker {
   /** Keeps a proof for as long as there is room. {@code morePages} says that a cursor names it. */
   void keep(SharedProof proof, boolean morePages) {
     (morePages ? paged : cited).put(proof.name(), proof);
+    namesByRoot.put(proof.frontier().root(), proof.name());
   }
 
   /**
@@ -163,6 +167,12 @@ final class ProofPicker {
     if (known != null) {
       return known;
     }
+    SharedProof.Name name = namesByRoot.get(frontier.root());
+    SharedProof earlier = name == null ? null : kept(name, state);
+    if (earlier != null) {
+      Moment now = clock.get();
+      return keepPast(Prover.recall(state.view(), earlier.claim(), now), state, now);
+    }
     pastBuilds.acquire();
     try {
       known = unlessWithdrawn(pastByRoot.get(frontier.root()), state);
@@ -179,18 +189,17 @@ final class ProofPicker {
         throw new Lacking(frontier.root(), missing);
       }
       Moment now = clock.get();
-      var proof =
-          new SharedProof(
-              Prover.proveAt(state.view(), frontier, now),
-              state.era(),
-              now,
-              SharedProof.Choice.NAMED);
-      pastByRoot.put(frontier.root(), proof);
-      return proof;
+      return keepPast(Prover.proveAt(state.view(), frontier, now), state, now);
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest(
           "That is no frontier of this cluster: " + e.getMessage() + ". Take it from a proof.");
     }
+  }
+
+  private SharedProof keepPast(Claim claim, Published state, Moment now) {
+    var proof = new SharedProof(claim, state.era(), now, SharedProof.Choice.NAMED);
+    pastByRoot.put(proof.frontier().root(), proof);
+    return proof;
   }
 
   private static @Nullable SharedProof unlessWithdrawn(

@@ -54,6 +54,9 @@ record Forest(Pages pages, RecordReader reader) {
     Tree tree = before.append(write.leaves(), address);
     lineage.reached().put(tree.size(), root);
     Seal seal = write.seal().unpack(write.unit(), tree.size(), root);
+    if (seal.tail().isEmpty()) {
+      lineage.heads().put(seal.head());
+    }
     StoredBranch[] after = log.toArray(new StoredBranch[grows ? log.size() : log.size() + 1]);
     after[write.branch()] = new StoredBranch(lineage, tree, root, seal);
     return List.of(after);

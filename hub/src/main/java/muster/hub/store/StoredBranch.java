@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
 import muster.proof.log.Seal;
 import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
@@ -24,9 +25,18 @@ record StoredBranch(Lineage lineage, Tree tree, Hash root, Seal seal) implements
       long forkAt,
       RecordReader reader,
       RecentRoots reached,
-      RecentRoots asked) {
+      RecentRoots asked,
+      RecentHeads heads) {
     Lineage(long unit, int id, int parent, long forkAt, RecordReader reader) {
-      this(unit, id, parent, forkAt, reader, new RecentRoots(64), new RecentRoots(16));
+      this(
+          unit,
+          id,
+          parent,
+          forkAt,
+          reader,
+          new RecentRoots(64),
+          new RecentRoots(16),
+          new RecentHeads());
     }
   }
 
@@ -80,6 +90,12 @@ record StoredBranch(Lineage lineage, Tree tree, Hash root, Seal seal) implements
       lineage.asked().put(size, found);
     }
     return found;
+  }
+
+  @Override
+  public Seal sealFrom(long size) {
+    Head head = size < tree.size() ? lineage.heads().from(Math.max(1, size), this) : null;
+    return head == null ? seal : Seal.of(head);
   }
 
   @Override

@@ -105,7 +105,10 @@ final class Judge {
     }
     Moment now = hub.now();
     long maxAgeMillis = view.roster().maxAgeMillis();
-    Claim claim = Prover.prove(view, now, maxAgeMillis);
+    // Every other proof leaves out all that it may.
+    long[] floor =
+        proved.size() % 2 == 0 ? view.holdings().sizes() : new long[view.holdings().count()];
+    Claim claim = Prover.proveOver(view, now, maxAgeMillis, floor);
     boolean complete = claim.completeAt(now, maxAgeMillis, view);
     world.marks.reach(complete ? "a complete read" : "a provisional read");
     Frontier frontier = claim.proof().frontier();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -24,6 +25,7 @@ import muster.proof.tree.Peaks;
 final class Completeness {
   private static final int MAX_ROSTERS = 16;
   private static final int MAX_HEADS = 1 << 15;
+  private static final int MIN_SPREAD_HEADS = 64;
 
   /**
    * The rosters of a proof that passed.
@@ -60,12 +62,9 @@ final class Completeness {
       branches.add(carried.getLast().at(log.entry().size()));
     }
     Roster roster = Roster.governing(branches, proof.frontier());
-    for (Log log : proof.logs()) {
-      Head head = log.head();
-      if (log.entry().unit() != UnitId.ROSTER && head != null) {
-        requireSigned(head, roster);
-      }
-    }
+    requireSigned(
+        proof.logs().stream().skip(branchCount).map(Log::head).filter(Objects::nonNull).toList(),
+        roster);
     requireNoEntryIsAPrefix(proof);
     boolean forked = Roster.choose(branches) == null;
     return new Rosters(
@@ -82,16 +81,23 @@ final class Completeness {
     if (head == null || !(carried.equals(log.entry()) || carried.equals(head.entry()))) {
       throw new MalformedException("the roster's records are not the frontier's");
     }
-    requireSigned(head, rosters.get(cluster, () -> Roster.of(records.subList(0, 1))));
+    requireSigned(List.of(head), rosters.get(cluster, () -> Roster.of(records.subList(0, 1))));
     return rosters.get(carried.root(), () -> Roster.of(records));
   }
 
-  private void requireSigned(Head head, Roster roster) {
-    VerifyingKey key = Objects.requireNonNull(roster.keyOf(head.unit()));
-    if (!heads.get(new Signed(head, key), () -> head.verifies(cluster, key))) {
+  /** Signatures are two thirds of a check's work, so they are spread over the cores. */
+  private void requireSigned(List<Head> all, Roster roster) {
+    Stream<Head> each = all.size() < MIN_SPREAD_HEADS ? all.stream() : all.parallelStream();
+    Head forged = each.filter(head -> !isSigned(head, roster)).findFirst().orElse(null);
+    if (forged != null) {
       throw new MalformedException(
-          "the entry of " + nameOf(head.unit(), roster) + " is not a prefix of a signed head");
+          "the entry of " + nameOf(forged.unit(), roster) + " is not a prefix of a signed head");
     }
+  }
+
+  private boolean isSigned(Head head, Roster roster) {
+    VerifyingKey key = Objects.requireNonNull(roster.keyOf(head.unit()));
+    return heads.get(new Signed(head, key), () -> head.verifies(cluster, key));
   }
 
   private static void requireNoEntryIsAPrefix(ProofContents proof) {

@@ -14,12 +14,17 @@ final class Cuts {
    * @param deltas for each witness, how far it is below each entry
    * @param listed sizes that are of interest though no witness has them
    */
-  static long[] of(int entry, long size, List<long[]> deltas, List<Long> listed) {
-    long[] cuts = new long[deltas.size() + listed.size()];
+  static long[] of(int entry, long size, long[][] deltas, List<Long> listed) {
+    long[] cuts = new long[deltas.length + listed.size()];
     int count = 0;
+    // Most witnesses are a little below, and alike, so those repeats are dropped before sorting.
+    long smallSeen = 1;
     for (long[] below : deltas) {
-      if (below[entry] > 0 && below[entry] < size) {
-        cuts[count++] = size - below[entry];
+      long delta = below[entry];
+      long bit = delta < Long.SIZE ? 1L << delta : 0;
+      if ((smallSeen & bit) == 0 && delta < size) {
+        smallSeen |= bit;
+        cuts[count++] = size - delta;
       }
     }
     for (long cut : listed) {

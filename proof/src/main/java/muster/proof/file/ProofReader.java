@@ -35,11 +35,15 @@ final class ProofReader {
   private record Outline(long unit, long size, @Nullable HeadFields head, List<Long> listedCuts) {}
 
   /** A witness whose frontier is not yet known. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Offer(
-      Inventory inventory, List<Entry> beyond, long echoedCounter, List<Hash> echoPath) {}
+      Inventory inventory,
+      long[] below,
+      List<Entry> beyond,
+      long echoedCounter,
+      List<Hash> echoPath) {}
 
   private final Decoder in;
-  private final List<long[]> deltas = new ArrayList<>();
   private long previousUnit;
   private int previousHub = -1;
 
@@ -65,17 +69,16 @@ final class ProofReader {
         in.list(
             Math.min(Roster.MAX_HUBS, maxWitnesses), _ -> offer(outlines.size(), anchor != null));
 
+    long[][] deltas = offers.stream().map(Offer::below).toArray(long[][]::new);
     List<Log> logs = new ArrayList<>(outlines.size());
     for (Outline outline : outlines) {
-      logs.add(fold(logs.size(), outline));
+      logs.add(fold(logs.size(), outline, deltas));
     }
     List<Entry> entries = logs.stream().map(Log::entry).toList();
     Frontier frontier = Frontier.of(entries);
     MalformedException.require(frontier.entries().equals(entries), "the entries are out of order");
-    List<Testimony> testimonies = new ArrayList<>();
-    for (int i = 0; i < offers.size(); i++) {
-      testimonies.add(testimony(offers.get(i), deltas.get(i), logs, standings));
-    }
+    List<Testimony> testimonies =
+        offers.stream().map(offer -> testimony(offer, logs, standings)).toList();
     return new ProofContents(cluster, branches, frontier, logs, testimonies, anchor);
   }
 
@@ -97,14 +100,13 @@ final class ProofReader {
     previousHub = inventory.hub();
     long[] below = Deltas.read(in, entryCount);
     MalformedException.require(below.length == entryCount, "a witness leaves out entries");
-    deltas.add(below);
     List<Entry> beyond = in.list(Frontier.MAX_ENTRIES, Entry::read);
     return anchored
-        ? new Offer(inventory, beyond, in.i64(), in.list(MAX_ECHO_PATH, Hash::read))
-        : new Offer(inventory, beyond, 0, List.of());
+        ? new Offer(inventory, below, beyond, in.i64(), in.list(MAX_ECHO_PATH, Hash::read))
+        : new Offer(inventory, below, beyond, 0, List.of());
   }
 
-  private Log fold(int index, Outline outline) {
+  private Log fold(int index, Outline outline, long[][] deltas) {
     long unit = outline.unit();
     Map<Long, Entry> prefixes = new HashMap<>();
     prefixes.put(0L, Entry.empty(unit));
@@ -139,12 +141,12 @@ final class ProofReader {
     return peaks.extend(toSize, Tiles.read(in, peaks.size(), toSize));
   }
 
-  private static Testimony testimony(
-      Offer offer, long[] below, List<Log> logs, Map<Hash, Standing> standings) {
+  private static Testimony testimony(Offer offer, List<Log> logs, Map<Hash, Standing> standings) {
     Standing standing = standings.get(offer.inventory().standing());
     if (standing == null) {
       throw new MalformedException("a witness's standing is missing");
     }
+    long[] below = offer.below();
     List<Entry> entries = new ArrayList<>(below.length + offer.beyond().size());
     for (int i = 0; i < below.length; i++) {
       Log log = logs.get(i);

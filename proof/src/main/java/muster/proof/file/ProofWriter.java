@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Deltas;
@@ -28,14 +30,24 @@ import org.jspecify.annotations.Nullable;
 public final class ProofWriter {
   private final List<ProvedLog> logs;
   private final Frontier frontier;
-  private final List<List<Entry>> knownPrefixes;
+  private final Entry[] entries;
+
+  /** The deltas of a witness that has no prefix of any entry. */
+  private final long[] noPrefixes;
+
+  /** By entry: the prefixes that witnesses have been found to list. */
+  private final @Nullable Known[] known;
+
   private final Encoder out;
-  private final List<long[]> deltas = new ArrayList<>();
+
+  private record Known(Entry prefix, @Nullable Known next) {}
 
   private ProofWriter(List<ProvedLog> unsorted) {
     logs = unsorted.stream().sorted(Comparator.comparing(ProvedLog::entry)).toList();
-    frontier = Frontier.of(logs.stream().map(ProvedLog::entry).toList());
-    knownPrefixes = Stream.<List<Entry>>generate(ArrayList::new).limit(logs.size()).toList();
+    entries = logs.stream().map(ProvedLog::entry).toArray(Entry[]::new);
+    frontier = Frontier.of(Arrays.asList(entries));
+    noPrefixes = Arrays.stream(entries).mapToLong(entry -> entry.size() + 1).toArray();
+    known = new Known[entries.length];
     out = new Encoder(4096 + 448 * logs.size());
   }
 
@@ -58,9 +70,9 @@ public final class ProofWriter {
     out.list(branches, (branch, to) -> to.list(branch, FieldRecord::write));
     List<List<Long>> listedCuts = writer.writeEntries(cutOffs(branches));
     out.optional(anchor, Anchor::write);
-    writer.writeWitnesses(witnesses, anchor != null);
+    long[][] deltas = writer.writeWitnesses(witnesses, anchor != null);
     for (int i = 0; i < listedCuts.size(); i++) {
-      writer.writeTiles(i, listedCuts.get(i));
+      writer.writeTiles(i, deltas, listedCuts.get(i));
     }
     return new Proof(out.toByteArray(), writer.frontier);
   }
@@ -110,13 +122,22 @@ public final class ProofWriter {
   /** Writes each entry but for its root, and returns the cuts that it lists for each. */
   private List<List<Long>> writeEntries(Map<Long, List<Entry>> cutOffs) {
     List<List<Long>> listedCuts = new ArrayList<>(logs.size());
+    Set<Long> forkedOrCut = new HashSet<>(cutOffs.keySet());
+    for (int i = 1; i < entries.length; i++) {
+      if (entries[i].unit() == entries[i - 1].unit()) {
+        forkedOrCut.add(entries[i].unit());
+      }
+    }
     out.varint(logs.size());
     long previousUnit = 0;
     for (ProvedLog log : logs) {
       Entry entry = log.entry();
       out.varint(entry.unit() - previousUnit).varint(entry.size());
       previousUnit = entry.unit();
-      List<Long> listed = listedCuts(entry, cutOffs.getOrDefault(entry.unit(), List.of()));
+      List<Long> listed =
+          forkedOrCut.contains(entry.unit())
+              ? listedCuts(entry, cutOffs.getOrDefault(entry.unit(), List.of()))
+              : List.of();
       listedCuts.add(listed);
       if (entry.size() > 0) {
         Head head = Objects.requireNonNull(log.seal()).head();
@@ -129,11 +150,7 @@ public final class ProofWriter {
 
   /** A checker must see that no shorter branch is a prefix, and whether a cut-off is one. */
   private List<Long> listedCuts(Entry entry, List<Entry> cutOffs) {
-    List<Entry> siblings = frontier.entriesOf(entry.unit());
-    if (siblings.size() == 1 && cutOffs.isEmpty()) {
-      return List.of();
-    }
-    return Stream.concat(siblings.stream(), cutOffs.stream())
+    return Stream.concat(frontier.entriesOf(entry.unit()).stream(), cutOffs.stream())
         .map(Entry::size)
         .filter(size -> size > 0 && size < entry.size())
         .distinct()
@@ -141,22 +158,25 @@ public final class ProofWriter {
         .toList();
   }
 
-  private void writeWitnesses(List<Witness> unsorted, boolean anchored) {
+  /** Returns how far each is below each entry. */
+  private long[][] writeWitnesses(List<Witness> unsorted, boolean anchored) {
     List<Witness> witnesses =
         unsorted.stream().sorted(Comparator.comparingInt(w -> w.inventory().hub())).toList();
     out.list(witnesses.stream().map(Witness::standing).distinct().toList(), Standing::write);
     out.varint(witnesses.size());
-    for (Witness witness : witnesses) {
+    long[][] deltas = new long[witnesses.size()][];
+    for (int i = 0; i < deltas.length; i++) {
+      Witness witness = witnesses.get(i);
       witness.inventory().write(out);
       List<Entry> beyond = new ArrayList<>();
-      long[] below = deltasOf(witness.frontier(), beyond);
-      deltas.add(below);
-      Deltas.write(out, below);
+      deltas[i] = deltasOf(witness.frontier(), beyond);
+      Deltas.write(out, deltas[i]);
       out.list(beyond, Entry::write);
       if (anchored) {
         out.i64(witness.echoedCounter()).list(witness.echoPath(), Hash::write);
       }
     }
+    return deltas;
   }
 
   /**
@@ -164,13 +184,11 @@ public final class ProofWriter {
    * prefix of it. Entries that find no place go to {@code beyond}.
    */
   private long[] deltasOf(Frontier witnessed, List<Entry> beyond) {
-    List<Entry> entries = frontier.entries();
-    long[] below = new long[entries.size()];
-    Arrays.setAll(below, i -> entries.get(i).size() + 1);
+    long[] below = noPrefixes.clone();
     int first = 0;
-    for (Entry entry : witnessed.entries()) {
+    for (Entry entry : witnessed.entries().toArray(new Entry[0])) {
       while (first < below.length
-          && Long.compareUnsigned(entries.get(first).unit(), entry.unit()) < 0) {
+          && Long.compareUnsigned(entries[first].unit(), entry.unit()) < 0) {
         first++;
       }
       if (!place(entry, first, below)) {
@@ -181,10 +199,9 @@ public final class ProofWriter {
   }
 
   private boolean place(Entry entry, int first, long[] below) {
-    for (int i = first; i < below.length && logs.get(i).entry().unit() == entry.unit(); i++) {
-      long size = logs.get(i).entry().size();
-      if (below[i] > size && isPrefix(entry, i)) {
-        below[i] = size - entry.size();
+    for (int i = first; i < below.length && entries[i].unit() == entry.unit(); i++) {
+      if (below[i] == noPrefixes[i] && isPrefix(entry, i)) {
+        below[i] = entries[i].size() - entry.size();
         return true;
       }
     }
@@ -192,16 +209,22 @@ public final class ProofWriter {
   }
 
   /** Many witnesses list the same prefix, and looking up its root is the dear part. */
+  @SuppressWarnings(
+      "ReferenceEquality") // They share the objects too. If not, it only takes longer.
   private boolean isPrefix(Entry entry, int index) {
-    ProvedLog log = logs.get(index);
-    if (entry.size() >= log.entry().size()) {
-      return entry.equals(log.entry());
+    for (Known seen = known[index]; seen != null; seen = seen.next) {
+      if (seen.prefix == entry) {
+        return true;
+      }
     }
-    List<Entry> known = knownPrefixes.get(index);
-    return known.contains(entry) || (log.hasPrefix(entry) && known.add(entry));
+    boolean isPrefix = logs.get(index).hasPrefix(entry);
+    if (isPrefix) {
+      known[index] = new Known(entry, known[index]);
+    }
+    return isPrefix;
   }
 
-  private void writeTiles(int index, List<Long> listed) {
+  private void writeTiles(int index, long[][] deltas, List<Long> listed) {
     ProvedLog log = logs.get(index);
     long size = log.entry().size();
     if (size == 0) {

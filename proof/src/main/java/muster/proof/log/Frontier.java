@@ -21,23 +21,23 @@ public final class Frontier {
   private volatile @Nullable Hash root;
 
   private Frontier(List<Entry> entries) {
-    for (int i = 1; i < entries.size(); i++) {
-      MalformedException.require(
-          entries.get(i - 1).compareTo(entries.get(i)) < 0,
-          "a frontier's entries are repeated or out of order");
-    }
     this.entries = entries;
   }
 
   /** The frontier of these distinct entries, in any order. */
   public static Frontier of(List<Entry> entries) {
-    Entry[] sorted = entries.toArray(Entry[]::new);
-    Arrays.sort(sorted);
+    Entry[] sorted = entries.toArray(new Entry[0]);
+    if (!ascend(sorted)) {
+      Arrays.sort(sorted);
+      requireInOrder(sorted);
+    }
     return new Frontier(List.of(sorted));
   }
 
   public static Frontier read(Decoder in) {
-    return new Frontier(in.list(MAX_ENTRIES, Entry::read));
+    List<Entry> entries = in.list(MAX_ENTRIES, Entry::read);
+    requireInOrder(entries.toArray(new Entry[0]));
+    return new Frontier(entries);
   }
 
   public void write(Encoder out) {
@@ -74,6 +74,20 @@ public final class Frontier {
       leaves.add(NmtNode.leaf(entry.unit(), leafData(entry)));
     }
     return leaves;
+  }
+
+  private static void requireInOrder(Entry[] entries) {
+    MalformedException.require(
+        ascend(entries), "a frontier's entries are repeated or out of order");
+  }
+
+  private static boolean ascend(Entry[] entries) {
+    for (int i = 1; i < entries.length; i++) {
+      if (entries[i - 1].compareTo(entries[i]) >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static byte[] leafData(Entry entry) {

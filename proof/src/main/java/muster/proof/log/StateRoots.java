@@ -13,21 +13,25 @@ import muster.proof.tree.NmtNode;
  * most subtrees recur, and each distinct one is hashed only once.
  */
 public final class StateRoots {
-  /** Equal subtrees are found by linear search, so only this many frontiers share their work. */
+  /** Equal leaves are found by linear search, so only this many frontiers share their work. */
   private static final int MAX_TOGETHER = 64;
 
   /** The distinct nodes at one place of the tree, and which of them each frontier has. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Variants(NmtNode[] nodes, byte[] chosen) {}
 
-  private final List<List<Entry>> frontiers;
+  private final Entry[][] frontiers;
   private final Entry[] distinctEntries;
   private final int[] distinctPairs;
 
+  /** By pair of children: its place among the distinct pairs, if that place has the pair. */
+  private final byte[] placeOfPair = new byte[MAX_TOGETHER * MAX_TOGETHER];
+
   private StateRoots(List<List<Entry>> equallyLong) {
-    frontiers = equallyLong;
-    distinctEntries = new Entry[frontiers.size()];
-    distinctPairs = new int[frontiers.size()];
+    frontiers = new Entry[equallyLong.size()][];
+    Arrays.setAll(frontiers, i -> equallyLong.get(i).toArray(new Entry[0]));
+    distinctEntries = new Entry[frontiers.length];
+    distinctPairs = new int[MAX_TOGETHER];
   }
 
   /** The {@link Frontier#root} of each, in order. */
@@ -64,10 +68,10 @@ public final class StateRoots {
   }
 
   private Variants leaves(int index) {
-    byte[] chosen = new byte[frontiers.size()];
+    byte[] chosen = new byte[frontiers.length];
     int count = 0;
     for (int i = 0; i < chosen.length; i++) {
-      Entry entry = frontiers.get(i).get(index);
+      Entry entry = frontiers[i][index];
       int found = 0;
       while (found < count && !isSame(distinctEntries[found], entry)) {
         found++;
@@ -90,16 +94,15 @@ public final class StateRoots {
   }
 
   private Variants parents(Variants left, Variants right) {
-    byte[] chosen = new byte[frontiers.size()];
+    byte[] chosen = new byte[frontiers.length];
     int count = 0;
     for (int i = 0; i < chosen.length; i++) {
       int pair = left.chosen[i] * MAX_TOGETHER + right.chosen[i];
-      int found = 0;
-      while (found < count && distinctPairs[found] != pair) {
-        found++;
-      }
-      if (found == count) {
-        distinctPairs[count++] = pair;
+      int found = placeOfPair[pair];
+      if (found >= count || distinctPairs[found] != pair) {
+        found = count++;
+        distinctPairs[found] = pair;
+        placeOfPair[pair] = (byte) found;
       }
       chosen[i] = (byte) found;
     }

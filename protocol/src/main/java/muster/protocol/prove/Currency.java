@@ -1,7 +1,10 @@
 package muster.protocol.prove;
 
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -9,6 +12,7 @@ import muster.protocol.view.Coverage;
 import muster.protocol.view.Coverage.Confirmed;
 import muster.protocol.view.HubView;
 import muster.protocol.view.Sighting;
+import muster.protocol.view.WitnessLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +59,9 @@ record Currency(Moment asOf, List<Confirmed> witnesses) {
     // Older inventories list less, so coverage only gets easier further back.
     int low = 0;
     int high = times.length;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
+    for (int stride = 2; low < high; stride *= 2) {
+      // The answer is nearly always among the last few.
+      int middle = Math.max((low + high) >>> 1, high - stride);
       if (seemsCovered(view, times[middle])) {
         low = middle + 1;
       } else {
@@ -73,15 +78,35 @@ record Currency(Moment asOf, List<Confirmed> witnesses) {
   }
 
   /** When the inventories of ours that others echo were made, oldest first. */
-  static long[] echoedTimes(HubView view, Moment now, long maxAgeMillis) {
-    return view.witnesses().stream()
-        .flatMap(log -> log.sightings().stream())
-        .map(Sighting::after)
-        .filter(after -> after != null && now.millisSince(after) <= maxAgeMillis)
-        .mapToLong(after -> Objects.requireNonNull(after).monotonicNanos())
-        .distinct()
+  private static long[] echoedTimes(HubView view, Moment now, long maxAgeMillis) {
+    // Hubs echo the same few, so this is quicker than comparing them.
+    Set<Moment> echoed = Collections.newSetFromMap(new IdentityHashMap<>(256));
+    for (WitnessLog log : view.witnesses()) {
+      for (Sighting sighting : log.sightings()) {
+        Moment after = sighting.after();
+        if (after != null) {
+          echoed.add(after);
+        }
+      }
+    }
+    return echoed.stream()
+        .filter(after -> now.millisSince(after) <= maxAgeMillis)
+        .mapToLong(Moment::monotonicNanos)
         .sorted()
         .toArray();
+  }
+
+  /** Does ahead of time what it can for the witnesses that {@link #since} is likely to choose. */
+  static void prepare(HubView view, long monotonicNanos) {
+    Predicate<Sighting> admitted = madeSince(view.roster(), monotonicNanos);
+    for (WitnessLog log : view.witnesses()) {
+      for (Sighting sighting : log.sightings()) {
+        if (admitted.test(sighting)) {
+          sighting.prepare(view.roster());
+          break;
+        }
+      }
+    }
   }
 
   /** Judges by sizes, which is cheap. If this is false, so is the real test. */

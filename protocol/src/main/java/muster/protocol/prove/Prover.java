@@ -3,7 +3,6 @@ package muster.protocol.prove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
@@ -45,7 +44,12 @@ public final class Prover {
     return Reasons.faultsOf(view).isEmpty() && Currency.seemsCovered(view, asked.monotonicNanos());
   }
 
-  /** The same, for someone who sent that challenge. */
+  /** Uses the wait of someone who asked at that moment to check the signatures that have come. */
+  public static void prepare(HubView view, Moment asked) {
+    Currency.prepare(view, asked.monotonicNanos());
+  }
+
+  /** As {@link #seemsCurrentSince}, for someone who sent that challenge. */
   public static boolean seemsToAnswer(HubView view, Hash challenge) {
     List<OwnInventory> chain = chainFrom(view, challenge);
     return !chain.isEmpty() && seemsCurrentSince(view, chain.getFirst().madeAt());
@@ -53,18 +57,29 @@ public final class Prover {
 
   /** The freshest proof that there is, at the hub's newest frontier. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis) {
+    return proveOver(view, now, maxAgeMillis, view.holdings().sizes());
+  }
+
+  /**
+   * The freshest proof that there is. If it is current, it may leave out records that none of its
+   * witnesses lists.
+   *
+   * @param floor by ordinal, how many of each log's held records it must have all the same
+   */
+  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, long[] floor) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
-    return claim(view, now, ageMillis, Currency.freshest(view, now, ageMillis), null);
+    return claim(view, now, ageMillis, Currency.freshest(view, now, ageMillis), null, floor);
   }
 
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis, Hash challenge) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
+    long[] floor = view.holdings().sizes();
     List<OwnInventory> chain = chainFrom(view, challenge);
     Currency currency =
         chain.isEmpty() ? null : Currency.since(view, chain.getFirst().madeAt().monotonicNanos());
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
-      return claim(view, now, ageMillis, null, null);
+      return claim(view, now, ageMillis, null, null, floor);
     }
     long last =
         currency.witnesses().stream()
@@ -74,7 +89,8 @@ public final class Prover {
     long end = Math.max(last, chain.getFirst().inventory().counter());
     List<Inventory> links =
         chain.stream().map(OwnInventory::inventory).filter(own -> own.counter() <= end).toList();
-    return claim(view, now, ageMillis, currency, new Anchor(chain.getFirst().nonceParts(), links));
+    return claim(
+        view, now, ageMillis, currency, new Anchor(chain.getFirst().nonceParts(), links), floor);
   }
 
   /** Why a read that is no older than {@code maxAgeMillis} cannot be complete. */
@@ -108,9 +124,15 @@ public final class Prover {
           "a proof at that frontier could not name this hub; ask an older one");
     }
     Holdings held = view.holdings();
-    Proof proof = write(held, frontier, List.of(), null);
+    Proof proof = write(held, ProvedLogs.at(held, frontier), List.of(), null);
     Roster roster = rosterAt(held, frontier);
     return new Claim(proof, roster, null, new Shortfall(view, now).notes(List.of()), held.mark());
+  }
+
+  /** Claim 1 alone, by the proof of a claim that this hub made and has not withdrawn. */
+  public static Claim recall(HubView view, Claim earlier, Moment now) {
+    Reasons notes = new Shortfall(view, now).notes(List.of());
+    return new Claim(earlier.proof(), earlier.roster(), null, notes, earlier.mark());
   }
 
   /**
@@ -120,7 +142,7 @@ public final class Prover {
   public static boolean canSignAt(HubView view, Frontier frontier) {
     Holdings held = view.holdings();
     Entry governing = rosterAt(held, frontier).entry();
-    Roster whole = rosterWith(held, governing);
+    Roster whole = ProvedLogs.rosterWith(held, governing);
     Branch branch = Objects.requireNonNull(held.branchWith(whole.entry()));
     Roster carried = branch.seal().tail().isEmpty() ? whole : whole.at(governing.size());
     HubInfo self = view.roster().hub(view.hub());
@@ -130,7 +152,7 @@ public final class Prover {
   private static Roster rosterAt(Holdings held, Frontier frontier) {
     List<Roster> branches =
         frontier.entriesOf(UnitId.ROSTER).stream()
-            .map(entry -> rosterWith(held, entry).at(entry.size()))
+            .map(entry -> ProvedLogs.rosterWith(held, entry).at(entry.size()))
             .toList();
     return Roster.governing(branches, frontier);
   }
@@ -140,11 +162,12 @@ public final class Prover {
       Moment now,
       long maxAgeMillis,
       @Nullable Currency currency,
-      @Nullable Anchor anchor) {
+      @Nullable Anchor anchor,
+      long[] floor) {
     Holdings held = view.holdings();
     Shortfall shortfall = new Shortfall(view, now);
     if (currency == null || !shortfall.faults().isEmpty()) {
-      Proof proof = write(held, held.frontier(), List.of(), null);
+      Proof proof = write(held, ProvedLogs.at(held, held.frontier()), List.of(), null);
       Roster roster = rosterAt(held, held.frontier());
       return new Claim(proof, roster, null, shortfall.explain(maxAgeMillis), held.mark());
     }
@@ -158,7 +181,7 @@ public final class Prover {
     }
     Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
     return new Claim(
-        write(held, held.frontier(), witnesses, anchor),
+        write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor),
         held.roster(),
         currency.asOf(),
         notes,
@@ -166,31 +189,9 @@ public final class Prover {
   }
 
   private static Proof write(
-      Holdings held, Frontier frontier, List<Witness> witnesses, @Nullable Anchor anchor) {
-    List<ProvedLog> logs = new ArrayList<>();
-    frontier.entries().forEach(entry -> logs.add(provedLog(held, entry)));
+      Holdings held, List<ProvedLog> logs, List<Witness> witnesses, @Nullable Anchor anchor) {
     List<List<FieldRecord>> rosters = held.rosterBranches().stream().map(Roster::records).toList();
     return ProofWriter.write(held.roster().cluster(), rosters, logs, witnesses, anchor);
-  }
-
-  /** The branch of the roster that has this prefix, and if possible the one in force. */
-  private static Roster rosterWith(Holdings held, Entry prefix) {
-    return Stream.concat(Stream.of(held.roster()), held.rosterBranches().stream())
-        .filter(branch -> branch.hasPrefix(prefix))
-        .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("this hub does not hold " + prefix));
-  }
-
-  private static ProvedLog provedLog(Holdings held, Entry entry) {
-    if (entry.size() == 0) {
-      return ProvedLog.empty(entry.unit());
-    }
-    Branch branch =
-        held.branchWith(entry.unit() == UnitId.ROSTER ? rosterWith(held, entry).entry() : entry);
-    if (branch == null) {
-      throw new IllegalArgumentException("this hub does not hold " + entry);
-    }
-    return new ProvedLog(entry, branch.seal().at(branch, entry.size()), branch, branch::rootAt);
   }
 
   /** The hub's own inventories, from the one that took in the challenge. */

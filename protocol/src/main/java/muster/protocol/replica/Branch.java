@@ -37,6 +37,14 @@ public interface Branch extends TreeNodes {
   /** Ties all {@link #size} records to a head that the unit signed. */
   Seal seal();
 
+  /**
+   * The seal of a prefix that has at least {@code size} records, and ends at a head: the shortest
+   * that is at hand. Failing that, the whole branch's.
+   */
+  default Seal sealFrom(long size) {
+    return seal();
+  }
+
   /** The root of the first {@code size} records, 0 to {@link #size}. Cheap for recent sizes. */
   Hash rootAt(long size);
 

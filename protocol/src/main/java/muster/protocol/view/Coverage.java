@@ -1,7 +1,6 @@
 package muster.protocol.view;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -37,12 +36,12 @@ public final class Coverage {
   public Coverage(Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
     this.held = held;
     this.needed = needed;
-    long leastRecords = Arrays.stream(held.sizes()).sum() - STRAGGLER_RECORDS;
+    long leastRecords = held.records() - STRAGGLER_RECORDS;
     long latestMillis = Long.MIN_VALUE;
     List<WitnessLog> stragglers = new ArrayList<>();
     for (WitnessLog log : logs) {
       Sighting newest = log.newest();
-      if (newest != null && whole.size() < needed) {
+      if (newest != null) {
         latestMillis = Math.max(latestMillis, newest.arrivedAt().millis());
         if (newest.records() < leastRecords) {
           stragglers.add(log);
@@ -99,6 +98,10 @@ public final class Coverage {
         nearest(oldest, records[(records.length - 1) * 4 / 5], logs.get(oldest.hub()), admitted));
     if (whole.size() < needed) {
       witnesses.addAll(partial);
+    } else {
+      // One that lags costs a few hashes for every log, so those are the ones to spare.
+      witnesses.sort(Comparator.comparingLong(Sighting::records).reversed());
+      witnesses.subList(needed, witnesses.size()).clear();
     }
     witnesses.sort(Comparator.comparingInt(Sighting::hub));
     return witnesses;

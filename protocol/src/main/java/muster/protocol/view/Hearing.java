@@ -1,6 +1,7 @@
 package muster.protocol.view;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,8 @@ final class Hearing {
       }
       if (!isPlausible(sighting)) {
         sighting.judge(false);
-      } else if (frontierOf(sighting).equals(held.frontier())) {
+      } else if (Arrays.equals(sighting.sizes(), held.sizes())
+          && frontierOf(sighting).equals(held.frontier())) {
         judge(sighting, held.frontier().root());
       } else {
         toHash.add(sighting);

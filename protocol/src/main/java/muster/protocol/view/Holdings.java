@@ -93,6 +93,11 @@ public final class Holdings {
     return sizes;
   }
 
+  /** About how many records it has. */
+  public long records() {
+    return Sighting.sum(sizes);
+  }
+
   /** The ordinals of logs with several branches. */
   public List<Integer> forked() {
     return forked;
@@ -103,8 +108,10 @@ public final class Holdings {
     if (size == 0) {
       return Entry.empty(unitAt(ordinal));
     }
+    List<Branch> branches = logs.get(ordinal);
     Entry found = null;
-    for (Branch branch : logs.get(ordinal)) {
+    for (int i = 0; i < branches.size(); i++) {
+      Branch branch = branches.get(i);
       if (branch.size() >= size) {
         Entry prefix =
             size == branch.size()

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * sizes of each log, so each is looked up once and then shared. For one thread.
  */
 final class Prefixes {
-  private record Known(Entry prefix, @Nullable Known next) {}
+  private record Known(long size, Entry prefix, @Nullable Known next) {}
 
   private final Holdings held;
   private final @Nullable Known[] byOrdinal;
@@ -22,12 +22,12 @@ final class Prefixes {
   /** As {@link Holdings#prefixAt}, which must have one. */
   Entry at(int ordinal, long size) {
     for (Known known = byOrdinal[ordinal]; known != null; known = known.next) {
-      if (known.prefix.size() == size) {
+      if (known.size == size) {
         return known.prefix;
       }
     }
     Entry prefix = Objects.requireNonNull(held.prefixAt(ordinal, size));
-    byOrdinal[ordinal] = new Known(prefix, byOrdinal[ordinal]);
+    byOrdinal[ordinal] = new Known(size, prefix, byOrdinal[ordinal]);
     return prefix;
   }
 }

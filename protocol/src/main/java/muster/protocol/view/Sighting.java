@@ -37,6 +37,7 @@ public final class Sighting {
   private final Moment arrivedAt;
   private final @Nullable Moment after;
   private volatile Verdict verdict = Verdict.UNCHECKED;
+  private volatile boolean prepared;
 
   /**
    * Takes over its arguments.
@@ -93,7 +94,7 @@ public final class Sighting {
   }
 
   /** About how many records it lists. */
-  long records() {
+  public long records() {
     return records;
   }
 
@@ -178,6 +179,14 @@ public final class Sighting {
         : verdict == Verdict.TRUE;
   }
 
+  /** Checks the signature, once, so that {@link #confirm} finds that done. It judges nothing. */
+  public void prepare(Roster roster) {
+    if (!prepared) {
+      prepared = true;
+      var _ = statement.verifies(roster);
+    }
+  }
+
   boolean unchecked() {
     return verdict == Verdict.UNCHECKED;
   }
@@ -199,7 +208,7 @@ public final class Sighting {
         || inventory().echoes(echoed.inventory().hub(), echoed.inventory().hash(), echo.path());
   }
 
-  private static long sum(long[] sizes) {
+  static long sum(long[] sizes) {
     long sum = 0;
     for (long size : sizes) {
       sum += size;

@@ -1,0 +1,89 @@
+package muster.protocol.prove;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.proof.file.ProvedLog;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.Seal;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import muster.protocol.replica.Branch;
+import muster.protocol.view.Coverage.Confirmed;
+import muster.protocol.view.Holdings;
+
+/** Finds, in what the hub holds, the entries of a proof's frontier and the means to prove them. */
+final class ProvedLogs {
+  private ProvedLogs() {}
+
+  /**
+   * The logs of this frontier.
+   *
+   * @throws IllegalArgumentException if the hub does not hold it
+   */
+  static List<ProvedLog> at(Holdings held, Frontier frontier) {
+    List<ProvedLog> logs = new ArrayList<>(frontier.entries().size());
+    for (Entry entry : frontier.entries()) {
+      logs.add(at(held, entry));
+    }
+    return logs;
+  }
+
+  /**
+   * The logs of a frontier that has all that the hub holds of what the witnesses list, and little
+   * more. Each record beyond theirs would add hashes to the proof, and nothing to its claim.
+   *
+   * @param floor by ordinal, sizes that the frontier must reach too, as far as they are held
+   */
+  static List<ProvedLog> over(Holdings held, List<Confirmed> witnesses, long[] floor) {
+    long[] least = floor.clone();
+    for (Confirmed witness : witnesses) {
+      long[] listed = witness.sighting().sizes();
+      for (int ordinal = 0; ordinal < listed.length; ordinal++) {
+        least[ordinal] = Math.max(least[ordinal], listed[ordinal]);
+      }
+    }
+    List<UnitInfo> units = held.roster().units();
+    List<ProvedLog> logs = new ArrayList<>(held.count());
+    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
+      List<Branch> branches = held.branchesAt(ordinal);
+      // A cut-off may be all that accounts for a revoked log, and need not be in any inventory.
+      if (ordinal > 0 && branches.size() == 1 && units.get(ordinal - 1).cutOff() == null) {
+        logs.add(from(branches.getFirst(), least[ordinal]));
+      } else {
+        held.entriesAt(ordinal).forEach(entry -> logs.add(at(held, entry)));
+      }
+    }
+    return logs;
+  }
+
+  /** The branch of the roster that has this prefix, and if possible the one in force. */
+  static Roster rosterWith(Holdings held, Entry prefix) {
+    return Stream.concat(Stream.of(held.roster()), held.rosterBranches().stream())
+        .filter(branch -> branch.hasPrefix(prefix))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("this hub does not hold " + prefix));
+  }
+
+  private static ProvedLog from(Branch branch, long leastSize) {
+    Seal seal = branch.sealFrom(leastSize);
+    Entry entry = seal.size() == branch.size() ? branch.entry() : seal.head().entry();
+    return new ProvedLog(entry, seal, branch, branch::rootAt);
+  }
+
+  private static ProvedLog at(Holdings held, Entry entry) {
+    if (entry.size() == 0) {
+      return ProvedLog.empty(entry.unit());
+    }
+    Branch branch =
+        held.branchWith(entry.unit() == UnitId.ROSTER ? rosterWith(held, entry).entry() : entry);
+    if (branch == null) {
+      throw new IllegalArgumentException("this hub does not hold " + entry);
+    }
+    // The roster's records go on to its newest head, which names the hubs enrolled since.
+    Seal seal = entry.unit() == UnitId.ROSTER ? branch.seal() : branch.sealFrom(entry.size());
+    return new ProvedLog(entry, seal.at(branch, entry.size()), branch, branch::rootAt);
+  }
+}
