@@ -6,19 +6,30 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import muster.cli.cluster.ClusterFolder;
+import muster.client.NodeFolder;
+import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
 import muster.client.unit.Unit;
+import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
+import muster.proof.crypto.Hash;
+import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
 
 /** A few seconds of writes and reads, from which the JVM learns what a busy hub's hot code is. */
 final class RehearsedLoad {
@@ -28,11 +39,16 @@ final class RehearsedLoad {
 
   private final long endNanos = System.nanoTime() + LENGTH.toNanos();
 
-  private RehearsedLoad() {}
+  private final AtomicReference<@Nullable Frontier> lastProved = new AtomicReference<>();
+  private final Checker checker;
+
+  private RehearsedLoad(Hash cluster) {
+    checker = new Checker(cluster);
+  }
 
   static void play(ClusterFolder cluster, int hubs, int units)
-      throws ExecutionException, InterruptedException {
-    RehearsedLoad load = new RehearsedLoad();
+      throws IOException, ExecutionException, InterruptedException {
+    RehearsedLoad load = new RehearsedLoad(NodeFolder.open(cluster.hub(0)).cluster());
     List<Callable<Long>> jobs = new ArrayList<>();
     for (int i = 0; i < units; i++) {
       int unit = i;
@@ -66,9 +82,18 @@ final class RehearsedLoad {
     long reads = 0;
     for (; System.nanoTime() - endNanos < 0; reads++) {
       Op op = random.nextBoolean() ? Op.SET : Op.ADD;
-      client.query(Question.ofKey(op.name(), key(random)), ReadOptions.RECENT);
+      Question question = Question.ofKey(op.name(), key(random));
+      client.query(reads % 3 == 0 ? question : question.canonicalOnly(), ReadOptions.RECENT);
       if (reads % 8 == 0) {
-        client.prove(ReadOptions.RECENT.withFresh(WAIT));
+        Reading proved = client.prove(ReadOptions.RECENT.withFresh(WAIT).covering("u1", 0));
+        ProofFile file = Evidence.toFile(List.of(Objects.requireNonNull(proved.evidence())));
+        if (checker.check(file) instanceof Verdict.Valid valid) {
+          // Another hub's frontier, or this one's, whichever was proved last.
+          Frontier past = lastProved.getAndSet(valid.frontier());
+          client.query(
+              question.canonicalOnly(),
+              past == null ? ReadOptions.RECENT : ReadOptions.RECENT.at(past));
+        }
         client.query(Question.lastOfUnit("u1", 20), ReadOptions.RECENT);
       }
       Thread.sleep(2);

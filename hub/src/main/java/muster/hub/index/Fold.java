@@ -1,9 +1,10 @@
 package muster.hub.index;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.math.BigInteger;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.Arrays;
+import java.util.Collection;
 import muster.hub.index.Postings.Added;
 import muster.hub.index.Postings.Assigned;
 import muster.proof.codec.Decoder;
@@ -17,28 +18,75 @@ import org.jspecify.annotations.Nullable;
  * folded again.
  */
 final class Fold {
-  /** What the postings of one strand come to. */
+  /** What the postings of one strand come to. A hot key has thousands, so none is copied. */
   static final class Tally {
+    private final int strand;
     private long position = -1;
-    private byte[] body = {};
-    private BigInteger sum = BigInteger.ZERO;
+    private byte[] bytes = {};
+    private int bodyStart;
+    private int bodyEnd;
+
+    /** The sum is this and {@link #carried}, which takes whatever might not fit here. */
+    private long sum;
+
+    private BigInteger carried = BigInteger.ZERO;
     private long count;
+
+    private Tally(int strand) {
+      this.strand = strand;
+    }
+
+    int strand() {
+      return strand;
+    }
 
     long position() {
       return position;
     }
 
     Assigned assigned() {
-      return Assigned.read(new Decoder(body));
+      return Assigned.read(body());
     }
 
     Added added() {
-      return new Added(Added.read(new Decoder(body)).timeMillis(), sum, count);
+      return new Added(body().i64(), carried.add(BigInteger.valueOf(sum)), count);
+    }
+
+    private Decoder body() {
+      return new Decoder(bytes, bodyStart, bodyEnd - bodyStart);
+    }
+
+    private void takeAsLast(Postings posting) {
+      position = posting.position();
+      bytes = posting.bytes();
+      bodyStart = posting.bodyStart();
+      bodyEnd = posting.bodyEnd();
+    }
+
+    /** Adds the body of an {@link Added}. */
+    private void addUp(Postings posting) {
+      byte[] source = posting.bytes();
+      Decoder in = posting.body();
+      in.skip(Long.BYTES);
+      int length = in.count(in.remaining());
+      int at = in.skip(length);
+      if (length == 0 || length >= Long.BYTES || Math.abs(sum) >= MAX_PLAIN_SUM) {
+        carried = carried.add(new BigInteger(source, at, length));
+      } else {
+        long amount = source[at];
+        for (int i = 1; i < length; i++) {
+          amount = amount << Byte.SIZE | (source[at + i] & 0xff);
+        }
+        sum += amount;
+      }
+      count += in.varint();
     }
   }
 
+  private static final long MAX_PLAIN_SUM = 1L << 62;
+
   private final boolean sums;
-  private final Map<Integer, Tally> byStrand = new HashMap<>();
+  private final IntObjectMap<Tally> byStrand = new IntObjectHashMap<>();
 
   Fold(Op op) {
     sums = op == Op.ADD;
@@ -48,25 +96,22 @@ final class Fold {
     if (posting.repeat()) {
       return;
     }
-    Tally tally = byStrand.computeIfAbsent(posting.strand(), _ -> new Tally());
-    boolean last = posting.position() > tally.position;
-    if (!sums && !last) {
-      return;
+    Tally tally = byStrand.get(posting.strand());
+    if (tally == null) {
+      tally = new Tally(posting.strand());
+      byStrand.put(posting.strand(), tally);
     }
-    byte[] body = posting.body();
-    if (last) {
-      tally.position = posting.position();
-      tally.body = body;
+    if (posting.position() > tally.position) {
+      tally.takeAsLast(posting);
     }
     if (sums) {
-      Added added = Added.read(new Decoder(body));
-      tally.sum = tally.sum.add(added.sum());
-      tally.count += added.count();
+      tally.addUp(posting);
     }
   }
 
-  Set<Integer> strands() {
-    return byStrand.keySet();
+  /** In no order. */
+  Collection<Tally> tallies() {
+    return byStrand.values();
   }
 
   @Nullable Tally of(int strand) {
@@ -75,9 +120,13 @@ final class Fold {
 
   byte[] encode() {
     Encoder out = new Encoder();
-    byStrand.forEach((strand, tally) ->
-        Postings.write(
-            out, strand, tally.position, false, sums ? tally.added().encode() : tally.body));
+    for (Tally tally : tallies()) {
+      byte[] body =
+          sums
+              ? tally.added().encode()
+              : Arrays.copyOfRange(tally.bytes, tally.bodyStart, tally.bodyEnd);
+      Postings.write(out, tally.strand, tally.position, false, body);
+    }
     return out.toByteArray();
   }
 }

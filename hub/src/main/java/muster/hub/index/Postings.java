@@ -1,7 +1,6 @@
 package muster.hub.index;
 
 import java.math.BigInteger;
-import java.util.Arrays;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -34,10 +33,6 @@ final class Postings {
   record Added(long timeMillis, BigInteger sum, long count) {
     byte[] encode() {
       return new Encoder(32).i64(timeMillis).bytes(sum.toByteArray()).varint(count).toByteArray();
-    }
-
-    static Added read(Decoder in) {
-      return new Added(in.i64(), new BigInteger(in.bytes(in.remaining())), in.varint());
     }
   }
 
@@ -82,7 +77,20 @@ final class Postings {
     return repeat;
   }
 
-  byte[] body() {
-    return Arrays.copyOfRange(bytes, bodyStart, in.position());
+  /** All the postings, of which this one's body is a part. They must not be changed. */
+  byte[] bytes() {
+    return bytes;
+  }
+
+  int bodyStart() {
+    return bodyStart;
+  }
+
+  int bodyEnd() {
+    return in.position();
+  }
+
+  Decoder body() {
+    return new Decoder(bytes, bodyStart, bodyEnd() - bodyStart);
   }
 }

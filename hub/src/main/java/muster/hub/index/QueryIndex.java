@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,7 +53,11 @@ public final class QueryIndex implements AutoCloseable {
 
   public static QueryIndex start(StoreHome home) {
     QueryIndex started =
-        new QueryIndex(new Index(home, Tuning.DEFAULT, QueryIndex::writeInBackground));
+        new QueryIndex(
+            new Index(
+                home,
+                Tuning.DEFAULT.staggered(new SplittableRandom()),
+                QueryIndex::writeInBackground));
     started.thread.setDaemon(true);
     started.thread.start();
     return started;

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -27,6 +28,7 @@ final class Scope {
 
   private int[] inUnitOrder = {};
   private int strandCount;
+  private final AtomicLong epochGuess = new AtomicLong(Long.MAX_VALUE);
 
   private Scope() {}
 
@@ -63,6 +65,11 @@ final class Scope {
   /** The sum of the strands' ends: the number of records, or more if logs have forked. */
   long records() {
     return Arrays.stream(ends).sum();
+  }
+
+  /** About which epoch the frontier lies in. What one series finds out holds for all. */
+  AtomicLong epochGuess() {
+    return epochGuess;
   }
 
   /** The strands that have records in the frontier. */

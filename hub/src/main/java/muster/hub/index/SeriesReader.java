@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
@@ -66,12 +67,18 @@ final class SeriesReader {
 
   /** Folds the postings of each strand that are below its end. An end of 0 leaves it out. */
   Fold fold(IntToLongFunction ends) {
+    return fold(ends, new AtomicLong(Long.MAX_VALUE));
+  }
+
+  /** The same, given a guess at the epoch in which those ends lie. It improves the guess. */
+  Fold fold(IntToLongFunction ends, AtomicLong epochGuess) {
     Fold fold = new Fold(Layout.opOf(series));
     Consumer<Postings> add = adder(fold, ends);
     visit(unstored, 0, add);
     Checkpoint newest = visitUnfolded(add);
     visit(newest.postings(), 0, add);
-    new Search(fold, ends).fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch(), 1);
+    new Search(fold, ends, epochGuess, newest.epoch())
+        .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
     return fold;
   }
 
@@ -79,19 +86,22 @@ final class SeriesReader {
   private final class Search {
     private final Fold fold;
     private final IntToLongFunction ends;
+    private final AtomicLong epochGuess;
+    private final long start;
 
-    Search(Fold fold, IntToLongFunction ends) {
+    Search(Fold fold, IntToLongFunction ends, AtomicLong epochGuess, long newestEpoch) {
       this.fold = fold;
       this.ends = ends;
+      this.epochGuess = epochGuess;
+      this.start = Math.min(epochGuess.get(), newestEpoch);
     }
 
     /**
      * Folds strands that {@code base} does not overshoot, and the checkpoint at {@code high} does.
      *
      * @param low no checkpoint lies after the base and before this epoch
-     * @param stride how far below {@code high} to look at most, since most frontiers are recent
      */
-    void fold(BitSet strands, Checkpoint base, long low, long high, long stride) {
+    void fold(BitSet strands, Checkpoint base, long low, long high) {
       if (strands.isEmpty()) {
         return;
       }
@@ -100,15 +110,25 @@ final class SeriesReader {
         Consumer<Postings> add = adder(fold, theirEnds);
         visit(base.postings(), 0, add);
         visitChunksBetween(base.epoch(), high, add);
+        epochGuess.updateAndGet(guess -> Math.clamp(guess, base.epoch(), high));
         return;
       }
-      long probe = Math.max((low + high) / 2, high - stride);
+      long probe = probeIn(low, high);
       Checkpoint found = checkpointAtOrBefore(probe);
       BitSet earlier = overshot(found, theirEnds);
       BitSet later = (BitSet) strands.clone();
       later.andNot(earlier);
-      fold(earlier, base, low, found.epoch(), 4 * stride);
-      fold(later, found, probe + 1, high, stride);
+      fold(earlier, base, low, found.epoch());
+      fold(later, found, probe + 1, high);
+    }
+
+    /** Moves away from the start by ever longer strides, until halving the range is quicker. */
+    private long probeIn(long low, long high) {
+      long middle = (low + high) / 2;
+      if (start >= high) {
+        return Math.max(middle, high - 1 - 3 * (start - high));
+      }
+      return start >= low ? start : Math.min(middle, low + 3 * (low - 1 - start));
     }
   }
 

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * Names, in order, the series with a prefix that may have records in a frontier.
  *
  * <p>The index has the series of all time, and an early frontier may have almost none of them. So
- * once it has named more series than the frontier has records, it takes the rest from those
- * records. That bounds a page's work by the size of its frontier, however much has been written
- * since.
+ * once its series have cost as much as reading the frontier's records would, it takes the rest from
+ * those records. That bounds a page's work by the size of its frontier, however much has been
+ * written since.
  */
 final class SeriesScan implements AutoCloseable {
   private static final int SERIES_PER_PASS = 16_384;
   private static final int READ_BYTES = 256 << 10;
+
+  /** Visiting a series costs about as much as reading this many records. */
+  private static final int RECORDS_PER_SERIES = 4;
 
   private final Source source;
   private final byte[] prefix;
@@ -33,7 +36,7 @@ final class SeriesScan implements AutoCloseable {
     this.source = source;
     this.prefix = prefix;
     this.from = first;
-    this.leftFromIndex = source.scope().records();
+    this.leftFromIndex = source.scope().records() / RECORDS_PER_SERIES;
     source.store().unstoredSeries(prefix).forEach(this::offer);
     // Only now, so that it has every series that memory no longer had.
     this.view = source.store().view();

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.random.RandomGenerator;
+
 /**
  * The sizes that trade the cost of writing against that of reading. No answer depends on them.
  *
@@ -9,4 +11,10 @@ package muster.hub.index;
  */
 public record Tuning(int epochBytes, int postingsPerFold, int postingsPerListing) {
   public static final Tuning DEFAULT = new Tuning(8 << 20, 2048, 16_384);
+
+  /** Hubs index the same records, so with equal epochs they would all write and compact at once. */
+  Tuning staggered(RandomGenerator random) {
+    int bytes = random.nextInt(epochBytes - epochBytes / 4, epochBytes + epochBytes / 8);
+    return new Tuning(bytes, postingsPerFold, postingsPerListing);
+  }
 }

@@ -2,12 +2,13 @@ package muster.hub.index;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
 import muster.proof.merge.Part;
@@ -27,30 +28,32 @@ final class ValueReader {
     this.source = source;
     this.series = series;
     this.reader = reader;
-    this.fold = reader.fold(source.scope()::standingEnd);
+    this.fold = reader.fold(source.scope()::standingEnd, source.scope().epochGuess());
   }
 
   /** Each unit's part of the sum, in unit order. */
   List<Part> parts() {
-    Map<Long, Part> byUnit = new TreeMap<>();
-    for (int strand : fold.strands()) {
+    List<Part> parts = new ArrayList<>(fold.tallies().size());
+    for (int strand : strandsInUnitOrder()) {
       Part part = partOf(strand);
       if (part != null) {
-        byUnit.merge(part.unit(), part, Part::plus);
+        boolean sameUnit = !parts.isEmpty() && parts.getLast().unit() == part.unit();
+        parts.add(sameUnit ? parts.removeLast().plus(part) : part);
       }
     }
-    return List.copyOf(byUnit.values());
+    return parts;
   }
 
   /** The latest counted record of each branch, superseded or not, in id order. */
   List<Candidate> latest(boolean blobs) {
-    Map<Long, UnitScope> writers = new TreeMap<>();
-    for (int strand : fold.strands()) {
+    List<Candidate> latest = new ArrayList<>(fold.tallies().size());
+    long lastUnit = UnitId.ROSTER;
+    for (int strand : strandsInUnitOrder()) {
       UnitScope unit = source.scope().ownerOf(strand);
-      writers.put(unit.unit(), unit);
-    }
-    List<Candidate> latest = new ArrayList<>(writers.size());
-    for (UnitScope unit : writers.values()) {
+      if (unit.unit() == lastUnit) {
+        continue;
+      }
+      lastUnit = unit.unit();
       int first = latest.size();
       for (List<Span> branch : unit.branches()) {
         Candidate found = latestOn(unit.unit(), branch, blobs);
@@ -61,6 +64,19 @@ final class ValueReader {
     }
     latest.sort(Comparator.comparing(Candidate::id));
     return latest;
+  }
+
+  private int[] strandsInUnitOrder() {
+    long[] keys = new long[fold.tallies().size()];
+    int count = 0;
+    for (Tally tally : fold.tallies()) {
+      long ordinal = UnitId.ordinal(source.scope().unitOf(tally.strand()));
+      keys[count++] = ordinal << Integer.SIZE | tally.strand();
+    }
+    Arrays.sort(keys);
+    int[] strands = new int[count];
+    Arrays.setAll(strands, i -> (int) keys[i]);
+    return strands;
   }
 
   private @Nullable Part partOf(int strand) {

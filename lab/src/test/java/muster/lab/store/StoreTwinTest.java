@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.hub.store.Store;
@@ -11,6 +12,7 @@ import muster.hub.store.StoreLimits;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.codec.Bytes;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Seal;
 import muster.protocol.replica.Branch;
 import org.junit.jupiter.api.Test;
 
@@ -84,6 +86,24 @@ class StoreTwinTest {
 
     assertThat(snapshot.peaks().root()).isEqualTo(Twin.root(records));
     assertThat(snapshot.read(0, 45, Integer.MAX_VALUE)).isEqualTo(records);
+  }
+
+  @Test
+  void aSnapshotSealsItsRecentPrefixesByTheirOwnHeadsAndNoneBeyondItself() throws IOException {
+    Store store = Stores.open(disk);
+    List<Branch> snapshots = new ArrayList<>();
+    for (int run = 0; run < 40; run++) {
+      snapshots.add(workload.grow(store, 1, 1 + run % 3));
+      Branch asked = snapshots.get(Math.max(0, run - 2));
+      for (Branch earlier : snapshots.subList(0, Math.max(0, run - 1))) {
+        Seal found = asked.sealFrom(earlier.size());
+        assertThat(found.size()).isBetween(earlier.size(), asked.size());
+        assertThat(snapshots).extracting(Branch::seal).contains(found);
+        if (snapshots.indexOf(earlier) > run - 8 && earlier.seal().tail().isEmpty()) {
+          assertThat(found).isEqualTo(earlier.seal());
+        }
+      }
+    }
   }
 
   @Test
