@@ -87,7 +87,8 @@ public record Requirement(Item item, String field, String comparison, String exp
     }
     return switch (comparison) {
       case "=" -> order == 0;
-      case "!=" -> order != 0;
+      // Doubt means no: "Closed" is not surely "closed", and not surely something else.
+      case "!=" -> order != 0 && !found.asText().strip().equalsIgnoreCase(expected.strip());
       case ">" -> order > 0;
       case ">=" -> order >= 0;
       case "<" -> order < 0;

@@ -37,6 +37,7 @@ class RequirementTest {
           =open         | "open"               | true
           state!=closed | {"state":"open"}     | true
           state!=closed | {"state":"closed"}   | false
+          state!=closed | {"state":"Closed "}  | false
           state!=closed | {}                   | false
           state!=closed | {"state":null}       | false
           state!=closed | {"state":3}          | false
