@@ -16,6 +16,8 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.UnitListing;
+import muster.proof.codec.MalformedException;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,15 +76,25 @@ public final class QueryCommand implements Callable<Integer> {
     boolean withBlobs = blobs || (file != null && Decision.KIND.equals(kind));
     Question question = new Question(subject(), Page.MAX_LIMIT, withBlobs, true, null);
     ReadOptions options = currency.toReadOptions();
-    return Hubs.use(
-        hub, client -> read(client, question, file == null ? options : options.withProof()));
+    try {
+      return Hubs.use(
+          hub, client -> read(client, question, file == null ? options : options.withProof()));
+    } catch (MalformedException e) {
+      throw CommandFailure.failed(
+          "The hub's answer is wrong: " + e.getMessage() + ".", "Ask another hub.");
+    }
   }
 
   private int read(HubClient client, Question question, ReadOptions options) throws IOException {
     Reading first = client.query(question, options);
+    UnitListing listing =
+        unit == null || first.evidence() == null ? null : new UnitListing(first.evidence());
     AnswerPrinter printer = AnswerPrinter.start(first, output);
     for (Reading page = first; ; ) {
       keepEvidence(first, page);
+      if (listing != null) {
+        listing.add(Objects.requireNonNull(page.evidence()));
+      }
       for (JsonNode result : page.results()) {
         printer.print(result);
       }
@@ -90,6 +102,9 @@ public final class QueryCommand implements Callable<Integer> {
         break;
       }
       page = client.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
+    }
+    if (listing != null) {
+      listing.requireWhole();
     }
     printer.finish();
     if (file != null) {

@@ -5,6 +5,7 @@ import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import muster.client.decision.DecisionRecord;
 import muster.client.decision.Requirement;
 import muster.client.decision.Terms;
 import muster.client.read.ApiException;
+import muster.client.read.ApiJson;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -194,6 +196,28 @@ class DecideTest {
     assertThat(muster("query", hub, "--kind=road", "--fresh=60s", "-o", file).exitedWith(3).err())
         .contains("paged.proof is provisional");
     muster("verify", file, "--trust", cluster.folder.trust()).exitedWith(3);
+  }
+
+  @Test
+  void aListingOfAUnitThatStopsShortOfItsStateRootFails() throws Exception {
+    muster("query", hub, "--unit=u0", "--fresh=60s").exitedWith(0);
+    cluster.hub(0).close();
+    cluster.start(
+        0,
+        honest ->
+            new ForwardingReads(honest) {
+              @Override
+              public Reading query(Question question, ReadOptions options)
+                  throws ApiException, InterruptedException {
+                ObjectNode json =
+                    ApiJson.MAPPER.valueToTree(
+                        super.query(question.withLimit(1).canonicalOnly(), options));
+                return ApiJson.MAPPER.convertValue(json.without("cursor"), Reading.class);
+              }
+            });
+
+    assertThat(muster("query", hub, "--unit=u0", "--fresh=60s").exitedWith(1).err())
+        .contains("it leaves out record");
   }
 
   @Test

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param query the canonical query; null for a proof alone
  * @param answer the canonical answer, of which {@link Reading#results()} is a rendering
  * @param proof the proof itself, if it was asked for
+ * @param unitProof on the first page of one unit's records, that unit's entries under the state
+ *     root
  */
 @SuppressWarnings("ArrayRecordComponent") // Jackson writes arrays as base64; never compared.
 public record Evidence(
@@ -26,7 +28,8 @@ public record Evidence(
     byte[] attestation,
     byte @Nullable [] query,
     byte @Nullable [] answer,
-    byte @Nullable [] proof) {
+    byte @Nullable [] proof,
+    byte @Nullable [] unitProof) {
 
   /**
    * Joins readings that cite one proof, which at least one of them must include.

@@ -5,11 +5,13 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ResultJson;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Place;
+import muster.proof.merge.Query;
 import muster.proof.merge.Result;
-import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,13 +26,15 @@ record Answered(
     byte[] query,
     byte[] answer,
     Hash answerHash,
+    byte @Nullable [] unitProof,
     List<JsonNode> results,
     @Nullable Place next,
     long heldBytes) {
 
-  static Answered of(byte[] query, Answer answer, Roster roster, boolean rendered) {
+  static Answered of(Query asked, Answer answer, SharedProof proof, boolean rendered) {
+    byte[] query = asked.encode();
     byte[] canonical = answer.encode();
-    ResultJson render = new ResultJson(roster, true);
+    ResultJson render = new ResultJson(proof.claim().roster(), true);
     List<JsonNode> results = new ArrayList<>();
     long heldBytes = (long) query.length + canonical.length;
     for (Result result : rendered ? answer.results() : List.<Result>of()) {
@@ -38,6 +42,22 @@ record Answered(
       results.add(new POJONode(new WrittenJson(text)));
       heldBytes += text.length;
     }
-    return new Answered(query, canonical, Hash.of(canonical), results, answer.next(), heldBytes);
+    return new Answered(
+        query,
+        canonical,
+        Hash.of(canonical),
+        unitProof(asked, proof),
+        results,
+        answer.next(),
+        heldBytes);
+  }
+
+  private static byte @Nullable [] unitProof(Query asked, SharedProof proof) {
+    if (!(asked instanceof Query.Unit one) || one.page().after() != null) {
+      return null;
+    }
+    Encoder out = new Encoder();
+    UnitProof.of(proof.frontier(), one.unit()).write(out);
+    return out.toByteArray();
   }
 }

@@ -11,7 +11,6 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
-import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 
 /**
@@ -47,8 +46,7 @@ final class Answerer {
       return known;
     }
     try {
-      Roster roster = proof.claim().roster();
-      Answered made = Answered.of(asked, ask(query, proof), roster, rendered);
+      Answered made = Answered.of(query, ask(query, proof), proof, rendered);
       if (made.heldBytes() >= MIN_KEPT_BYTES) {
         kept.put(name, made);
       }

@@ -42,7 +42,8 @@ final class Attester {
                 sign(proof, page, label, view, now),
                 page == null ? null : page.query(),
                 page == null ? null : page.answer(),
-                includeProof ? proof.bytes() : null);
+                includeProof ? proof.bytes() : null,
+                page == null ? null : page.unitProof());
     return new Reading(
         label.label().text(),
         names.hub(view.hub()),

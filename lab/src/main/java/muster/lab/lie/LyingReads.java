@@ -88,7 +88,8 @@ public final class LyingReads implements Reads {
             overclaims ? completeAndFresh(evidence) : evidence.attestation(),
             evidence.query(),
             lies.has(LieMode.CORRUPT) ? flipped(evidence.answer()) : evidence.answer(),
-            lies.has(LieMode.CORRUPT) ? flipped(evidence.proof()) : evidence.proof());
+            lies.has(LieMode.CORRUPT) ? flipped(evidence.proof()) : evidence.proof(),
+            evidence.unitProof());
     return new Reading(
         overclaims ? Reading.COMPLETE : reading.status(),
         reading.hub(),
