@@ -44,6 +44,9 @@ final class ProofDesk implements AutoCloseable {
   private volatile @Nullable SharedProof latest;
   private volatile boolean closed;
 
+  /** The builder's own. Unlike {@link #latest}, it may have been for one reader's challenge. */
+  private @Nullable SharedProof lastBuilt;
+
   ProofDesk(Supplier<Moment> clock) {
     this.clock = clock;
     builder.start();
@@ -204,6 +207,7 @@ final class ProofDesk implements AutoCloseable {
     SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
     built.incrementAndGet();
+    lastBuilt = proof;
     if (challenge == null) {
       latest = proof;
     }
@@ -212,7 +216,7 @@ final class ProofDesk implements AutoCloseable {
 
   /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
   private long[] floor(HubView view, Moment now) {
-    SharedProof last = latest;
+    SharedProof last = lastBuilt;
     List<Need> needs = waiters.stream().map(Waiter::need).toList();
     return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)
         ? view.holdings().sizes()
