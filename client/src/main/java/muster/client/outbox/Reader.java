@@ -60,9 +60,10 @@ final class Reader {
     Peaks before = at.log().size() == from ? at.log() : null;
     List<FieldRecord> taken = new ArrayList<>();
     int bytes = 0;
+    ReadAhead pass = segment.upTo(limit);
     while (at.log().size() < to
         && bytes < maxBytes
-        && segment.read(at.offset(), limit) instanceof Found(Body body, long next)) {
+        && segment.read(at.offset(), pass) instanceof Found(Body body, long next)) {
       List<FieldRecord> records = body.records();
       long position = at.log().size();
       int index = Math.clamp(from - position, 0, records.size());

@@ -92,8 +92,8 @@ record Recovery(@Nullable Place end, Marks marks, @Nullable Place unsure) {
         }
         at = first;
         end = inAppend ? end : at;
-        long limit = segment.file().size();
-        while (segment.read(at.offset(), limit) instanceof Found(Body body, long next)) {
+        ReadAhead pass = segment.upTo(segment.file().size());
+        while (segment.read(at.offset(), pass) instanceof Found(Body body, long next)) {
           at = new Place(start, next, at.log().appendAll(FieldRecord.leafHashes(body.records())));
           inAppend = body.records().isEmpty() ? inAppend : !body.endsAppend();
           end = inAppend ? end : at;

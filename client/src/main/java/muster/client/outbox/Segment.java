@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record Segment(long start, DiskFile file) implements Closeable {
   private static final String PREFIX = "outbox-";
   private static final int PREFIX_BYTES = 8;
+  private static final int READ_AHEAD_BYTES = 16 << 10;
   private static final int MAX_FRAME_BYTES = 2 * FieldRecord.MAX_BYTES;
 
   /** A point between two frames, and the log up to it. */
@@ -60,18 +61,24 @@ record Segment(long start, DiskFile file) implements Closeable {
     return offset + bytes.length;
   }
 
-  /** Reads the frame at an offset, or returns null if no frame fits before {@code limit}. */
-  @Nullable Found read(long offset, long limit) throws IOException {
+  /** Starts a pass over the frames that end by {@code limit}. */
+  ReadAhead upTo(long limit) {
+    return new ReadAhead(file, limit, READ_AHEAD_BYTES);
+  }
+
+  /** Reads the frame at an offset, or returns null if no frame fits before the pass's limit. */
+  @Nullable Found read(long offset, ReadAhead pass) throws IOException {
+    long limit = pass.limit();
     if (offset + PREFIX_BYTES > limit) {
       return null;
     }
-    ByteBuffer prefix = ByteBuffer.wrap(file.read(offset, PREFIX_BYTES));
+    ByteBuffer prefix = ByteBuffer.wrap(pass.read(offset, PREFIX_BYTES));
     int length = prefix.getInt();
     long end = offset + PREFIX_BYTES + length;
     if (length <= 0 || length > MAX_FRAME_BYTES || end > limit) {
       return null;
     }
-    byte[] content = file.read(offset + PREFIX_BYTES, length);
+    byte[] content = pass.read(offset + PREFIX_BYTES, length);
     if (checksum(content, 0, length) != prefix.getInt()) {
       return new Found(null, end);
     }
@@ -85,7 +92,7 @@ record Segment(long start, DiskFile file) implements Closeable {
 
   /** The place after the header, or null if the header is torn or damaged. */
   @Nullable Place first(long unit) throws IOException {
-    Found found = read(0, file.size());
+    Found found = read(0, upTo(file.size()));
     if (found == null || !(found.frame instanceof Header header)) {
       return null;
     }
@@ -99,8 +106,8 @@ record Segment(long start, DiskFile file) implements Closeable {
   /** The highest marks in any sound frame, even one that lies beyond damage. */
   Marks marks() throws IOException {
     Marks marks = Marks.NONE;
-    long limit = file.size();
-    for (Found found = read(0, limit); found != null; found = read(found.end, limit)) {
+    ReadAhead pass = upTo(file.size());
+    for (Found found = read(0, pass); found != null; found = read(found.end, pass)) {
       marks = found.frame == null ? marks : marks.max(found.frame.marks());
     }
     return marks;

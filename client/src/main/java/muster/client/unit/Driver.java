@@ -33,6 +33,7 @@ final class Driver {
   private final Condition changed = lock.newCondition();
   private final Map<Long, Connection> connections = new ConcurrentHashMap<>();
   private final Semaphore syncWanted = new Semaphore(0);
+  private final Semaphore syncUrgent = new Semaphore(0);
   private final Thread timer = Thread.ofVirtual().name("unit-timer").unstarted(this::keepTime);
   private volatile Progress progress;
   private volatile boolean stopped;
@@ -55,7 +56,7 @@ final class Driver {
   /** It takes no lock, so it works even on a unit that is stuck. */
   void stop() {
     stopped = true;
-    syncWanted.release();
+    requestSync(true);
     LockSupport.unpark(timer);
     connections.values().forEach(Connection::close);
   }
@@ -65,7 +66,10 @@ final class Driver {
   }
 
   /** Appends that come during a sync share the next one. */
-  void requestSync() {
+  void requestSync(boolean awaited) {
+    if (awaited || outbox.appended().size() - outbox.queued().size() >= UnitNode.AMPLE_RECORDS) {
+      syncUrgent.release();
+    }
     syncWanted.release();
   }
 
@@ -162,10 +166,26 @@ final class Driver {
     connections.values().forEach(Connection::close);
   }
 
+  /** Records that nobody waits for need no sync before their batch is due. */
+  private void awaitBatch() {
+    if (stopped || syncUrgent.availablePermits() > 0) {
+      return;
+    }
+    long leftMillis =
+        ask(node -> node.gatherMillis(outbox.appended().size(), options.clock().get()));
+    try {
+      var _ = syncUrgent.tryAcquire(leftMillis, TimeUnit.MILLISECONDS);
+    } catch (InterruptedException _) {
+      // Syncing early does no harm.
+    }
+  }
+
   private void keepSyncing() {
     while (!stopped && outbox.failure() == null) {
       syncWanted.acquireUninterruptibly();
+      awaitBatch();
       syncWanted.drainPermits();
+      syncUrgent.drainPermits();
       try {
         if (!stopped) {
           outbox.sync();

@@ -122,7 +122,7 @@ public final class Unit implements Closeable {
       throw new IOException(
           name() + " has been revoked, so hubs take no more of its records. Enrol a new key.");
     }
-    Span span = write(records, ids);
+    Span span = write(records, ids, true);
     driver.await(_ -> driver.progress().queued() >= span.to(), ChronoUnit.FOREVER.getDuration());
     return span;
   }
@@ -137,7 +137,7 @@ public final class Unit implements Closeable {
    */
   public List<RecordId> submit(List<FieldRecord> records) throws IOException {
     List<RecordId> ids = new ArrayList<>(records.size());
-    write(records.iterator(), ids::add);
+    write(records.iterator(), ids::add, false);
     return ids;
   }
 
@@ -220,10 +220,11 @@ public final class Unit implements Closeable {
     }
   }
 
-  private Span write(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
+  private Span write(
+      Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean awaited)
       throws IOException {
     Span span = outbox.append(records, ids);
-    driver.requestSync();
+    driver.requestSync(awaited);
     return span;
   }
 

@@ -214,6 +214,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     tap.age(millis, reading);
+    queue.age(millis);
     sinceBypassedMillis += millis;
     if (tap.sinceReadMillis() > (purpose == null ? Purpose.LIVE : purpose).deadAfterMillis) {
       close("nothing heard for " + tap.sinceReadMillis() / 1000 + " s");

@@ -24,9 +24,21 @@ class SendQueueTest {
   }
 
   @Test
-  void recordsThatFillTheirLineLeaveRoomForControl() {
+  void aBurstOfRecordsGetsMoreRoomButNotWithoutBound() {
     Frame records = new Frame(new PeerMessage.Pulled(1, List.of()));
     long queuedBytes = 0;
+    while (queue.offer(records)) {
+      queuedBytes += records.size();
+    }
+    assertThat(queuedBytes - SendQueue.MAX_BURST_BYTES).isBetween(0L, records.size() - 1L);
+  }
+
+  @Test
+  void recordsThatFillTheirLineLeaveRoomForControl() {
+    Frame records = new Frame(new PeerMessage.Pulled(1, List.of()));
+    queue.offer(records);
+    queue.age(2_000);
+    long queuedBytes = records.size();
     while (queue.offer(records)) {
       queuedBytes += records.size();
     }

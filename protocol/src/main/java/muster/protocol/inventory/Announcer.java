@@ -169,7 +169,7 @@ public final class Announcer {
     Map<Integer, List<Entry>> spelled = new HashMap<>();
     held.forked().forEach(ordinal -> spelled.put(ordinal, held.entriesAt(ordinal)));
     long echoed = previous == null ? 0 : previous.inventory().counter();
-    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0);
+    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0);
     Statement statement = new Statement(inventory, voice.standing());
     witnesses.add(
         new Sighting(statement, held.sizes(), spelled, echo, previous, turn.now()),
@@ -179,7 +179,7 @@ public final class Announcer {
   private Echo echoFor(Peer peer, HashTree echoes, int room) {
     Sighting newest = witnesses.of(peer.hub()).newest();
     if (newest == null) {
-      return new Echo(0, List.of(), 0, 0, room, weather.lagMillis());
+      return new Echo(0, List.of(), 0, 0, room, weather.lagMillis(), weather.saveWaitMillis());
     }
     long seenAt = newest.arrivedAt().millis();
     long counter = newest.inventory().counter();
@@ -189,7 +189,8 @@ public final class Announcer {
         seenAt,
         turn.millis() - seenAt,
         room,
-        weather.lagMillis());
+        weather.lagMillis(),
+        weather.saveWaitMillis());
   }
 
   private Feed feed(Peer peer) {

@@ -31,6 +31,7 @@ public final class Peer {
   private boolean farBehind;
   int lagMillis;
   double usualLagMillis;
+  long saveWaitMillis;
   private @Nullable String suspicion;
   private long suspectedAtMillis = NEVER;
 
@@ -116,6 +117,7 @@ public final class Peer {
     room = echo.room();
     lagMillis = echo.lagMillis();
     usualLagMillis += (lagMillis - usualLagMillis) / 64;
+    saveWaitMillis = echo.saveWaitMillis();
   }
 
   void suspect(String reason, long nowMillis) {

@@ -14,6 +14,7 @@ import muster.protocol.node.Turn;
 public final class Weather {
   private static final long RECENT_MILLIS = 3_000;
   private static final int MAX_LAG_MILLIS = 255;
+  private static final int MAX_SAVE_WAIT_MILLIS = 1_000;
   private static final long LAGGARD_MILLIS = 12;
   private static final double HARMLESS_LAG_MILLIS = 0.5;
   private static final long NEAR_MILLIS = 10;
@@ -27,6 +28,8 @@ public final class Weather {
   private long strainMillis;
   private long usualLagMicros;
   private long burdenMillis;
+  private double saveWaitMillis;
+  private long usualSaveWaitMillis;
   private long distanceMillis;
   private long roundTripMillis;
   private long silenceMillis;
@@ -55,6 +58,7 @@ public final class Weather {
       roundTripMillis = distanceMillis;
       strainMillis = 0;
       burdenMillis = 0;
+      usualSaveWaitMillis = 0;
       uplinkQueueMillis = 0;
       downlinkQueueMillis = 0;
     } else {
@@ -64,6 +68,8 @@ public final class Weather {
       waitMillis = quantile(measured, Weather::waitOf, 2);
       strainMillis = quantile(measured, peer -> peer.lagMillis, 2);
       usualLagMicros = quantile(measured, peer -> (long) (1000 * peer.usualLagMillis), 2);
+      usualSaveWaitMillis =
+          Math.min(MAX_SAVE_WAIT_MILLIS, quantile(measured, peer -> peer.saveWaitMillis, 2));
       long worstMillis = measured.stream().mapToLong(peer -> peer.lagMillis).max().orElse(0);
       burdenMillis =
           Math.min(
@@ -82,6 +88,21 @@ public final class Weather {
   /** How late this hub is in handling events, for lack of CPU. */
   public int lagMillis() {
     return (int) lagMillis;
+  }
+
+  /** This hub's units have been waiting for saves this much longer than distance explains. */
+  public void savesWaited(long millis) {
+    saveWaitMillis += (Math.clamp(millis, 0, MAX_SAVE_WAIT_MILLIS) - saveWaitMillis) / 8;
+  }
+
+  /** It shows a queue anywhere on a record's way: for a link, a disk or any thread. */
+  public long saveWaitMillis() {
+    return (long) saveWaitMillis;
+  }
+
+  /** That of the median peer. */
+  public long usualSaveWaitMillis() {
+    return usualSaveWaitMillis;
   }
 
   /** The lag of the median peer. */

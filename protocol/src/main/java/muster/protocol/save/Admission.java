@@ -12,17 +12,13 @@ import muster.protocol.wire.HubMessage;
 
 /**
  * Pushes back on units when the hub or the cluster cannot keep up, so that records wait in the
- * units' own outboxes. Each unit may have the same amount unsaved, so those that send most wait
- * first. That allowance shrinks while saves are late, whatever it is that has run short.
+ * units' own outboxes. It first asks for fewer batches, and then makes those that send most wait.
  */
 public final class Admission {
   private static final double PAUSE_AT_PRESSURE = 0.5;
-  private static final long MIN_UNSAVED_BYTES = 4 << 10;
-  private static final long MAX_UNSAVED_BYTES = 8 << 20;
-  private static final double SHRINK = 0.6;
-  private static final double GROW = 1.2;
   private static final long LATE_SAVE_MILLIS = 250;
 
+  private static final long STRAINED_WAIT_MILLIS = 60;
   private static final long SLOW_LAG_MILLIS = 40;
   private static final long EXCUSE_EVERY_MILLIS = 500;
   private static final long EXCUSE_FOR_MILLIS = 2_500;
@@ -38,9 +34,9 @@ public final class Admission {
   private final Turn turn;
   private final Shedding shedding;
   private final FlushBudget flushes;
+  private final SaveWindow window;
+  private final Gathering gathering;
   private long strainedUntilMillis = Long.MIN_VALUE;
-  private long allowanceBytes = MAX_UNSAVED_BYTES;
-  private long adjustAtMillis = Long.MIN_VALUE;
   private boolean canSave;
 
   public Admission(
@@ -52,6 +48,8 @@ public final class Admission {
     this.weather = weather;
     this.turn = turn;
     this.shedding = new Shedding(weather, turn);
+    this.window = new SaveWindow(turn);
+    this.gathering = new Gathering(weather, turn);
     this.flushes = new FlushBudget(peers, weather, turn);
   }
 
@@ -74,31 +72,64 @@ public final class Admission {
     session.took(run);
     shedding.took(run.records().size());
     flushes.took(session, run.byteSize());
+    window.took(run.byteSize());
+    gathering.advise(session, window.shareBytes());
   }
 
   void tick(Collection<Session> sessions) {
     long reachable = peers.all().stream().filter(Peer::reachable).count();
     canSave = reachable + 1 >= ledger.roster().quorum().receipts();
-    // Hubs that are short of CPU batch for longer on purpose.
-    long lateMillis = LATE_SAVE_MILLIS + 3 * weather.distanceMillis() + 4 * weather.burdenMillis();
-    boolean late = canSave && Session.mostHaveWaited(sessions, lateMillis);
-    if (turn.millis() >= adjustAtMillis) {
-      adjustAtMillis = turn.millis() + lateMillis / 2;
-      adjust(sessions, late);
-    }
-    if (canSave && weather.clusterStrained()) {
+    long waitMillis = canSave ? Session.usualWaitMillis(sessions, weather.clusterStrained()) : 0;
+    // Hubs that are short of CPU hold bundles back on purpose.
+    long dueMillis = 2 * weather.distanceMillis() + bundler.lingerMillis();
+    weather.savesWaited(waitMillis - dueMillis);
+    gathering.tick(intake.addedRecords(), sessions.stream().anyMatch(Session::isHolding));
+    long lateMillis = dueMillis + LATE_SAVE_MILLIS + weather.distanceMillis() + gathering.millis();
+    boolean late = waitMillis > lateMillis;
+    window.tick(sessions, late, lateMillis);
+    boolean strained =
+        weather.clusterStrained() || weather.usualSaveWaitMillis() >= STRAINED_WAIT_MILLIS;
+    if (canSave && (strained || gathering.millis() >= STRAINED_WAIT_MILLIS)) {
       strainedUntilMillis = turn.millis() + STRAIN_LASTS_MILLIS;
     }
     flushes.tick(sessions, canSave);
     shedding.measure(intake.addedRecords() / (peers.all().size() + 1));
-    shedding.tick(sessions, late && !weather.clusterStrained());
+    shedding.tick(sessions, late && !strained);
+    if (Boolean.getBoolean("g.log") && turn.millis() > logAt) {
+      logAt = turn.millis() + 1000;
+      turn.note(
+          "G "
+              + gathering.millis()
+              + " wait "
+              + weather.saveWaitMillis()
+              + " usual "
+              + weather.usualSaveWaitMillis()
+              + " lag "
+              + weather.lagMillis()
+              + " burden "
+              + weather.burdenMillis()
+              + " share "
+              + window.shareBytes() / 1000
+              + " late "
+              + late
+              + " n "
+              + sessions.size()
+              + " held "
+              + sessions.stream().filter(Session::isHolding).count()
+              + " rtt "
+              + weather.roundTripMillis()
+              + " cong "
+              + weather.uplinkCongested());
+    }
   }
+
+  private long logAt = Long.MIN_VALUE;
 
   /** Tells a waiting unit that the hub is slow, and whether leaving would help. */
   void explain(Session session) {
     boolean excused = turn.millis() < strainedUntilMillis || hasHadItsShare(session);
     if ((excused || weather.lagMillis() >= SLOW_LAG_MILLIS)
-        && session.waiting != null
+        && session.isBusy()
         && turn.millis() - session.excusedAtMillis > EXCUSE_EVERY_MILLIS) {
       session.excusedAtMillis = turn.millis();
       // A hub that is slow on its own asks for no patience, since another would do better.
@@ -106,14 +137,8 @@ public final class Admission {
     }
   }
 
-  private void adjust(Collection<Session> sessions, boolean late) {
-    long mostBytes = sessions.stream().mapToLong(Session::unsavedBytes).max().orElse(0);
-    double next = late ? SHRINK * Math.min(allowanceBytes, mostBytes) : GROW * allowanceBytes;
-    allowanceBytes = Math.clamp((long) next, MIN_UNSAVED_BYTES, MAX_UNSAVED_BYTES);
-  }
-
   /** In a partition nothing gets saved, and the hub must go on accepting all the same. */
   private boolean hasHadItsShare(Session session) {
-    return canSave && session.unsavedBytes() > allowanceBytes && !session.isStuck();
+    return canSave && window.isFullFor(session, weather.clusterStrained());
   }
 }

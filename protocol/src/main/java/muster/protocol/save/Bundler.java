@@ -68,6 +68,10 @@ public final class Bundler {
     heartbeats.put(head.unit(), head);
   }
 
+  long lingerMillis() {
+    return fanout.lingerMillis();
+  }
+
   boolean isBackedUp() {
     return pushes.bytes() > MAX_QUEUED_BYTES;
   }

@@ -30,7 +30,7 @@ public final class Fanout {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
   private static final int RELAYED_BUNDLE_BYTES = 20 << 10;
   private static final double BUSY_BYTES_PER_SECOND = 5e6;
-  private static final long MAX_STRAIN_MILLIS = 400;
+  private static final long MAX_STRAIN_MILLIS = Long.getLong("g.bundle", 60);
 
   private final Peers peers;
   private final Uplink uplink;
@@ -51,7 +51,7 @@ public final class Fanout {
   /**
    * How long to gather runs after a bundle. Each bundle costs a message to and from every hub, and
    * a check of each unit's head there, so there are fewer and larger ones when hubs are busy, and
-   * more so when they are short of CPU.
+   * somewhat more so when they are short of CPU. Then {@link Gathering} does the rest.
    */
   long lingerMillis() {
     long usual = Math.max(Math.clamp(peers.all().size() / 2, 2, 20), weather.distanceMillis() / 4);

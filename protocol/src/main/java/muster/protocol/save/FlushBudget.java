@@ -70,7 +70,7 @@ final class FlushBudget {
     if (weather.uplinkCongested()
         || weather.downlinkOverloaded()
         || weather.clusterStrained()
-        || (canSave && Session.mostHaveWaited(sessions, lateMillis))) {
+        || (canSave && Session.usualWaitMillis(sessions, false) > lateMillis)) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, SHRINK * bytesPerSecond);
     } else if (bytesPerSecond
         < Math.max(startingBytesPerSecond(), 2e3 * roundBytes / roundMillis)) {

@@ -49,6 +49,10 @@ final class Session {
   /** The newest head that wants receipts and has not had enough. */
   @Nullable Entry waiting;
 
+  /** What the unit was last asked for. */
+  HubMessage.Gather gather = HubMessage.Gather.NONE;
+
+  long mayAdviseAtMillis = Long.MIN_VALUE;
   long savedSize;
   long askAtMillis;
   long progressAtMillis;
@@ -86,6 +90,11 @@ final class Session {
     return unsavedBytes;
   }
 
+  /** When its newest unsaved run came. It must have one. */
+  long tookAtMillis() {
+    return unsaved.getLast().atMillis();
+  }
+
   /** How long its oldest unsaved run has waited. */
   long waitedMillis() {
     return unsaved.isEmpty() ? 0 : turn.millis() - unsaved.getFirst().atMillis();
@@ -99,15 +108,22 @@ final class Session {
     return Math.min(waitedMillis(), turn.millis() - savedAtMillis) > STUCK_MILLIS;
   }
 
-  /** Whether most of the units that wait for receipts have waited longer than this. */
-  static boolean mostHaveWaited(Collection<Session> sessions, long millis) {
-    int balance = 0;
-    for (Session session : sessions) {
-      if (session.waiting != null && !session.isStuck()) {
-        balance += session.waitedMillis() > millis ? 1 : -1;
-      }
-    }
-    return balance > 0;
+  boolean isBusy() {
+    return waiting != null || isHolding();
+  }
+
+  /**
+   * How long most of the units that wait for receipts have waited, at least. Stuck ones count only
+   * while hubs are short of CPU.
+   */
+  static long usualWaitMillis(Collection<Session> sessions, boolean shortOfCpu) {
+    long[] waits =
+        sessions.stream()
+            .filter(session -> session.waiting != null && (shortOfCpu || !session.isStuck()))
+            .mapToLong(Session::waitedMillis)
+            .sorted()
+            .toArray();
+    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
   }
 
   /** Keeps a message for later. The connection is not read meanwhile, which bounds how many. */

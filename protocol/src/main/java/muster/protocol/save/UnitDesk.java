@@ -2,12 +2,15 @@ package muster.protocol.save;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -131,10 +134,8 @@ public final class UnitDesk {
 
   public void tick() {
     admission.tick(sessions.values());
+    serveHeld();
     for (Session session : sessions.values()) {
-      while (session.isHolding() && !session.closed && !admission.pauses(session)) {
-        serve(session, session.release());
-      }
       admission.explain(session);
       session.updateRoster(ledger.holdings());
       Entry waiting = session.waiting;
@@ -147,6 +148,19 @@ public final class UnitDesk {
         bundler.ask(session, waiting);
         session.patienceMillis = Math.min(2 * session.patienceMillis, mostPatienceMillis());
         session.askAtMillis = turn.millis() + session.patienceMillis;
+      }
+    }
+  }
+
+  /** Whoever has least unsaved goes next. */
+  private void serveHeld() {
+    Queue<Session> holding = new PriorityQueue<>(Comparator.comparingLong(Session::unsavedBytes));
+    sessions.values().stream().filter(Session::isHolding).forEach(holding::add);
+    while (!holding.isEmpty()) {
+      Session session = holding.remove();
+      if (session.isHolding() && !session.closed && !admission.pauses(session)) {
+        serve(session, session.release());
+        holding.add(session);
       }
     }
   }
@@ -292,7 +306,10 @@ public final class UnitDesk {
   }
 
   private long leastPatienceMillis() {
-    return 300 + 4 * weather.roundTripMillis() + 10 * weather.strainMillis();
+    return 300
+        + 4 * weather.roundTripMillis()
+        + 10 * weather.strainMillis()
+        + 2 * weather.usualSaveWaitMillis();
   }
 
   private long mostPatienceMillis() {

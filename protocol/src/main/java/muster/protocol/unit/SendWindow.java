@@ -1,6 +1,7 @@
 package muster.protocol.unit;
 
 import java.util.ArrayDeque;
+import muster.protocol.wire.HubMessage.Gather;
 
 /**
  * The batches under way on one link: how much more may be sent, and when the hub is overdue. The
@@ -13,10 +14,11 @@ final class SendWindow {
   private static final int MIN_BYTES = 16 << 10;
   private static final int MAX_BYTES = 2 << 20;
 
-  /** A hub cannot split a batch, and a large one would hold up every link that carries it. */
-  private static final int MAX_BATCH_BYTES = 12 << 10;
-
   private static final int MAX_INHERITED_BYTES = 256 << 10;
+
+  /** A hub that holds a unit back gains nothing from more of its records in socket buffers. */
+  private static final int MAX_HELD_BYTES = 256 << 10;
+
   private static final int MAX_BATCHES = 512;
   private static final long UNMEASURED_ROUND_TRIP_MILLIS = 150;
 
@@ -51,6 +53,10 @@ final class SendWindow {
   private final Patience forSave;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
+
+  /** What the hub has last asked for. */
+  Gather gather = Gather.NONE;
+
   private int limitBytes = 2 * MIN_BYTES;
   private int unansweredBytes;
   private double delayMillis;
@@ -77,7 +83,7 @@ final class SendWindow {
   }
 
   int batchBytes() {
-    return Math.min(limitBytes / 4, MAX_BATCH_BYTES);
+    return (int) Math.min(limitBytes / 4, gather.batchBytes());
   }
 
   /** The quickest answer so far, which stands for the round trip. */
@@ -182,9 +188,10 @@ final class SendWindow {
     quickestMillis = Math.min(quickestMillis, tookMillis);
     long lateMillis = Math.min(tookMillis - quickestMillis, QUEUEING_MILLIS);
     delayMillis += (lateMillis - delayMillis) / 4;
-    if (!hubIsSlow && tookMillis > 2 * quickestMillis + QUEUEING_MILLIS) {
+    boolean queued = tookMillis > 2 * quickestMillis + QUEUEING_MILLIS;
+    if (queued && !hubIsSlow) {
       limitBytes = Math.max(MIN_BYTES, limitBytes - batch.bytes / 2);
-    } else if (2 * unansweredBytes >= limitBytes) {
+    } else if (2 * unansweredBytes >= limitBytes && !(queued && limitBytes >= MAX_HELD_BYTES)) {
       limitBytes = Math.min(MAX_BYTES, limitBytes + batch.bytes);
     }
   }

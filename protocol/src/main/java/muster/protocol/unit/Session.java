@@ -63,6 +63,7 @@ final class Session {
   private long runEnd = -1;
 
   private long batchAtMillis = -NEVER;
+  private long gatherSinceMillis = -NEVER;
   private long headAtMillis = -NEVER;
   private long pingAtMillis = NEVER;
   private long fillAtMillis = -NEVER;
@@ -139,6 +140,13 @@ final class Session {
     fillTo = Math.min(fill.to(), log.queued().size());
   }
 
+  /** Until when the hub would have a log of this size wait for more records. */
+  long gatherUntilMillis(long size) {
+    return size - sent >= UnitNode.AMPLE_RECORDS
+        ? -NEVER
+        : gatherSinceMillis + window.gather.millis();
+  }
+
   /** Sends whatever is due, and returns when to call again. */
   long pump(Moment now) {
     sent = Math.max(sent, log.saved());
@@ -169,8 +177,9 @@ final class Session {
   private long sendBatches(Moment now) {
     long queued = log.queued().size();
     while (sent < queued && window.hasRoom()) {
-      if (now.millis() < batchAtMillis) {
-        return batchAtMillis;
+      long dueMillis = Math.max(batchAtMillis, gatherUntilMillis(queued));
+      if (now.millis() < dueMillis) {
+        return dueMillis;
       }
       long to = Math.min(queued, sent + backlog.allowedRecords(now.millis()));
       if (to == sent) {
@@ -192,6 +201,7 @@ final class Session {
       }
       // A full batch is followed at once. Otherwise records that come soon share a signature.
       batchAtMillis = now.millis() + (sent < to ? 0 : lingerMillis());
+      gatherSinceMillis = sent < to ? -NEVER : now.millis();
     }
     return NEVER;
   }

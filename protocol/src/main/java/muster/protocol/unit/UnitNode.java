@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * its log has synced, and calls a record saved only on receipts that it has checked itself.
  */
 public final class UnitNode {
+  /** A batch of this many costs little more than its records, so it waits for no others. */
+  public static final int AMPLE_RECORDS = 128;
+
   private static final long MIN_ANSWER_WAIT_MILLIS = 350;
   private static final long MIN_SAVE_WAIT_MILLIS = 650;
 
@@ -124,6 +127,12 @@ public final class UnitNode {
   /** The receipts that count for the first {@code size} records, if they are not yet saved. */
   public Copies copies(long size) {
     return book.copies(size, roster());
+  }
+
+  /** How much longer a log of this size would wait for its next batch, and so may for its sync. */
+  public long gatherMillis(long size, Moment now) {
+    Session active = failover.active();
+    return active == null ? 0 : Math.max(0, active.gatherUntilMillis(size) - now.millis());
   }
 
   /** The hub in use. */
@@ -223,6 +232,7 @@ public final class UnitNode {
       case Accepted answer -> accept(session, answer.entry().size(), now);
       case Receipts receipts -> count(session, receipts, now);
       case HubMessage.Slow slow -> session.window.bearWith(slow.millis(), now.millis());
+      case HubMessage.Gather gather -> session.window.gather = gather;
       case HubMessage.Crowded _ -> session.crowdedAtMillis = now.millis();
       case HubMessage.Pace pace -> backlog.setPace(pace.bytesPerSecond(), now.millis());
       case Fill fill -> fill(session, fill);

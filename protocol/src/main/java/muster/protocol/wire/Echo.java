@@ -15,16 +15,29 @@ import muster.proof.crypto.Hash;
  * @param heldMillis the time from then until this report left
  * @param room how much relaying the sender's uplink would bear, from 0 (none) to 255
  * @param lagMillis how late the sender is in handling events, for lack of CPU; at most 255
+ * @param saveWaitMillis how much longer than distance explains the sender's units wait for saves
  */
 public record Echo(
-    long counter, List<Hash> path, long seenAtMillis, long heldMillis, int room, int lagMillis) {
+    long counter,
+    List<Hash> path,
+    long seenAtMillis,
+    long heldMillis,
+    int room,
+    int lagMillis,
+    long saveWaitMillis) {
   void write(Encoder out) {
     out.varint(counter).list(path, (hash, to) -> to.hash(hash));
-    out.i64(seenAtMillis).varint(heldMillis).u8(room).u8(lagMillis);
+    out.i64(seenAtMillis).varint(heldMillis).u8(room).u8(lagMillis).varint(saveWaitMillis);
   }
 
   static Echo read(Decoder in) {
     return new Echo(
-        in.varint(), in.list(Wire.MAX_PATH, Hash::read), in.i64(), in.varint(), in.u8(), in.u8());
+        in.varint(),
+        in.list(Wire.MAX_PATH, Hash::read),
+        in.i64(),
+        in.varint(),
+        in.u8(),
+        in.u8(),
+        in.varint());
   }
 }

@@ -98,6 +98,32 @@ public sealed interface HubMessage extends Message {
     public void write(Encoder out) {}
   }
 
+  /**
+   * Hubs are behind, and fewer batches would help: the unit should leave this long between small
+   * ones, and may make them this large. It holds until the next. Values are kept within limits.
+   */
+  record Gather(long millis, long batchBytes) implements HubMessage {
+    /** What a link starts with. */
+    public static final Gather NONE = new Gather(0, 0);
+
+    private static final int MAX_MILLIS = 1_000;
+
+    /** A hub cannot split a batch, and a large one would hold up every link that carries it. */
+    private static final int USUAL_BATCH_BYTES = 12 << 10;
+
+    private static final int MAX_BATCH_BYTES = 64 << 10;
+
+    public Gather {
+      millis = Math.clamp(millis, 0, MAX_MILLIS);
+      batchBytes = Math.clamp(batchBytes, USUAL_BATCH_BYTES, MAX_BATCH_BYTES);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.varint(millis).varint(batchBytes);
+    }
+  }
+
   /** How fast a unit that is flushing should work off its backlog, beside its new records. */
   record Pace(long bytesPerSecond) implements HubMessage {
     @Override

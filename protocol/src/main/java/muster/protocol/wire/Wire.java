@@ -110,6 +110,7 @@ public final class Wire {
       case RouteOffer _ -> 19;
       case Routed _ -> 20;
       case HubMessage.Slow _ -> 21;
+      case HubMessage.Gather _ -> 22;
       case UnitMessage.Flushing _ -> 24;
       case HubMessage.Pace _ -> 25;
       case HubMessage.Crowded _ -> 26;
@@ -153,6 +154,7 @@ public final class Wire {
       case 18 -> new RouteQuery(readHubs(in));
       case 21 -> new HubMessage.Slow(in.varint());
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));
+      case 22 -> new HubMessage.Gather(in.varint(), in.varint());
       case 24 -> new UnitMessage.Flushing();
       case 25 -> new HubMessage.Pace(in.varint());
       case 26 -> new HubMessage.Crowded();

@@ -27,7 +27,7 @@ class UplinkTest {
     long now = turn.millis() + 1_000;
     turn.begin(new Moment(now * 1_000_000, now));
     Peer peer = peers.all().getFirst();
-    Echo echo = new Echo(1, List.of(), now - inwardMillis, 0, 0, 0);
+    Echo echo = new Echo(1, List.of(), now - inwardMillis, 0, 0, 0, 0);
     peer.measure(echo, now - inwardMillis - outwardMillis, now);
     peers.heard(peer);
     weather.tick();

@@ -68,6 +68,7 @@ final class Examples {
         new UnitMessage.Append(RUN, true),
         new UnitMessage.Doubt(3),
         new UnitMessage.Flushing(),
+        new HubMessage.Gather(300, 20_000),
         new HubMessage.Pace(64_000),
         new HubMessage.Crowded(),
         new LineMessage.Request(),
@@ -84,7 +85,7 @@ final class Examples {
   }
 
   private static List<Message> ofPeers() {
-    Echo echo = new Echo(9, PATH, -10, 11, 12, 13);
+    Echo echo = new Echo(9, PATH, -10, 11, 12, 13, 14);
     Want named = new Want(UNIT, 1, 2, hash(17), List.of(ENTRY));
     Want longest = new Want(UNIT, 3, 4, null, List.of());
     return List.of(

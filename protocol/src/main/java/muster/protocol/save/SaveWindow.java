@@ -1,0 +1,83 @@
+package muster.protocol.save;
+
+import java.util.Collection;
+import muster.protocol.link.Rate;
+import muster.protocol.node.Turn;
+
+/**
+ * How much this hub's units may have unsaved, all together. While saves are late it is what gets
+ * saved in the time that one should take. That keeps the hubs busy, and leaves the rest of the
+ * queue in the units' outboxes. Only units with more than an even share of it are made to wait.
+ */
+final class SaveWindow {
+  /** Half of what a connection to a peer holds before it drops bundles. */
+  static final long MAX_BYTES = 4 << 20;
+
+  /** On top of what is being saved, so that a hub with more units comes to save more. */
+  private static final long BYTES_FOR_EACH_UNIT = 2 << 10;
+
+  /** Room for a burst at a hub that has had little to do. */
+  private static final long START_BYTES = 1 << 20;
+
+  private static final long TRICKLE_MILLIS = 1_000;
+  private static final double GROW = 1.2;
+
+  private final Turn turn;
+  private final Rate saving;
+  private long limitBytes = START_BYTES;
+  private long takenBytes;
+  private long unsavedBytes;
+  private int busyUnits = 1;
+  private long adjustAtMillis = Long.MIN_VALUE;
+
+  SaveWindow(Turn turn) {
+    this.turn = turn;
+    this.saving = new Rate(turn.millis());
+  }
+
+  void took(int bytes) {
+    takenBytes += bytes;
+    unsavedBytes += bytes;
+  }
+
+  long shareBytes() {
+    return limitBytes / busyUnits;
+  }
+
+  /**
+   * The records that would free a stuck unit may be among those to come. It has no limit while hubs
+   * have CPU to spare, and otherwise a trickle, since then it is the load that holds it up.
+   */
+  boolean isFullFor(Session session, boolean shortOfCpu) {
+    if (session.unsavedBytes() <= shareBytes()) {
+      return false;
+    }
+    return session.isStuck()
+        ? shortOfCpu && turn.millis() - session.tookAtMillis() < TRICKLE_MILLIS
+        : unsavedBytes > limitBytes;
+  }
+
+  /**
+   * @param late whether most units have waited for longer than {@code lateMillis}
+   */
+  void tick(Collection<Session> sessions, boolean late, long lateMillis) {
+    long allBytes = 0;
+    unsavedBytes = 0;
+    int busy = 0;
+    for (Session session : sessions) {
+      allBytes += session.unsavedBytes();
+      if (session.isBusy() && !session.isStuck()) {
+        unsavedBytes += session.unsavedBytes();
+        busy++;
+      }
+    }
+    busyUnits = Math.max(1, busy);
+    saving.update(takenBytes - allBytes, turn.millis());
+    if (turn.millis() >= adjustAtMillis) {
+      adjustAtMillis = turn.millis() + lateMillis / 2;
+      double timely = saving.perSecond() * lateMillis / 1000 + BYTES_FOR_EACH_UNIT * busyUnits;
+      double raised = Math.clamp(GROW * limitBytes, timely, Math.max(START_BYTES, 2 * timely));
+      limitBytes = Math.min(MAX_BYTES, (long) (late ? timely : raised));
+    }
+  }
+}
