@@ -171,8 +171,7 @@ final class Driver {
     if (stopped || syncUrgent.availablePermits() > 0) {
       return;
     }
-    long leftMillis =
-        ask(node -> node.gatherMillis(outbox.appended().size(), options.clock().get()));
+    long leftMillis = ask(node -> node.syncSlackMillis(options.clock().get()));
     try {
       var _ = syncUrgent.tryAcquire(leftMillis, TimeUnit.MILLISECONDS);
     } catch (InterruptedException _) {

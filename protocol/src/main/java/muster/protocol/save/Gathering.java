@@ -11,7 +11,7 @@ import muster.protocol.wire.HubMessage.Gather;
  * hubs ask the same and no single one can slow the rest.
  */
 final class Gathering {
-  private static final long MAX_MILLIS = Long.getLong("g.max", 700);
+  private static final double MAX_MILLIS = Long.getLong("g.max", 700);
 
   /** Syncs and bursts delay saves by this much with no hub behind. */
   private static final long USUAL_WAIT_MILLIS = Long.getLong("g.usual", 25);
@@ -22,7 +22,7 @@ final class Gathering {
   private static final double RECORDS_PER_SECOND_FOR_EACH_MILLI = 30;
 
   private static final double RISE_MILLIS = Long.getLong("g.rise", 1_500);
-  private static final double FALL_MILLIS = Long.getLong("g.fall", 3_000);
+  private static final double FALL_MILLIS = Long.getLong("g.fall", 8_000);
   private static final long TELL_EVERY_MILLIS = 200;
 
   /** Units leave this long between batches unasked. */
@@ -56,12 +56,13 @@ final class Gathering {
     // Lag that is small beside the round trip costs less time than gathering would.
     long lagMillis = weather.burdenMillis() - weather.distanceMillis();
     long waitMillis = Math.max(weather.usualSaveWaitMillis(), lagMillis);
-    double useful = Math.max(millis, records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI);
-    double most = holding ? MAX_MILLIS : Math.min(MAX_MILLIS, useful);
+    double useful = holding ? MAX_MILLIS : records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI;
+    double most =
+        Math.min(MAX_MILLIS, Math.max(useful, millis * (1 - elapsedMillis / RISE_MILLIS)));
     double wanted = Math.max(0, TIMES_THE_WAIT * (waitMillis - USUAL_WAIT_MILLIS));
     double memoryMillis = wanted > millis ? RISE_MILLIS : FALL_MILLIS;
     millis += (wanted - millis) * elapsedMillis / (elapsedMillis + memoryMillis);
-    millis = Math.min(millis, most);
+    millis = Math.max(0, Math.min(millis, most));
   }
 
   /** Tells a unit, if what it was last told is well off. */

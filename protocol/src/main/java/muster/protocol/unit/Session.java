@@ -140,11 +140,11 @@ final class Session {
     fillTo = Math.min(fill.to(), log.queued().size());
   }
 
-  /** Until when the hub would have a log of this size wait for more records. */
-  long gatherUntilMillis(long size) {
-    return size - sent >= UnitNode.AMPLE_RECORDS
-        ? -NEVER
-        : gatherSinceMillis + window.gather.millis();
+  /** Records behind others that wait to be sent are in no hurry at all. */
+  long syncSlackMillis(long nowMillis) {
+    return sent < log.queued().size()
+        ? window.gather.millis()
+        : Math.max(0, gatherUntilMillis() - nowMillis);
   }
 
   /** Sends whatever is due, and returns when to call again. */
@@ -177,7 +177,10 @@ final class Session {
   private long sendBatches(Moment now) {
     long queued = log.queued().size();
     while (sent < queued && window.hasRoom()) {
-      long dueMillis = Math.max(batchAtMillis, gatherUntilMillis(queued));
+      long dueMillis =
+          queued - sent >= UnitNode.AMPLE_RECORDS
+              ? batchAtMillis
+              : Math.max(batchAtMillis, gatherUntilMillis());
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
@@ -204,6 +207,10 @@ final class Session {
       gatherSinceMillis = sent < to ? -NEVER : now.millis();
     }
     return NEVER;
+  }
+
+  private long gatherUntilMillis() {
+    return gatherSinceMillis + window.gather.millis();
   }
 
   /** A hub's work goes by batches more than by records, so a hub that is slow gets fewer. */

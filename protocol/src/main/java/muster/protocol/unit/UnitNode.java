@@ -129,10 +129,10 @@ public final class UnitNode {
     return book.copies(size, roster());
   }
 
-  /** How much longer a log of this size would wait for its next batch, and so may for its sync. */
-  public long gatherMillis(long size, Moment now) {
+  /** How long records that nobody waits for may stay unsynced, as their batch is not due. */
+  public long syncSlackMillis(Moment now) {
     Session active = failover.active();
-    return active == null ? 0 : Math.max(0, active.gatherUntilMillis(size) - now.millis());
+    return active == null ? 0 : active.syncSlackMillis(now.millis());
   }
 
   /** The hub in use. */
