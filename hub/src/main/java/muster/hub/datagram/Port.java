@@ -184,14 +184,16 @@ public final class Port implements AutoCloseable {
   }
 
   private void round() throws IOException {
+    // First, so that what is sent to many leaves in the order in which it was given.
+    boolean busy = runAll(tasks);
     int reads = 0;
     boolean behind = heldBytes.get() > MAX_HELD_BYTES;
     while (!behind && reads < MAX_READS_IN_A_ROUND && read()) {
       reads++;
     }
-    boolean busy = behind || reads > 0 || !tasks.isEmpty();
-    runAll(tasks);
+    busy |= runAll(tasks);
     runAll(handovers);
+    busy |= behind || reads > 0;
     long dueAtMillis = Math.min(agenda.work(nowMillis()), nowMillis() + MAX_SLEEP_MILLIS);
     if (!busy) {
       sleepUntil(dueAtMillis);
@@ -200,10 +202,13 @@ public final class Port implements AutoCloseable {
     }
   }
 
-  private static void runAll(Queue<Runnable> queue) {
+  /** Says whether there were any. */
+  private static boolean runAll(Queue<Runnable> queue) {
+    boolean any = !queue.isEmpty();
     for (Runnable next = queue.poll(); next != null; next = queue.poll()) {
       next.run();
     }
+    return any;
   }
 
   private boolean read() throws IOException {
