@@ -142,7 +142,11 @@ public final class Holdings {
 
   /** A branch of which the entry is a prefix. */
   public @Nullable Branch branchWith(Entry entry) {
-    for (Branch branch : branches(entry.unit())) {
+    int ordinal = ordinalOf(entry.unit());
+    if (ordinal < 0 || entry.size() > sizes[ordinal]) {
+      return null;
+    }
+    for (Branch branch : logs.get(ordinal)) {
       if (branch.holds(entry.size(), entry.root())) {
         return branch;
       }
