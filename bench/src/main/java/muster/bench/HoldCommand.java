@@ -44,16 +44,27 @@ final class HoldCommand implements Callable<Integer> {
   int quorum = 13;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() {
+    int exitCode = 0;
     for (Contender system : systems) {
-      for (int rate : rates) {
-        holds(system, rate);
-      }
-      if (rates.isEmpty()) {
-        System.out.printf("%-10s highest rate held: %,d/s%n", system, search(system));
+      try {
+        measure(system);
+      } catch (IOException failure) {
+        // The other systems' figures are still worth having.
+        System.err.printf("error: %s: %s%n", system, failure.getMessage());
+        exitCode = 1;
       }
     }
-    return 0;
+    return exitCode;
+  }
+
+  private void measure(Contender system) throws IOException {
+    for (int rate : rates) {
+      holds(system, rate);
+    }
+    if (rates.isEmpty()) {
+      System.out.printf("%-10s highest rate held: %,d/s%n", system, search(system));
+    }
   }
 
   /** Climbs the ladder from the first rate until one is not held, or descends until one is. */

@@ -39,7 +39,7 @@ public final class Main implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    return new HoldCommand().call() + new CatchUpCommand().call();
+    return Math.max(new HoldCommand().call(), new CatchUpCommand().call());
   }
 
   @Command(description = "Adds up the times that the writers' machines of a spread run stored.")

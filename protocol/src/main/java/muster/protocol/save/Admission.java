@@ -69,10 +69,10 @@ public final class Admission {
 
   /** Counts a run that now waits to be saved. */
   void took(Session session, Run run) {
-    session.took(run);
+    int bytes = run.byteSize();
+    window.took(session, run.end(), bytes);
     shedding.took(run.records().size());
-    flushes.took(session, run.byteSize());
-    window.took(run.byteSize());
+    flushes.took(session, bytes);
     gathering.advise(session, window.shareBytes());
   }
 

@@ -27,7 +27,7 @@ final class SaveWindow {
   private long limitBytes = START_BYTES;
   private long takenBytes;
   private long unsavedBytes;
-  private int busyUnits = 1;
+  private int busyUnits;
   private long adjustAtMillis = Long.MIN_VALUE;
 
   SaveWindow(Turn turn) {
@@ -35,13 +35,16 @@ final class SaveWindow {
     this.saving = new Rate(turn.millis());
   }
 
-  void took(int bytes) {
+  /** Counts a run that takes a unit's log up to {@code end}, and now waits to be saved. */
+  void took(Session session, long end, int bytes) {
+    busyUnits += session.unsavedBytes() == 0 ? 1 : 0;
+    session.took(end, bytes);
     takenBytes += bytes;
     unsavedBytes += bytes;
   }
 
   long shareBytes() {
-    return limitBytes / busyUnits;
+    return limitBytes / Math.max(1, busyUnits);
   }
 
   /**
@@ -63,15 +66,14 @@ final class SaveWindow {
   void tick(Collection<Session> sessions, boolean late, long lateMillis) {
     long allBytes = 0;
     unsavedBytes = 0;
-    int busy = 0;
+    busyUnits = 0;
     for (Session session : sessions) {
       allBytes += session.unsavedBytes();
       if (session.isBusy() && !session.isStuck()) {
         unsavedBytes += session.unsavedBytes();
-        busy++;
+        busyUnits++;
       }
     }
-    busyUnits = Math.max(1, busy);
     saving.update(takenBytes - allBytes, turn.millis());
     if (turn.millis() >= adjustAtMillis) {
       adjustAtMillis = turn.millis() + lateMillis / 2;

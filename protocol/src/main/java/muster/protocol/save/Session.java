@@ -70,12 +70,12 @@ final class Session {
   }
 
   /** Counts a run that now waits to be saved. */
-  void took(Run run) {
+  void took(long end, int bytes) {
     if (unsaved.size() == MAX_UNSAVED_RUNS) {
       unsavedBytes -= unsaved.removeFirst().bytes();
     }
-    unsaved.add(new Unsaved(run.end(), run.byteSize(), turn.millis()));
-    unsavedBytes += unsaved.getLast().bytes();
+    unsaved.add(new Unsaved(end, bytes, turn.millis()));
+    unsavedBytes += bytes;
   }
 
   void saved(long size) {
