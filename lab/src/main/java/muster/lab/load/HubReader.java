@@ -76,6 +76,15 @@ final class HubReader {
     return new HubClient(ApiAccess.read(folder), SILENCE_LIMIT);
   }
 
+  /**
+   * Makes two reads that count for nothing. Like the units, readers are connected by time zero, so
+   * that no timed read pays for loading this JVM's HTTP client and checker.
+   */
+  void connect() throws InterruptedException {
+    ask(null, ReadOptions.RECENT);
+    ask(Question.ofKey("none", "none").canonicalOnly(), ReadOptions.RECENT);
+  }
+
   /** Asks for every page of an answer or, with no question, for a proof alone. */
   Attempt ask(@Nullable Question question, ReadOptions options) throws InterruptedException {
     long askedMillis = clock.nowMillis();

@@ -119,6 +119,9 @@ public final class Load implements AutoCloseable {
         reads.stream().filter(read -> read.startMillis() >= joinedMillis).toList();
     try (Crew crew = new Crew()) {
       units.forEach(unit -> crew.start(() -> unit.play(clock)));
+      if (clock.nowMillis() < 0) {
+        hubs.values().forEach(hub -> crew.start(hub::connect));
+      }
       watches.values().forEach(watch -> crew.start(() -> watch.watchReturns(joinedMillis)));
       crew.startApart("reads", () -> new Readers(script, clock, hubs, recorder, crew).play(left));
       crew.await();
