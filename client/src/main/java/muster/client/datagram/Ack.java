@@ -6,10 +6,11 @@ import java.nio.ByteBuffer;
  * Which of the other end's latest packets have come.
  *
  * @param gaps bit {@code i} is set if packet {@code newest - i} has not
- * @param heldMillis how long ago the newest came
+ * @param cameAtMillis the low bits of this end's clock when the newest came
+ * @param heldMillis how long ago that was
  */
-record Ack(long newest, long gaps, int heldMillis) {
-  static final int MAX_BYTES = Integer.BYTES + 1 + Long.BYTES;
+record Ack(long newest, long gaps, short cameAtMillis, int heldMillis) {
+  static final int MAX_BYTES = Integer.BYTES + Short.BYTES + 1 + Long.BYTES;
 
   /** Stands for any longer time too. */
   static final int MAX_HELD_MILLIS = 255;
@@ -17,8 +18,10 @@ record Ack(long newest, long gaps, int heldMillis) {
   /** Only the number's low half is sent. It is that of the latest packet that it could be. */
   static Ack read(ByteBuffer in, int flags, long lastSent) {
     long newest = lastSent - Integer.toUnsignedLong((int) lastSent - in.getInt());
+    short cameAtMillis = in.getShort();
     int heldMillis = Byte.toUnsignedInt(in.get());
-    return new Ack(newest, (flags & Packet.ACK_HAS_GAPS) == 0 ? 0 : in.getLong(), heldMillis);
+    long gaps = (flags & Packet.ACK_HAS_GAPS) == 0 ? 0 : in.getLong();
+    return new Ack(newest, gaps, cameAtMillis, heldMillis);
   }
 
   int flags() {
@@ -26,14 +29,17 @@ record Ack(long newest, long gaps, int heldMillis) {
   }
 
   void write(ByteBuffer out) {
-    out.putInt((int) newest).put((byte) heldMillis);
+    out.putInt((int) newest).putShort(cameAtMillis).put((byte) heldMillis);
     if (gaps != 0) {
       out.putLong(gaps);
     }
   }
 
   boolean covers(long number) {
-    long back = newest - number;
-    return back >= 0 && back < Long.SIZE && (gaps >>> back & 1) == 0;
+    return tellsOf(number) && (gaps >>> (newest - number) & 1) == 0;
+  }
+
+  boolean tellsOf(long number) {
+    return number <= newest && newest - number < Long.SIZE;
   }
 }

@@ -57,6 +57,6 @@ final class Arrivals {
     unreported = 0;
     dueAtMillis = Long.MAX_VALUE;
     int heldMillis = (int) Math.min(Ack.MAX_HELD_MILLIS, nowMillis - newestAtMillis);
-    return newest == 0 ? null : new Ack(newest, gaps, heldMillis);
+    return newest == 0 ? null : new Ack(newest, gaps, (short) newestAtMillis, heldMillis);
   }
 }

@@ -25,6 +25,10 @@ final class Flight {
   private long newestAcked;
   private int bytes;
   private double roundTripMillis = -1;
+
+  /** The time that the last packet took on its way out, plus the difference between the clocks. */
+  private long outwardMillis;
+
   private double spreadMillis;
   private double reorderMillis;
   private int timeouts;
@@ -122,13 +126,15 @@ final class Flight {
       return -1;
     }
     long sentAt = sentAtMillis[(int) (ack.newest() % REMEMBERED_TIMES)];
+    // Only the low bits are known, and it cannot have moved far since the last.
+    outwardMillis += (short) (ack.cameAtMillis() - sentAt - outwardMillis);
     long sample = Math.max(0, nowMillis - sentAt - ack.heldMillis());
     if (roundTripMillis < 0) {
       roundTripMillis = (double) sample;
     }
     spreadMillis += (Math.abs(sample - roundTripMillis) - spreadMillis) / 4;
     roundTripMillis += (sample - roundTripMillis) / 8;
-    window.measured(sample, nowMillis);
+    window.measured(outwardMillis, sample, nowMillis);
     return sample;
   }
 

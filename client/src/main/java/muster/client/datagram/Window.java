@@ -3,6 +3,7 @@ package muster.client.datagram;
 /**
  * How many bytes may be in flight. It shrinks when the link shows a standing queue or heavy loss.
  * Light loss is taken for damage, and a quiet spell costs nothing, so that a burst leaves at once.
+ * Only a queue on the way out counts, since sending less would not shorten one on the way back.
  */
 final class Window {
   static final int MIN_BYTES = 4 * Packet.MAX_BYTES;
@@ -25,7 +26,7 @@ final class Window {
   private boolean opening = true;
   private boolean congested;
 
-  /** The least round trip in this spell and the one before, which is the empty link's. */
+  /** The least delay on the way out in this spell and the one before, which is the empty link's. */
   private long baseMillis = Long.MAX_VALUE;
 
   private long baseBeforeMillis = Long.MAX_VALUE;
@@ -33,6 +34,7 @@ final class Window {
 
   private long roundSinceMillis;
   private long roundLeastMillis = Long.MAX_VALUE;
+  private long roundTripAtLeastMillis;
   private int roundSamples;
   private int roundPeakBytes;
   private int packets;
@@ -58,23 +60,27 @@ final class Window {
     lostPackets += lost ? 1 : 0;
   }
 
-  /** The link may have changed since the round trips so far. */
+  /** The link may have changed since the delays so far. */
   void forgetBase() {
     baseMillis = Long.MAX_VALUE;
     baseBeforeMillis = Long.MAX_VALUE;
   }
 
-  void measured(long roundTripMillis, long nowMillis) {
+  /** The two clocks may add any constant to {@code outwardMillis}. */
+  void measured(long outwardMillis, long roundTripMillis, long nowMillis) {
     if (baseMillis == Long.MAX_VALUE || nowMillis - baseSinceMillis > BASE_MEMORY_MILLIS) {
       baseBeforeMillis = baseMillis;
-      baseMillis = roundTripMillis;
+      baseMillis = outwardMillis;
       baseSinceMillis = nowMillis;
     }
-    baseMillis = Math.min(baseMillis, roundTripMillis);
+    baseMillis = Math.min(baseMillis, outwardMillis);
     if (roundSamples++ == 0) {
       roundSinceMillis = nowMillis;
     }
-    roundLeastMillis = Math.min(roundLeastMillis, roundTripMillis);
+    if (outwardMillis < roundLeastMillis) {
+      roundLeastMillis = outwardMillis;
+      roundTripAtLeastMillis = roundTripMillis;
+    }
     if (nowMillis - roundSinceMillis >= Math.max(MIN_ROUND_MILLIS, roundTripMillis)) {
       endRound();
     }
@@ -86,11 +92,11 @@ final class Window {
   }
 
   private void endRound() {
-    long base = Math.min(baseMillis, baseBeforeMillis);
+    long queueMillis = roundLeastMillis - Math.min(baseMillis, baseBeforeMillis);
     boolean judged = packets >= PACKETS_TO_JUDGE_LOSS;
     // Catch-up gives way at a shorter queue than this, and so before live traffic does.
     congested =
-        roundLeastMillis - base > 30 + base / 4 || (judged && lostPackets > HEAVY_LOSS * packets);
+        queueMillis > 30 + (roundTripAtLeastMillis - queueMillis) / 4 || (judged && lostPackets > HEAVY_LOSS * packets);
     if (congested) {
       opening = false;
       bytes = Math.max(MIN_BYTES, (int) (SHRINK * Math.min(bytes, roundPeakBytes)));
