@@ -11,6 +11,7 @@ final class Backlog {
   private record Waiting(Parcel parcel, long sinceMillis) {}
 
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+  private final ArrayDeque<Piece> lost = new ArrayDeque<>();
   private int bytes;
 
   /** A message gets its serial as it starts, so one that is dropped leaves no hole. */
@@ -28,16 +29,30 @@ final class Backlog {
   }
 
   boolean isEmpty() {
-    return waiting.isEmpty();
+    return waiting.isEmpty() && lost.isEmpty();
+  }
+
+  /** A lost piece goes again before any new one. */
+  void putBack(Piece piece) {
+    lost.add(piece);
+  }
+
+  boolean hasLost() {
+    return !lost.isEmpty();
   }
 
   @Nullable Piece peek() {
+    if (hasLost()) {
+      return lost.getFirst();
+    }
     return waiting.isEmpty() ? null : new Piece(waiting.getFirst().parcel(), serial, index);
   }
 
   /** The piece that {@link #peek} gave has been taken. */
   void advance() {
-    if (++index == waiting.getFirst().parcel().cut().pieces()) {
+    if (hasLost()) {
+      lost.removeFirst();
+    } else if (++index == waiting.getFirst().parcel().cut().pieces()) {
       removeFirst();
       serial++;
       index = 0;
@@ -49,7 +64,9 @@ final class Backlog {
    */
   int dropBefore(long millis) {
     int dropped = 0;
-    for (; index == 0 && !isEmpty() && waiting.getFirst().sinceMillis() < millis; dropped++) {
+    for (;
+        index == 0 && !waiting.isEmpty() && waiting.getFirst().sinceMillis() < millis;
+        dropped++) {
       removeFirst();
     }
     return dropped;

@@ -2,7 +2,6 @@ package muster.client.datagram;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,7 +31,6 @@ public final class Circuit {
   private final Inbox unorderedIn;
   private final Backlog ordered = new Backlog();
   private final Backlog unordered = new Backlog();
-  private final ArrayDeque<Piece> lost = new ArrayDeque<>();
   private final Window window = new Window();
   private final Flight flight = new Flight(window, this::lose);
   private final Trial trial = new Trial();
@@ -65,10 +63,6 @@ public final class Circuit {
   /** Whether an ordered message is still waiting for the window. */
   public boolean hasBacklog() {
     return !ordered.isEmpty();
-  }
-
-  public boolean isCongested() {
-    return window.isCongested();
   }
 
   public void probe(long nowMillis) {
@@ -114,7 +108,7 @@ public final class Circuit {
     if (flight.expire(nowMillis)) {
       trial.timedOut(flight.timeouts());
       // Whatever the window says, since only an answer can open it again.
-      send(pack(false, nowMillis), Packet.URGENT, true, nowMillis);
+      send(pack(unordered.hasLost(), nowMillis), Packet.URGENT, true, nowMillis);
     }
     while (sendNext(nowMillis)) {}
     if (nowMillis >= trial.dueAtMillis()) {
@@ -163,19 +157,20 @@ public final class Circuit {
     tally.lost.increment();
     for (Piece piece : pieces) {
       if (!piece.isParity()) {
-        lost.add(piece);
+        (piece.parcel().ordered() ? ordered : unordered).putBack(piece);
       }
     }
   }
 
-  /** Ordered and lost pieces have room beyond the window, so records never hold them up. */
+  /** Ordered pieces have room beyond the window, so records never hold them up. */
   private boolean sendNext(long nowMillis) {
-    if (flight.bytes() >= 2 * window.bytes()
-        || (lost.isEmpty() && ordered.isEmpty() && unordered.isEmpty())) {
+    if (flight.bytes() >= 2 * window.bytes() || (ordered.isEmpty() && unordered.isEmpty())) {
       return false;
     }
-    boolean again = !lost.isEmpty();
-    List<Piece> pieces = pack(flight.bytes() < window.bytes(), nowMillis);
+    boolean withUnordered =
+        flight.bytes() < window.bytes() || (unordered.hasLost() && !window.isCongested());
+    boolean again = ordered.hasLost() || (withUnordered && unordered.hasLost());
+    List<Piece> pieces = pack(withUnordered, nowMillis);
     if (pieces.isEmpty()) {
       return false;
     }
@@ -187,13 +182,12 @@ public final class Circuit {
     return true;
   }
 
-  /** Takes the pieces for one packet, those that were lost first. */
+  /** Takes the pieces for one packet. Small ordered ones fill it up, unless they are held up. */
   private List<Piece> pack(boolean withUnordered, long nowMillis) {
     List<Piece> pieces = new ArrayList<>(2);
     int room = Packet.ROOM_BYTES;
-    while (!lost.isEmpty() && lost.getFirst().bytes() <= room) {
-      room -= lost.getFirst().bytes();
-      pieces.add(lost.removeFirst());
+    if (ordered.hasLost() || window.isCongested()) {
+      room = fill(pieces, room, ordered);
     }
     if (withUnordered) {
       tally.dropped.add(unordered.dropBefore(nowMillis - STALE_MILLIS));
@@ -203,9 +197,14 @@ public final class Circuit {
     return pieces;
   }
 
-  private static int fill(List<Piece> pieces, int roomBytes, Backlog backlog) {
+  private int fill(List<Piece> pieces, int roomBytes, Backlog backlog) {
     int room = roomBytes;
     for (Piece next = backlog.peek(); next != null; next = backlog.peek()) {
+      if (next.isParity() && window.isCongested()) {
+        // On a link that is full, it would only make the queue longer.
+        backlog.advance();
+        continue;
+      }
       // Parity is no use in the packet that it stands for.
       if (next.bytes() > room || (next.isParity() && !pieces.isEmpty())) {
         break;

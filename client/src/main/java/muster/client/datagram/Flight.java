@@ -76,6 +76,11 @@ final class Flight {
       if (ack.covers(sent.number())) {
         each.remove();
         settle(sent, false);
+      } else if (sent.number() > newestAcked && !ack.tellsOf(sent.number())) {
+        // Its acknowledgments were lost, which is no fault of the way out.
+        each.remove();
+        settle(sent, false);
+        lost.accept(sent.pieces());
       }
     }
     if (ack.newest() <= newestAcked) {

@@ -37,6 +37,7 @@ final class Window {
   private long roundTripAtLeastMillis;
   private int roundSamples;
   private int roundPeakBytes;
+  private long roundArrivedBytes;
   private int packets;
   private int lostPackets;
 
@@ -56,6 +57,7 @@ final class Window {
     if (opening && !lost && isWellUsed()) {
       bytes = Math.min(MAX_BYTES, bytes + packetBytes);
     }
+    roundArrivedBytes += lost ? 0 : packetBytes;
     packets++;
     lostPackets += lost ? 1 : 0;
   }
@@ -96,10 +98,13 @@ final class Window {
     boolean judged = packets >= PACKETS_TO_JUDGE_LOSS;
     // Catch-up gives way at a shorter queue than this, and so before live traffic does.
     congested =
-        queueMillis > 30 + (roundTripAtLeastMillis - queueMillis) / 4 || (judged && lostPackets > HEAVY_LOSS * packets);
+        queueMillis > 30 + (roundTripAtLeastMillis - queueMillis) / 4
+            || (judged && lostPackets > HEAVY_LOSS * packets);
     if (congested) {
       opening = false;
-      bytes = Math.max(MIN_BYTES, (int) (SHRINK * Math.min(bytes, roundPeakBytes)));
+      // A round is no shorter than a round trip, so more than arrived in it would only be lost.
+      long borne = Math.min(roundArrivedBytes, Math.min(bytes, roundPeakBytes));
+      bytes = Math.max(MIN_BYTES, (int) (SHRINK * borne));
     } else if (isWellUsed()) {
       bytes = Math.min(MAX_BYTES, (int) (GROW * bytes));
     }
@@ -110,5 +115,6 @@ final class Window {
     roundSamples = 0;
     roundLeastMillis = Long.MAX_VALUE;
     roundPeakBytes = 0;
+    roundArrivedBytes = 0;
   }
 }

@@ -77,8 +77,7 @@ final class DatagramLine implements Closeable {
       while (held || circuit.hasBacklog()) {
         room.await();
       }
-      // On a link that is full, parity would only make the queue longer.
-      circuit.offer(new Parcel(frame, true, !circuit.isCongested()), nowMillis());
+      circuit.offer(new Parcel(frame, true, true), nowMillis());
       poll();
     } finally {
       lock.unlock();

@@ -133,6 +133,22 @@ class CircuitTest {
   }
 
   @Test
+  void aHubWhoseUplinkCollapsesGoesOnReceiving() {
+    pair.probe();
+    pair.far.maxQueueMillis = 250;
+    for (int tick = 0; tick < 500; tick++) {
+      pair.far.bytesPerMilli = tick < 150 ? 10_000 : 125;
+      pair.send(20_000, false, false);
+      pair.far.send(10_000, false, false);
+      pair.pass(20);
+    }
+    pair.pass(500);
+    assertThat(pair.far.tally.messagesDropped()).isPositive();
+    assertThat(pair.near.tally.messagesDropped()).isZero();
+    assertThat(pair.far.delivered).hasSize(500);
+  }
+
+  @Test
   void itIsUsefulOnlyWhileTheOtherHubIsFarAndFullPacketsGetThrough() {
     pair.delayMillis = 1;
     pair.probe();

@@ -8,7 +8,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 
-/** Two ends of a circuit in virtual time. Only the way from near to far has a cap. */
+/** Two ends of a circuit in virtual time. Their clocks differ. */
 final class Pair {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Flying(long atMillis, byte[] packet) {}
@@ -24,9 +24,11 @@ final class Pair {
     LongPredicate loses = _ -> false;
 
     double bytesPerMilli = Double.POSITIVE_INFINITY;
+    long maxQueueMillis = Long.MAX_VALUE;
     int jitterMillis;
     private final PriorityQueue<Flying> flying =
         new PriorityQueue<>(Comparator.comparingLong(Flying::atMillis));
+    private final long clockMillis = random.nextLong(-1L << 40, 1L << 40);
     private double freeAtMillis;
 
     End(int hub, Secrets secrets) {
@@ -40,6 +42,9 @@ final class Pair {
     private void transmit(ByteBuffer buffer) {
       byte[] packet = new byte[buffer.remaining()];
       buffer.get(packet);
+      if (queueMillis() > maxQueueMillis) {
+        return;
+      }
       freeAtMillis = Math.max(freeAtMillis, (double) nowMillis) + packet.length / bytesPerMilli;
       if (!loses.test(sent.size())) {
         int travelMillis = delayMillis + random.nextInt(jitterMillis + 1);
@@ -58,7 +63,15 @@ final class Pair {
     }
 
     Circuit.Arrival receive(byte[] packet) {
-      return circuit.receive(ByteBuffer.wrap(packet.clone()), nowMillis);
+      return circuit.receive(ByteBuffer.wrap(packet.clone()), nowMillis + clockMillis);
+    }
+
+    byte[] send(int count, boolean ordered, boolean guarded) {
+      byte[] message = bytes(count);
+      if (!circuit.offer(new Parcel(message, ordered, guarded), nowMillis + clockMillis)) {
+        throw new IllegalStateException("the circuit broke");
+      }
+      return message;
     }
   }
 
@@ -83,16 +96,12 @@ final class Pair {
   }
 
   byte[] send(int count, boolean ordered, boolean guarded) {
-    byte[] message = bytes(count);
-    if (!near.circuit.offer(new Parcel(message, ordered, guarded), nowMillis)) {
-      throw new IllegalStateException("the circuit broke");
-    }
-    return message;
+    return near.send(count, ordered, guarded);
   }
 
   /** Probes once, as a hub with records to send does each second. */
   void probe() {
-    near.circuit.probe(nowMillis);
+    near.circuit.probe(nowMillis + near.clockMillis);
     pass(1_000);
   }
 
@@ -100,8 +109,8 @@ final class Pair {
     for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
       near.carryTo(far);
       far.carryTo(near);
-      near.circuit.poll(nowMillis);
-      far.circuit.poll(nowMillis);
+      near.circuit.poll(nowMillis + near.clockMillis);
+      far.circuit.poll(nowMillis + far.clockMillis);
     }
   }
 }

@@ -12,6 +12,7 @@ import muster.proof.codec.MalformedException;
 /** A circuit on a port. Its public methods are for one other thread, and do not block. */
 public final class Line {
   private static final long PROBE_EVERY_MILLIS = 1_000;
+  private static final long NEW_MILLIS = 10_000;
   private static final long TELL_EVERY_MILLIS = 10_000;
 
   /** Whoever a line reports to, on the port's thread. */
@@ -35,6 +36,7 @@ public final class Line {
   private final Port port;
   private final Listener listener;
   private final Circuit circuit;
+  private final long openedAtMillis = Port.nowMillis();
   private volatile SocketAddress address;
   private volatile boolean useful;
   private boolean broken;
@@ -66,6 +68,11 @@ public final class Line {
   /** Whether messages should go this way for now. */
   public boolean isUseful() {
     return useful;
+  }
+
+  /** Whether it has only just been opened, and so is worth probing before it is needed. */
+  public boolean isNew() {
+    return Port.nowMillis() - openedAtMillis < NEW_MILLIS;
   }
 
   /** Finds out whether it would be useful, unless it has lately. */

@@ -81,7 +81,7 @@ final class PeerLink implements Connection.Owner {
       return;
     }
     live.send(frame);
-    if (datagrams != null && frame.carriesRecords()) {
+    if (datagrams != null && (frame.carriesRecords() || datagrams.isNew())) {
       datagrams.probe();
     }
   }

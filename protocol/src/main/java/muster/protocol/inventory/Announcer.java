@@ -14,6 +14,7 @@ import muster.proof.tree.HashTree;
 import muster.protocol.intake.Ledger;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.link.Train;
 import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.Identity;
@@ -25,6 +26,7 @@ import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Statement;
+import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** Signs this hub's inventories, and reports each to every peer. */
@@ -122,16 +124,16 @@ public final class Announcer {
     witness(inventory, held, previous, echoes);
     Map<Long, Bytes> growths = new HashMap<>();
     int sent = 0;
-    for (Peer peer : peers.all()) {
+    for (Peer peer : Train.isReversed(inventory.counter()) ? peers.all().reversed() : peers.all()) {
       Feed feed = feed(peer);
       boolean due = peer.direct() || turn.millis() - feed.sentAtMillis() >= ROUTED_EVERY_MILLIS;
       if (peer.greeted() && due) {
         Echo echo = echoFor(peer, echoes, room);
-        peers.sendSigned(
-            peer,
-            voice.standing(),
-            feed.report(peer, inventory, held, echo, growths, turn.millis()));
-        sent++;
+        PeerMessage report = feed.report(peer, inventory, held, echo, growths, turn.millis());
+        peers.sendSigned(peer, voice.standing(), report);
+        if (sent++ == 0) {
+          weather.train().carried(Wire.encode(report).length);
+        }
       }
     }
     cadence.made(sent, recordsSoFar);

@@ -13,7 +13,7 @@ final class Delay {
   private long queuedMillis;
 
   void sample(long apparentMillis, long nowMillis) {
-    if (least == Long.MAX_VALUE || nowMillis - windowStartMillis > WINDOW_MILLIS) {
+    if (!isKnown() || nowMillis - windowStartMillis > WINDOW_MILLIS) {
       leastBefore = least;
       least = apparentMillis;
       windowStartMillis = nowMillis;
@@ -22,9 +22,18 @@ final class Delay {
     queuedMillis = Math.clamp(apparentMillis - leastMillis(), 0, WINDOW_MILLIS);
   }
 
+  /** A message that is later than the last sample has taken this long so far. */
+  void atLeast(long apparentMillis) {
+    queuedMillis = Math.clamp(apparentMillis - leastMillis(), queuedMillis, WINDOW_MILLIS);
+  }
+
   /** It includes the difference between the two clocks, which cancels over a round trip. */
   long leastMillis() {
     return Math.min(least, leastBefore);
+  }
+
+  boolean isKnown() {
+    return least != Long.MAX_VALUE;
   }
 
   long queuedMillis() {

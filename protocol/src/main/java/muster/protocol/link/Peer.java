@@ -25,6 +25,7 @@ public final class Peer {
   @Nullable Hash standingSent;
   Delay outward = new Delay();
   Delay inward = new Delay();
+  final Swing swing = new Swing();
   private long session;
   private double roundTripMillis = -1;
   private int room;
@@ -113,11 +114,20 @@ public final class Peer {
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
     outward.sample(echo.seenAtMillis() - sentMillis, nowMillis);
+    swing.sample(echo.counter(), echo.seenAtMillis() - sentMillis);
     inward.sample(nowMillis - echo.seenAtMillis() - echo.heldMillis(), nowMillis);
     room = echo.room();
     lagMillis = echo.lagMillis();
     usualLagMillis += (lagMillis - usualLagMillis) / 64;
     saveWaitMillis = echo.saveWaitMillis();
+  }
+
+  /**
+   * Our next inventory after the one that this echoes had not come, although it was made at {@code
+   * sentMillis}. That is all that shows of a queue that loses what enters it.
+   */
+  public void awaits(Echo echo, long sentMillis) {
+    outward.atLeast(echo.seenAtMillis() + echo.heldMillis() - sentMillis);
   }
 
   void suspect(String reason, long nowMillis) {

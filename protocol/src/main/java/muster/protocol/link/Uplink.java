@@ -7,7 +7,7 @@ import muster.protocol.wire.Wire;
 /**
  * How much this hub may send of live records. Nobody tells a hub the size of its link, so it keeps
  * to somewhat more than an even share of the cluster's traffic, and to less where queues have shown
- * that the link is thinner.
+ * that the link is thinner. It leaves the work to hubs with far more room, if there are any.
  */
 public final class Uplink {
   private static final double FAIR_SHARE_FACTOR = 1.4;
@@ -21,14 +21,20 @@ public final class Uplink {
   private static final int PEERS_FOR_EACH_COPY = 8;
 
   private static final double FLOOR_BYTES_PER_SECOND = 3e6;
-  private static final double MIN_BYTES_PER_SECOND = 4e3;
-  private static final double MAX_BYTES_PER_SECOND = 1e10;
-
   private static final double NEAR_BYTES_PER_SECOND = 100e6;
   private static final long MAX_WAIT_MILLIS = 500;
 
+  /** The floor is a guess, so a far hub offers others no more of it than this times its use. */
+  private static final int OFFERED_OVER_USED = 3;
+
+  private static final double LEAST_OFFERED_BYTES_PER_SECOND = 100e3;
+
+  /** A queue on any one uplink holds up every proof, so a much thinner one is not worth using. */
+  private static final int DWARFED_BY = 3;
+
   private final Weather weather;
   private final Turn turn;
+  private final Ceiling ceiling;
   private final Budget own;
   private final Rate cluster;
   private final Rate servedRate;
@@ -37,10 +43,8 @@ public final class Uplink {
   private long servedBytes;
   private long ownBytes;
   private long relayedBytes;
-  private double ceiling = MAX_BYTES_PER_SECOND;
-  private double lastGood;
-  private long adjustedAtMillis;
-  private long congestedAtMillis;
+  private double offered = FLOOR_BYTES_PER_SECOND;
+  private int peers;
 
   public Uplink(Weather weather, Turn turn) {
     this.weather = weather;
@@ -50,8 +54,7 @@ public final class Uplink {
     this.servedRate = new Rate(turn.millis());
     this.ownRate = new Rate(turn.millis());
     this.relayRate = new Rate(turn.millis());
-    this.adjustedAtMillis = turn.millis();
-    this.congestedAtMillis = turn.millis() - 1;
+    this.ceiling = new Ceiling(weather, turn.millis());
   }
 
   /** What a peer's {@link Echo#room} stands for. */
@@ -66,17 +69,17 @@ public final class Uplink {
     servedRate.update(servedBytes, now);
     ownRate.update(ownBytes, now);
     relayRate.update(relayedBytes, now);
-    // A change shows in the queues only after a round trip or two.
-    if (now - adjustedAtMillis >= 200 + 2 * weather.roundTripMillis()) {
-      double used = ownRate.perSecond() + relayRate.perSecond();
-      double next = weather.uplinkCongested() ? lowered(used) : raised();
-      ceiling = Math.clamp(next, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-      adjustedAtMillis = now;
-    }
+    double used = ownRate.perSecond() + relayRate.perSecond();
     double floor = weather.isNear() ? NEAR_BYTES_PER_SECOND : FLOOR_BYTES_PER_SECOND;
     int copiesToServe = Math.min(COPIES_TO_SERVE, peers / PEERS_FOR_EACH_COPY);
     double share = FAIR_SHARE_FACTOR * cluster.perSecond() - copiesToServe * servedRate.perSecond();
-    own.setPerSecond(Math.min(ceiling, Math.max(floor, weather.isLaggard() ? 0 : share)));
+    ceiling.tick(used, own.perSecond(), share, now);
+    double wanted = Math.max(floor, weather.isLaggard() ? 0 : share);
+    own.setPerSecond(Math.min(ceiling.bytesPerSecond(), wanted));
+    double tried = weather.isNear() ? floor : OFFERED_OVER_USED * used;
+    offered =
+        Math.min(own.perSecond(), Math.max(share, Math.max(tried, LEAST_OFFERED_BYTES_PER_SECOND)));
+    this.peers = peers;
   }
 
   /** Of records from every source. */
@@ -86,8 +89,8 @@ public final class Uplink {
 
   /** What our own records leave for relaying, on a logarithmic scale. */
   public int room() {
-    double spare = own.perSecond() - ownRate.perSecond();
-    return spare <= 1000 || weather.isLaggard()
+    double spare = offered - ownRate.perSecond();
+    return spare <= 1000 || weather.isLaggard() || isDwarfed(spare)
         ? 0
         : (int) Math.min(255, 8 * Math.log(spare / 1000) / Math.log(2));
   }
@@ -97,10 +100,11 @@ public final class Uplink {
    * the budget comes from a long linger, for lack of CPU, and relaying it would take more CPU.
    */
   public int affordableCopies(long bytes) {
-    if (weather.isNear() && ceiling >= NEAR_BYTES_PER_SECOND) {
+    if (weather.isNear() && ceiling.bytesPerSecond() >= NEAR_BYTES_PER_SECOND) {
       return Wire.MAX_HUBS;
     }
-    return (int) Math.min(Wire.MAX_HUBS, own.balance(turn.millis()) / (double) Math.max(1, bytes));
+    double copies = Math.min(Wire.MAX_HUBS, own.balance(turn.millis()) / Math.max(1, bytes));
+    return copies < peers && isDwarfed(ceiling.bytesPerSecond()) ? 0 : (int) copies;
   }
 
   /** Counts our own records, and says how long to wait if the link is really full. */
@@ -119,21 +123,7 @@ public final class Uplink {
     relayedBytes += bytes;
   }
 
-  private double lowered(double used) {
-    if (congestedAtMillis != adjustedAtMillis) {
-      // The first sign of a queue: the link took about this much.
-      lastGood = 0.8 * Math.min(used, own.perSecond());
-    }
-    congestedAtMillis = turn.millis();
-    return Math.max(0.5 * own.perSecond(), 0.85 * Math.min(ceiling, used));
-  }
-
-  /** Quickly back to what last worked, then gently, and ever more boldly while no queue forms. */
-  private double raised() {
-    if (ceiling < lastGood) {
-      return Math.min(lastGood, 1.5 * ceiling);
-    }
-    double boldness = 1 + (turn.millis() - congestedAtMillis) / 5000.0;
-    return ceiling * (1 + 0.02 * boldness * boldness * (turn.millis() - adjustedAtMillis) / 1000);
+  private boolean isDwarfed(double bytesPerSecond) {
+    return DWARFED_BY * bytesPerSecond < spareBytesPerSecond(weather.ampleRoom());
   }
 }

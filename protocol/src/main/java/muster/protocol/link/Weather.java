@@ -21,9 +21,11 @@ public final class Weather {
   private static final long STRAINED_MILLIS = 8;
   private static final long SILENCE_MARGIN_MILLIS = 100;
   private static final int WORST_OVER_MEDIAN = 16;
+  private static final int PEERS_FOR_EACH_AMPLE = 16;
 
   private final Peers peers;
   private final Turn turn;
+  private final Train train = new Train();
   private double lagMillis;
   private long strainMillis;
   private long usualLagMicros;
@@ -37,6 +39,7 @@ public final class Weather {
   private long uplinkQueueMillis;
   private long downlinkQueueMillis;
   private long pulledAtMillis = Long.MIN_VALUE / 2;
+  private int ampleRoom;
 
   public Weather(Peers peers, Turn turn) {
     this.peers = peers;
@@ -48,11 +51,13 @@ public final class Weather {
     for (Peer peer : peers.all()) {
       if (peer.direct
           && !peer.farBehind()
-          && peer.outward.leastMillis() != Long.MAX_VALUE
+          && peer.outward.isKnown()
           && silenceOf(peer) < RECENT_MILLIS) {
         measured.add(peer);
       }
     }
+    ampleRoom = ampleRoomOf(measured);
+    train.measure(measured);
     if (measured.isEmpty()) {
       // Distance outlasts a cut link, but queues and strain do not.
       roundTripMillis = distanceMillis;
@@ -173,6 +178,19 @@ public final class Weather {
     return downlinkQueueMillis;
   }
 
+  public Train train() {
+    return train;
+  }
+
+  /** The room that each of the few peers with most has. */
+  int ampleRoom() {
+    return ampleRoom;
+  }
+
+  double uplinkQueueOverTolerable() {
+    return (double) uplinkQueueMillis / tolerableMillis();
+  }
+
   public boolean uplinkCongested() {
     return uplinkQueueMillis > tolerableMillis();
   }
@@ -189,6 +207,17 @@ public final class Weather {
   /** A catch-up is taking whatever room the downlink has. */
   public void notePulling() {
     pulledAtMillis = turn.millis();
+  }
+
+  private int ampleRoomOf(List<Peer> measured) {
+    int[] rooms =
+        measured.stream()
+            .filter(peer -> peer.suspicion(turn.millis()) == null)
+            .mapToInt(Peer::room)
+            .sorted()
+            .toArray();
+    int few = Math.max(2, Math.ceilDiv(rooms.length, PEERS_FOR_EACH_AMPLE));
+    return rooms.length < few ? 0 : rooms[rooms.length - few];
   }
 
   private long usualSilenceMillis() {
