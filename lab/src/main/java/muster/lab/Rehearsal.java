@@ -45,17 +45,10 @@ public final class Rehearsal {
     Path work = Path.of(arguments[0]);
     Path records = Files.writeString(work.resolve("records"), RECORDS);
     Path proof = work.resolve("proof");
-    ClusterFolder cluster = new ClusterFolder(work.resolve("cluster"));
-    int port = FreePorts.consecutive(HUBS);
     run("--help");
-    run(
-        "init",
-        cluster.path(),
-        "--hubs=" + HUBS,
-        "--units=" + UNITS,
-        "--crashes=1",
-        "--liars=0",
-        "--base-port=" + port);
+    RehearsedCatchUp.play(
+        init(work.resolve("late"), RehearsedCatchUp.HUBS, RehearsedCatchUp.UNITS));
+    ClusterFolder cluster = init(work.resolve("cluster"), HUBS, UNITS);
     try (Hub _ = startFarOff(HubFolder.open(cluster.hub(0)));
         Hub _ = startFarOff(HubFolder.open(cluster.hub(1)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(2)));
@@ -69,6 +62,19 @@ public final class Rehearsal {
       run("status", cluster.hub(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
     }
+  }
+
+  private static ClusterFolder init(Path folder, int hubs, int units) throws IOException {
+    int port = FreePorts.consecutive(hubs);
+    run(
+        "init",
+        folder,
+        "--hubs=" + hubs,
+        "--units=" + units,
+        "--crashes=1",
+        "--liars=0",
+        "--base-port=" + port);
+    return new ClusterFolder(folder);
   }
 
   /** Only distant links use datagrams. */

@@ -101,11 +101,12 @@ final class RehearsedLoad {
     return reads;
   }
 
-  private static FieldRecord record(SplittableRandom random) {
+  static FieldRecord record(SplittableRandom random) {
     List<Op> ops = List.of(Op.values());
     Op op = ops.get(random.nextInt(ops.size()));
     byte[] value = Integer.toString(random.nextInt(1000)).getBytes(StandardCharsets.UTF_8);
     byte[] blob = new byte[random.nextInt(100, 1500)];
+    random.nextBytes(blob);
     return FieldRecord.of(
         op.name(), key(random), op, System.currentTimeMillis(), "", List.of(), value, blob);
   }
