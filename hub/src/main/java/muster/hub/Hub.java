@@ -57,6 +57,7 @@ public final class Hub implements AutoCloseable {
   private final Deque<AutoCloseable> toClose;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> firstView = new CompletableFuture<>();
+  private final Rush rush = new Rush(Runtime.getRuntime().availableProcessors());
   private final HubParts parts;
   private final Store store;
   private final QueryIndex index;
@@ -218,6 +219,9 @@ public final class Hub implements AutoCloseable {
 
   private void publish(HubView next) {
     view = next;
+    boolean rushed = rush.isOn(next.sync(), parts.clock().get().millis());
+    index.giveWay(rushed);
+    sampler.giveWay(rushed);
     index.follow(next.holdings());
     reads.publish(next);
     sampler.publish(next);

@@ -39,6 +39,7 @@ public final class QueryIndex implements AutoCloseable {
   private volatile @Nullable Holdings holdings;
   private volatile CountDownLatch nextStep = new CountDownLatch(1);
   private volatile @Nullable String trouble;
+  private volatile boolean givingWay;
   private volatile boolean idle;
   private volatile boolean closed;
 
@@ -70,6 +71,11 @@ public final class QueryIndex implements AutoCloseable {
     if (!durable.equals(before) && (idle || waiting.get() > 0)) {
       LockSupport.unpark(thread);
     }
+  }
+
+  /** While this is on, it indexes only when a query is waiting. Never blocks. */
+  public void giveWay(boolean on) {
+    givingWay = on;
   }
 
   /**
@@ -163,7 +169,9 @@ public final class QueryIndex implements AutoCloseable {
         index.resumeWrites();
         reopenNanos = System.nanoTime() + REOPEN.toNanos();
       }
-      if (held == null || !step(held)) {
+      if (givingWay && waiting.get() == 0) {
+        LockSupport.parkNanos(GATHER.toNanos());
+      } else if (held == null || !step(held)) {
         rest(held);
       }
     }

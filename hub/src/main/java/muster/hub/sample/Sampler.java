@@ -64,6 +64,7 @@ public final class Sampler implements AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile @Nullable HubView view;
   private volatile SampleStatus status = SampleStatus.NONE;
+  private volatile boolean givingWay;
   private volatile boolean closed;
 
   public Sampler(Supplier<Moment> clock) {
@@ -86,6 +87,11 @@ public final class Sampler implements AutoCloseable {
   /** Takes each new view. It never blocks. */
   public void publish(HubView next) {
     view = next;
+  }
+
+  /** While this is on, it does only the work that someone waits for. It never blocks. */
+  public void giveWay(boolean on) {
+    givingWay = on;
   }
 
   /** Takes the peers' messages that are for it, and passes other events on. It never blocks. */
@@ -198,6 +204,7 @@ public final class Sampler implements AutoCloseable {
       for (int taken = 0; input != null; input = ++taken < MAX_INPUTS ? inputs.poll() : null) {
         input.accept(node);
       }
+      node.giveWay(givingWay);
       restMillis = node.work();
       status = node.status();
     }

@@ -124,6 +124,18 @@ class RocksIndexTest {
   }
 
   @Test
+  void anIndexThatGivesWayStillWorksForAQuery() {
+    RandomLogs logs = new RandomLogs(6);
+    Cut all = logs.all();
+    try (QueryIndex index = QueryIndex.start(folder)) {
+      index.giveWay(true);
+      index.follow(logs.holdings(all));
+      assertThat(index.answer(EVERYTHING, all.frontier(), all.roster(), PATIENCE))
+          .isEqualTo(all.merge(EVERYTHING));
+    }
+  }
+
+  @Test
   void saysSoWhenItDoesNotReflectAFrontierInTime() {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();

@@ -29,6 +29,7 @@ final class Effort {
   private final Deque<Runnable> backgroundJobs = new ArrayDeque<>();
   private long chargedNanos;
   private long urgentNanos;
+  private boolean givingWay;
 
   Effort(Scene scene, Host host) {
     this.scene = scene;
@@ -47,6 +48,10 @@ final class Effort {
     return chargedNanos / 1_000_000;
   }
 
+  void giveWay(boolean on) {
+    givingWay = on;
+  }
+
   boolean isIdle() {
     return urgentJobs.isEmpty() && backgroundJobs.isEmpty();
   }
@@ -60,7 +65,7 @@ final class Effort {
   /** Whether there is room for background work that is not yet queued. */
   boolean isSpare() {
     charge(background);
-    return backgroundJobs.isEmpty() && background.debtMillis(scene.millis()) == 0;
+    return !givingWay && backgroundJobs.isEmpty() && background.debtMillis(scene.millis()) == 0;
   }
 
   /** Runs the next job that its budget allows, and says whether there was one. */
@@ -75,7 +80,8 @@ final class Effort {
       }
       return true;
     }
-    if (!backgroundJobs.isEmpty()
+    if (!givingWay
+        && !backgroundJobs.isEmpty()
         && background.debtMillis(scene.millis()) == 0
         && warmUp.advance()) {
       backgroundJobs.remove().run();

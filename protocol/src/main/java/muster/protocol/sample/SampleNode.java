@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.proof.crypto.SigningKey;
-import muster.proof.log.Run;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
@@ -72,7 +71,7 @@ public final class SampleNode {
   public static int heldBytes(Message message) {
     return switch (message) {
       case Cells cells -> cells.cells().stream().mapToInt(cell -> cell.content().length()).sum();
-      case Pulled pulled -> pulled.runs().stream().mapToInt(Run::byteSize).sum();
+      case Pulled pulled -> pulled.byteSize();
       default -> 4_096;
     };
   }
@@ -80,6 +79,11 @@ public final class SampleNode {
   /** Gives the time and the hub's newest view, for the calls that follow. */
   public void see(HubView view, Moment now) {
     scene.advance(view, now);
+  }
+
+  /** While this is on, background work waits. */
+  public void giveWay(boolean on) {
+    effort.giveWay(on);
   }
 
   /** Takes a message that it {@link #wants}. */

@@ -168,6 +168,11 @@ public sealed interface PeerMessage extends Message {
 
   /** The answer to a pull: at most one run for each want, in order. */
   record Pulled(long id, List<Run> runs) implements PeerMessage {
+    /** About the encoded size, and seldom less. */
+    public int byteSize() {
+      return 32 + runs.stream().mapToInt(Run::byteSize).sum();
+    }
+
     @Override
     public void write(Encoder out) {
       out.varint(id).list(runs, Run::write);

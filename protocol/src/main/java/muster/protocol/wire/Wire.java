@@ -63,7 +63,7 @@ public final class Wire {
   private Wire() {}
 
   public static byte[] encode(Message message) {
-    Encoder out = new Encoder();
+    Encoder out = message instanceof Pulled pulled ? new Encoder(pulled.byteSize()) : new Encoder();
     write(message, out);
     return out.toByteArray();
   }
