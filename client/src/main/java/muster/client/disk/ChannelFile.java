@@ -59,6 +59,11 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
+  public void startSync(long offset, long length) {
+    KernelCache.startWriting(path, offset, length);
+  }
+
+  @Override
   public void truncate(long size) throws IOException {
     usable().truncate(size);
   }

@@ -29,6 +29,9 @@ public interface DiskFile extends Closeable {
    */
   void sync() throws IOException;
 
+  /** Hints that a range is about to be synced. It promises nothing, and does not wait. */
+  default void startSync(long offset, long length) {}
+
   /** Cuts the file to {@code size} bytes, if it is longer. Durable after the next sync. */
   void truncate(long size) throws IOException;
 

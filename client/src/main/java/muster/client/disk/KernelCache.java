@@ -16,27 +16,39 @@ import java.nio.file.Path;
 final class KernelCache {
   private static final int READ_ONLY_AND_CLOSE_ON_EXEC = 0x80000;
   private static final int DONT_NEED = 4;
+  private static final int WRITE_WITHOUT_WAITING = 2;
 
   private static final MethodHandle OPEN = libc("open", ADDRESS, JAVA_INT);
   private static final MethodHandle ADVISE =
       libc("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle SYNC_RANGE =
+      libc("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final MethodHandle CLOSE = libc("close", JAVA_INT);
 
   private KernelCache() {}
 
   /** Drops the clean pages that lie wholly in a range of a file. */
   static void drop(Path file, long offset, long length) throws IOException {
-    int error;
+    int error = onRange(ADVISE, file, offset, length, DONT_NEED);
+    if (error != 0) {
+      throw new IOException("cannot drop " + file + " from the page cache: error " + error);
+    }
+  }
+
+  /** Starts to write a range's dirty pages. If that fails, the next sync of the file says so. */
+  static void startWriting(Path file, long offset, long length) {
+    int _ = onRange(SYNC_RANGE, file, offset, length, WRITE_WITHOUT_WAITING);
+  }
+
+  private static int onRange(MethodHandle call, Path file, long offset, long length, int how) {
     try (Arena arena = Arena.ofConfined()) {
       int descriptor =
           (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), READ_ONLY_AND_CLOSE_ON_EXEC);
-      error = (int) ADVISE.invokeExact(descriptor, offset, length, DONT_NEED);
+      int result = (int) call.invokeExact(descriptor, offset, length, how);
       int _ = (int) CLOSE.invokeExact(descriptor);
+      return result;
     } catch (Throwable bug) {
       throw new IllegalStateException(bug);
-    }
-    if (error != 0) {
-      throw new IOException("cannot drop " + file + " from the page cache: error " + error);
     }
   }
 

@@ -1,10 +1,12 @@
 package muster.hub.net;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
@@ -46,6 +48,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Channel channel;
   private final SslHandler tls;
+  private final LengthFieldBasedFrameDecoder frames;
   private final WireTap tap;
   private Consumer<Connection> wantsFlush;
   private SendQueue queue = new SendQueue();
@@ -71,7 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.wantsFlush = wantsFlush;
     this.owner = owner;
     int header = Frame.LENGTH_BYTES;
-    LengthFieldBasedFrameDecoder frames =
+    this.frames =
         new LengthFieldBasedFrameDecoder(header + Wire.MAX_FRAME_BYTES, 0, header, 0, header);
     channel.pipeline().addLast(tap, tls, frames, this);
   }
@@ -85,6 +88,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     owner = newOwner;
     purpose = agreed;
     tap.countIn(traffic);
+    if (agreed == Purpose.BULK) {
+      tls.setCumulator(Connection::joinOnHeap);
+      // A large frame comes in many TLS records, and is copied once, when the last has come.
+      frames.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+    }
   }
 
   /** Names who flushes it, after a move to another event loop. */
@@ -293,6 +301,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     ChannelHandlerContext context = channel.pipeline().context(tls);
     if (context != null) {
       context.close();
+    }
+  }
+
+  /** The JDK decrypts an array where it lies, but anything else through two new arrays. */
+  private static ByteBuf joinOnHeap(ByteBufAllocator allocator, ByteBuf left, ByteBuf read) {
+    try {
+      int bytes = left.readableBytes() + read.readableBytes();
+      return allocator.heapBuffer(bytes).writeBytes(left).writeBytes(read);
+    } finally {
+      left.release();
+      read.release();
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -86,14 +87,17 @@ final class Batch {
 
   /** Puts the batch's {@link #byteSize} bytes at the start of {@code bytes}. */
   Frame encode(byte[] bytes) {
+    // Each block is added to the sum of all while it is still in the processor's cache.
+    CRC32C data = new CRC32C();
     for (int i = 0; i < records.size(); i++) {
       records.get(i).copyTo(bytes, offsets[i]);
       Checksum.endBlock(bytes, offsets[i], records.get(i).encodedSize(), address + offsets[i]);
+      data.update(bytes, offsets[i], records.get(i).encodedSize() + Checksum.BYTES);
     }
     int tableStart = Frame.HEADER_BYTES + dataBytes;
     ByteBuffer out = ByteBuffer.wrap(bytes).position(tableStart);
     int tableBytes = out.put(table.toByteArray()).put((byte) Write.END).position() - tableStart;
-    int dataChecksum = Checksum.of(bytes, Frame.HEADER_BYTES, dataBytes);
+    int dataChecksum = (int) data.getValue();
     int tableChecksum = Checksum.of(bytes, tableStart, tableBytes);
     Frame frame = new Frame(address, mark, dataBytes, tableBytes, dataChecksum, tableChecksum);
     byte[] copy = frame.toCopy();

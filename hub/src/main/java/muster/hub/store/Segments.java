@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * a lost or shortened file leaves a hole and moves nothing. No batch spans two files.
  */
 final class Segments implements Closeable {
+  private static final int PIECE_BYTES = 1 << 20;
   private static final String SUFFIX = ".seg";
   private static final Pattern NAME = Pattern.compile("00000[0-7][0-9a-f]{10}\\" + SUFFIX);
 
@@ -123,7 +124,15 @@ final class Segments implements Closeable {
   void overwrite(long address, ByteBuffer bytes) throws IOException {
     Map.Entry<Long, String> segment = names.floorEntry(address);
     try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
-      lease.file.write(address - segment.getKey(), bytes);
+      long offset = address - segment.getKey();
+      ByteBuffer rest = bytes.slice();
+      // The device takes each piece of a large batch while the next is being copied.
+      for (; rest.remaining() > PIECE_BYTES; offset += PIECE_BYTES) {
+        lease.file.write(offset, rest.slice(rest.position(), PIECE_BYTES));
+        lease.file.startSync(offset, PIECE_BYTES);
+        rest.position(rest.position() + PIECE_BYTES);
+      }
+      lease.file.write(offset, rest);
       lease.file.sync();
     }
   }

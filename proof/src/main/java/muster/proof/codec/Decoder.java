@@ -101,6 +101,19 @@ public final class Decoder {
     return text;
   }
 
+  /** Checks a text as {@link #text} does, without making it. */
+  public void skipText(int maxBytes) {
+    int start = position;
+    int bits = 0;
+    for (int at = skip(count(maxBytes)); at < position; at++) {
+      bits |= source[at];
+    }
+    if (bits < 0) {
+      position = start;
+      text(maxBytes);
+    }
+  }
+
   public boolean bool() {
     int value = u8();
     MalformedException.require(value <= 1, "a flag is neither 0 nor 1");

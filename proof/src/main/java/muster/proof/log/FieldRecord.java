@@ -26,13 +26,13 @@ public final class FieldRecord {
   public static final int MAX_ADD_DIGITS = 100;
 
   private static final int VERSION = 1;
+  private static final int KIND_START = 2;
 
   private final byte[] encoded;
   private final Op op;
-  private final String kind;
-  private final String key;
+  private final int keyStart;
   private final long timeMillis;
-  private final String requestId;
+  private final int requestIdStart;
   private final List<RecordId> supersedes;
   private final int bodyStart;
   private volatile @Nullable Hash leafHash;
@@ -43,10 +43,13 @@ public final class FieldRecord {
     Decoder in = new Decoder(encoded);
     in.version(VERSION, "a record");
     op = Op.read(in);
-    kind = in.text(MAX_KIND_BYTES);
-    key = in.text(MAX_KEY_BYTES);
+    // Most records are only passed on and stored, so texts are made when they are asked for.
+    in.skipText(MAX_KIND_BYTES);
+    keyStart = in.position();
+    in.skipText(MAX_KEY_BYTES);
     timeMillis = in.i64();
-    requestId = in.text(MAX_REQUEST_ID_BYTES);
+    requestIdStart = in.position();
+    in.skipText(MAX_REQUEST_ID_BYTES);
     supersedes = in.list(MAX_SUPERSEDES, RecordId::read);
     bodyStart = in.position();
     int valueStart = in.skip(in.count(MAX_BYTES));
@@ -113,11 +116,11 @@ public final class FieldRecord {
   }
 
   public String kind() {
-    return kind;
+    return from(KIND_START).text(MAX_KIND_BYTES);
   }
 
   public String key() {
-    return key;
+    return from(keyStart).text(MAX_KEY_BYTES);
   }
 
   public Op op() {
@@ -130,7 +133,7 @@ public final class FieldRecord {
 
   /** Empty if the record has none. */
   public String requestId() {
-    return requestId;
+    return from(requestIdStart).text(MAX_REQUEST_ID_BYTES);
   }
 
   public List<RecordId> supersedes() {
@@ -138,7 +141,7 @@ public final class FieldRecord {
   }
 
   public byte[] value() {
-    return body().bytes(MAX_BYTES);
+    return from(bodyStart).bytes(MAX_BYTES);
   }
 
   public String valueText() {
@@ -146,7 +149,7 @@ public final class FieldRecord {
   }
 
   public byte[] blob() {
-    Decoder in = body();
+    Decoder in = from(bodyStart);
     in.skip(in.count(MAX_BYTES));
     return in.bytes(MAX_BYTES);
   }
@@ -170,8 +173,8 @@ public final class FieldRecord {
     return leaves;
   }
 
-  private Decoder body() {
-    return new Decoder(encoded, bodyStart, encoded.length - bodyStart);
+  private Decoder from(int offset) {
+    return new Decoder(encoded, offset, encoded.length - offset);
   }
 
   private static byte[] field(String name, String text, int maxBytes) {
@@ -212,6 +215,14 @@ public final class FieldRecord {
 
   @Override
   public String toString() {
-    return "FieldRecord[" + op.text() + " " + kind + ":" + key + ", " + encoded.length + " bytes]";
+    return "FieldRecord["
+        + op.text()
+        + " "
+        + kind()
+        + ":"
+        + key()
+        + ", "
+        + encoded.length
+        + " bytes]";
   }
 }

@@ -34,6 +34,7 @@ class CodecTest {
       strings = {"01ff", "02c080", "03eda080", "03f09080", "0261", "0b6161616161616161616161"})
   void textMustBeWholeUtf8WithinItsLimit(String bytes) {
     assertThatThrownBy(() -> hex(bytes).text(10)).isInstanceOf(MalformedException.class);
+    assertThatThrownBy(() -> hex(bytes).skipText(10)).isInstanceOf(MalformedException.class);
   }
 
   @Test

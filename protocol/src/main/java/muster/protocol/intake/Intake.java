@@ -192,7 +192,9 @@ public final class Intake {
     if (splice.position() == run.end()) {
       return Outcome.HELD;
     }
-    if (!isSigned(run.head())) {
+    // In a catch-up, a log's runs come under the same head again and again.
+    boolean known = splice.base() != null && splice.base().seal().head().equals(run.head());
+    if (!known && !isSigned(run.head())) {
       return Outcome.UNSIGNED;
     }
     if (run.unit() == UnitId.ROSTER && splice.base() == null) {

@@ -78,7 +78,7 @@ public final class DonorQueue {
   }
 
   public boolean isBusy() {
-    return heldBack;
+    return heldBack || !waiting.isEmpty();
   }
 
   public long dueAtMillis() {
