@@ -33,7 +33,13 @@ final class BulkLane {
     this.threads = links.threads();
     this.link = link;
     this.pulls =
-        new PullQueue(links, threads.bulkDonors, threads::onBulkLoop, remote, () -> running);
+        new PullQueue(
+            links,
+            threads.bulkDonors,
+            threads::onBulkLoop,
+            remote,
+            () -> running,
+            Connection::send);
   }
 
   /** Takes a connection in place of the last. */

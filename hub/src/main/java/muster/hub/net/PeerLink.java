@@ -53,7 +53,12 @@ final class PeerLink implements Connection.Owner {
     this.lowerId = self < hub.id();
     this.livePulls =
         new PullQueue(
-            links, links.threads().liveDonors, links.threads()::onLoop, remote, () -> live);
+            links,
+            links.threads().liveDonors,
+            links.threads()::onLoop,
+            remote,
+            () -> live,
+            (_, frame) -> send(frame));
     this.bulk = new BulkLane(links, this, remote);
     dial(Purpose.LIVE, 0);
   }

@@ -2,6 +2,7 @@ package muster.hub.net;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
@@ -23,6 +24,7 @@ final class PullQueue {
   private final Executor loop;
   private final Remote remote;
   private final Supplier<@Nullable Connection> lane;
+  private final BiConsumer<Connection, Frame> sender;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
   private boolean reading;
 
@@ -31,12 +33,14 @@ final class PullQueue {
       Executor donors,
       Executor loop,
       Remote remote,
-      Supplier<@Nullable Connection> lane) {
+      Supplier<@Nullable Connection> lane,
+      BiConsumer<Connection, Frame> sender) {
     this.links = links;
     this.donors = donors;
     this.loop = loop;
     this.remote = remote;
     this.lane = lane;
+    this.sender = sender;
   }
 
   void add(Pull pull) {
@@ -69,7 +73,7 @@ final class PullQueue {
     reading = false;
     Message message = links.hooks().outgoing(remote, answer);
     if (message != null) {
-      connection.send(encoded.orFor(message));
+      sender.accept(connection, encoded.orFor(message));
     }
     serveNext();
   }
