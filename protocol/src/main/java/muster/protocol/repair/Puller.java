@@ -43,10 +43,6 @@ public final class Puller {
   private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
   private static final int FEW_PULLS = 8;
-
-  /** With more than this missing, the hub is behind, and not waiting for a bundle or two. */
-  private static final int MAX_HURRIED_LOGS = 100;
-
   private static final long REPLAN_MILLIS = 10;
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
@@ -244,44 +240,6 @@ public final class Puller {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
-    if (!weather.isNear() && !weather.downlinkCongested() && !weather.clusterStrained()) {
-      hurry(order);
-    }
-  }
-
-  /**
-   * Pulls sooner what every proof waits for. Most hubs have it, so a resent packet would have come
-   * by now, and its sender has probably stalled.
-   */
-  private void hurry(List<Source> order) {
-    long graceMillis = weather.roundTripMillis() / 2 + 4L * weather.lagMillis();
-    long agedMillis = turn.millis() - graceMillis - (long) cautionMillis;
-    Map<Source, Sighting> offers = new LinkedHashMap<>();
-    for (Source source : order) {
-      Sighting offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
-      if (offer != null && !weather.isQuiet(source.peer)) {
-        offers.put(source, offer);
-      }
-    }
-    BitSet blockers = Blockers.among(offers.values(), ledger.holdings());
-    if (blockers.isEmpty() || blockers.cardinality() > MAX_HURRIED_LOGS) {
-      return;
-    }
-    offers.forEach((source, offer) -> {
-      if (window.isOpen()
-          && source.pulls == 0
-          && !source.isResting(turn.millis())
-          && weather.isPrompt(source.peer)) {
-        BitSet lacking = needs.lacking(offer);
-        lacking.and(blockers);
-        ask(
-            source,
-            offer,
-            lacking,
-            new ArrayList<>(),
-            Math.min(window.pullBytes(), MAX_LIVE_BYTES) * 2 / 3);
-      }
-    });
   }
 
   private void pullFrom(
@@ -297,14 +255,10 @@ public final class Puller {
     if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= pullsEach()) {
       return;
     }
+    int maxBytes = window.pullBytes();
     // One that keeps failing would otherwise hold up these logs each time that its turn came.
     boolean mayProbe = !resting || random.nextInt(8) == 0;
     List<Want> wants = mayProbe ? needs.particular(offer, source, damage) : new ArrayList<>();
-    ask(source, offer, lacking, wants, window.pullBytes());
-  }
-
-  /** Asks for these wants, and for as much of the lacking logs as there is then room for. */
-  private void ask(Source source, Sighting offer, BitSet lacking, List<Want> wants, int maxBytes) {
     int bytes = 0;
     for (Want want : wants) {
       needs.ask(want);
