@@ -125,7 +125,7 @@ public final class HubNode implements Node {
     listener = new Listener(ledger, peers, witnesses, announcer, turn);
     recovery = new Recovery(identity, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
-    signer = new ReceiptSigner(ledger, intake, voice, peers, gatherer, turn);
+    signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
     fanout = new Fanout(peers, uplink, weather, random, turn);
     bundler = new Bundler(self, fanout, gatherer, signer, random, turn);
     desk =

@@ -82,6 +82,11 @@ public final class Uplink {
     this.peers = peers;
   }
 
+  /** Whether this hub's own units bring less than that part of the cluster's records. */
+  public boolean servesUnder(double part) {
+    return servedRate.perSecond() < part * cluster.perSecond();
+  }
+
   /** Of records from every source. */
   public double clusterBytesPerSecond() {
     return cluster.perSecond();

@@ -17,6 +17,7 @@ public final class Weather {
   private static final int MAX_SAVE_WAIT_MILLIS = 1_000;
   private static final long LAGGARD_MILLIS = 12;
   private static final double HARMLESS_LAG_MILLIS = 0.5;
+  private static final double SLUGGISH_BELOW = 0.5;
   private static final long NEAR_MILLIS = 10;
   private static final long STRAINED_MILLIS = 8;
   private static final long SILENCE_MARGIN_MILLIS = 100;
@@ -29,6 +30,8 @@ public final class Weather {
   private double lagMillis;
   private long strainMillis;
   private long usualLagMicros;
+  private double ownUsualLagMillis;
+  private int heardPeers;
   private long burdenMillis;
   private double saveWaitMillis;
   private long usualSaveWaitMillis;
@@ -57,6 +60,8 @@ public final class Weather {
       }
     }
     ampleRoom = ampleRoomOf(measured);
+    heardPeers = measured.size();
+    ownUsualLagMillis += (lagMillis() - ownUsualLagMillis) / 128;
     train.measure(measured);
     if (measured.isEmpty()) {
       // Distance outlasts a cut link, but queues and strain do not.
@@ -110,6 +115,11 @@ public final class Weather {
     return usualSaveWaitMillis;
   }
 
+  /** How many peers are linked, up to date and lately heard. */
+  public int heardPeers() {
+    return heardPeers;
+  }
+
   /** The lag of the median peer. */
   public long strainMillis() {
     return strainMillis;
@@ -148,10 +158,12 @@ public final class Weather {
    * Such a machine is the likeliest to stall, and its own reads are the slowest.
    */
   public double briskness(Peer peer) {
-    double ratio =
-        (usualLagMicros / 1000.0 + HARMLESS_LAG_MILLIS)
-            / (peer.usualLagMillis + HARMLESS_LAG_MILLIS);
-    return Math.min(1, ratio * ratio);
+    return brisknessAt(peer.usualLagMillis);
+  }
+
+  /** Whether this hub usually runs well later than the median one. Fewer than half can. */
+  public boolean isSluggish() {
+    return brisknessAt(ownUsualLagMillis) < SLUGGISH_BELOW;
   }
 
   /** Whether a peer has been unheard for longer than a lost packet would explain. */
@@ -218,6 +230,12 @@ public final class Weather {
             .toArray();
     int few = Math.max(2, Math.ceilDiv(rooms.length, PEERS_FOR_EACH_AMPLE));
     return rooms.length < few ? 0 : rooms[rooms.length - few];
+  }
+
+  private double brisknessAt(double usualLagMillis) {
+    double ratio =
+        (usualLagMicros / 1000.0 + HARMLESS_LAG_MILLIS) / (usualLagMillis + HARMLESS_LAG_MILLIS);
+    return Math.min(1, ratio * ratio);
   }
 
   private long usualSilenceMillis() {

@@ -29,7 +29,10 @@ public final class Fanout {
 
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
   private static final int RELAYED_BUNDLE_BYTES = 20 << 10;
-  private static final double BUSY_BYTES_PER_SECOND = 5e6;
+  private static final double BUSY_BYTES_PER_SECOND = 4e6;
+  private static final double MAX_LINGERS = 2;
+  private static final double MAX_LIGHT_LINGERS = 3;
+  private static final double LIGHT_SHARES = 1.2;
   private static final long MAX_STRAIN_MILLIS = Long.getLong("g.bundle", 60);
 
   private final Peers peers;
@@ -55,7 +58,11 @@ public final class Fanout {
    */
   long lingerMillis() {
     long usual = Math.max(Math.clamp(peers.all().size() / 2, 2, 20), weather.distanceMillis() / 4);
-    double busy = Math.clamp(uplink.clusterBytesPerSecond() / BUSY_BYTES_PER_SECOND, 1, 2);
+    // A light hub's records need no relay, so they can wait longer and still be saved as soon.
+    boolean light =
+        !weather.isNear() && uplink.servesUnder(LIGHT_SHARES / (peers.all().size() + 1));
+    double most = light ? MAX_LIGHT_LINGERS : MAX_LINGERS;
+    double busy = Math.clamp(uplink.clusterBytesPerSecond() / BUSY_BYTES_PER_SECOND, 1, most);
     return (long) (busy * usual) + Math.min(MAX_STRAIN_MILLIS, 2 * weather.burdenMillis());
   }
 

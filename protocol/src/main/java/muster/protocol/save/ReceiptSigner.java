@@ -12,6 +12,7 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.Voice;
 import muster.protocol.view.Holdings;
@@ -53,6 +54,7 @@ public final class ReceiptSigner {
   private final Intake intake;
   private final Voice voice;
   private final Peers peers;
+  private final Weather weather;
   private final ReceiptGatherer gatherer;
   private final Turn turn;
 
@@ -66,11 +68,18 @@ public final class ReceiptSigner {
   private boolean grown;
 
   public ReceiptSigner(
-      Ledger ledger, Intake intake, Voice voice, Peers peers, ReceiptGatherer gatherer, Turn turn) {
+      Ledger ledger,
+      Intake intake,
+      Voice voice,
+      Peers peers,
+      Weather weather,
+      ReceiptGatherer gatherer,
+      Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
     this.voice = voice;
     this.peers = peers;
+    this.weather = weather;
     this.gatherer = gatherer;
     this.turn = turn;
     this.retriedAtMillis = turn.millis();
@@ -79,7 +88,10 @@ public final class ReceiptSigner {
   /** Takes a bundle whose records have been offered to the intake. */
   public void consider(Bundle bundle) {
     int entries = bundle.runs().size() + bundle.asks().size();
-    if (entries > 0 && entries <= Manifest.MAX_ENTRIES && syncing.size() < MAX_WAITING) {
+    if (entries > 0
+        && entries <= Manifest.MAX_ENTRIES
+        && syncing.size() < MAX_WAITING
+        && !leavesToOthers(bundle)) {
       syncing.add(new Request(bundle, turn.millis(), intake.mark()));
       drain();
     }
@@ -99,6 +111,17 @@ public final class ReceiptSigner {
     retriedAtMillis = turn.millis();
     grown = false;
     lacking.removeIf(request -> turn.millis() - request.atMillis > EXPIRE_MILLIS || sign(request));
+  }
+
+  /**
+   * A hub on a slow machine would seldom be among the first to sign, so it saves the work while the
+   * quicker half suffices. It still signs when the origin has to ask again.
+   */
+  private boolean leavesToOthers(Bundle bundle) {
+    return bundle.asks().isEmpty()
+        && bundle.origin() != peers.self()
+        && weather.isSluggish()
+        && weather.heardPeers() / 2 > ledger.roster().quorum().receipts();
   }
 
   /** A long list is a hub far behind, which has better things to do than go through it. */
