@@ -70,7 +70,7 @@ final class UnitLine implements Line.Listener {
     }
     if (switched) {
       // The acknowledgment waits for the receipts, and for nothing else.
-      boolean guarded = message instanceof HubMessage.Receipts && lines.takeParity();
+      boolean guarded = message instanceof HubMessage.Receipts;
       line.send(new Parcel(Wire.encode(message), true, guarded));
       return;
     }

@@ -31,7 +31,7 @@ public final class Fanout {
   private static final int RELAYED_BUNDLE_BYTES = 20 << 10;
   private static final double BUSY_BYTES_PER_SECOND = 4e6;
   private static final double MAX_LINGERS = 2;
-  private static final double MAX_LIGHT_LINGERS = 3;
+  private static final double MAX_LIGHT_LINGERS = 4;
   private static final double LIGHT_SHARES = 1.2;
   private static final long MAX_STRAIN_MILLIS = Long.getLong("g.bundle", 60);
 

@@ -213,10 +213,13 @@ final class Session {
     return gatherSinceMillis + window.gather.millis();
   }
 
-  /** A hub's work goes by batches more than by records, so a hub that is slow gets fewer. */
+  /**
+   * A hub's work goes by batches more than by records, so a hub that is slow gets fewer. On a long
+   * link a lost packet delays answers by a round trip or two, and waiting would only add to that.
+   */
   private long lingerMillis() {
-    return Math.clamp(
-        2 * (window.delayMillis() - USUAL_DELAY_MILLIS), LINGER_MILLIS, MAX_LINGER_MILLIS);
+    long usualMillis = Math.max(USUAL_DELAY_MILLIS, 3 * window.roundTripMillis());
+    return Math.clamp(2 * (window.delayMillis() - usualMillis), LINGER_MILLIS, MAX_LINGER_MILLIS);
   }
 
   /** Fills get no answer, so they are paced to a quarter of the window for each round trip. */
