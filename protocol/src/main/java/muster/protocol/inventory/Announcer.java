@@ -171,7 +171,7 @@ public final class Announcer {
     Map<Integer, List<Entry>> spelled = new HashMap<>();
     held.forked().forEach(ordinal -> spelled.put(ordinal, held.entriesAt(ordinal)));
     long echoed = previous == null ? 0 : previous.inventory().counter();
-    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0);
+    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0, 0);
     Statement statement = new Statement(inventory, voice.standing());
     witnesses.add(
         new Sighting(statement, held.sizes(), spelled, echo, previous, turn.now()),
@@ -181,7 +181,8 @@ public final class Announcer {
   private Echo echoFor(Peer peer, HashTree echoes, int room) {
     Sighting newest = witnesses.of(peer.hub()).newest();
     if (newest == null) {
-      return new Echo(0, List.of(), 0, 0, room, weather.lagMillis(), weather.saveWaitMillis());
+      return new Echo(
+          0, List.of(), 0, 0, room, weather.lagMillis(), weather.saveWaitMillis(), weather.width());
     }
     long seenAt = newest.arrivedAt().millis();
     long counter = newest.inventory().counter();
@@ -192,7 +193,8 @@ public final class Announcer {
         turn.millis() - seenAt,
         room,
         weather.lagMillis(),
-        weather.saveWaitMillis());
+        weather.saveWaitMillis(),
+        weather.width());
   }
 
   private Feed feed(Peer peer) {

@@ -32,6 +32,7 @@ final class Ceiling {
   private double tried;
   private double lastGood;
   private long clearAtMillis;
+  private long queuedAtMillis = Long.MIN_VALUE;
   private long adjustedAtMillis;
   private long loweredAtMillis;
 
@@ -48,7 +49,9 @@ final class Ceiling {
 
   /** Takes rates of records: what the hub sends, what it allows itself, and its fair share. */
   void tick(double used, double allowed, double share, long nowMillis) {
-    if (!weather.uplinkCongested()) {
+    if (weather.uplinkCongested()) {
+      queuedAtMillis = nowMillis;
+    } else {
       clearAtMillis = nowMillis;
     }
     measured = weather.train().bytesPerSecond();
@@ -63,22 +66,29 @@ final class Ceiling {
       return;
     }
     if (standing) {
-      double kept = Math.max(LEAST_KEPT, MOST_KEPT / weather.uplinkQueueOverTolerable());
       // One sign may be a stall, and only further ones show that the link is really that thin.
-      double least = firstSign ? Math.min(allowed, share) / 2 : 0;
       tried = TRUSTED * (firstSign ? Math.min(allowed, Math.max(used, share)) : tried);
       lastGood = firstSign ? Math.max(tried, allowed / 2) : tried;
-      double next = Math.max(least, kept * Math.min(bytesPerSecond, used));
-      set(Math.max(allowed / DEEPEST_CUT, next), nowMillis);
+      double least = firstSign ? Math.min(allowed, share) / 2 : 0;
+      set(Math.max(Math.max(least, allowed / DEEPEST_CUT), lowered(used)), nowMillis);
       loweredAtMillis = nowMillis;
     } else if (!weather.uplinkCongested()) {
-      set(raised(nowMillis), nowMillis);
+      // Relaying is not held to the ceiling, and may show that the link takes more.
+      double borne = queuedAtMillis < adjustedAtMillis ? TRUSTED * used : 0;
+      set(Math.max(borne, raised(nowMillis)), nowMillis);
     }
   }
 
   private void set(double next, long nowMillis) {
     bytesPerSecond = Math.clamp(next, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
     adjustedAtMillis = nowMillis;
+  }
+
+  private double lowered(double used) {
+    double kept = Math.max(LEAST_KEPT, MOST_KEPT / weather.uplinkQueueOverTolerable());
+    // Records that were held back further would be pulled instead, which costs the link more.
+    double least = Double.isFinite(measured) ? RECORDS_SHARE * measured / 2 : 0;
+    return Math.max(least, kept * Math.min(bytesPerSecond, used));
   }
 
   /** Quickly back to what last worked, then gently, and ever more boldly while no queue forms. */

@@ -29,6 +29,7 @@ public final class Peer {
   private long session;
   private double roundTripMillis = -1;
   private int room;
+  int width;
   private boolean farBehind;
   int lagMillis;
   double usualLagMillis;
@@ -117,6 +118,7 @@ public final class Peer {
     swing.sample(echo.counter(), echo.seenAtMillis() - sentMillis);
     inward.sample(nowMillis - echo.seenAtMillis() - echo.heldMillis(), nowMillis);
     room = echo.room();
+    width = echo.width();
     lagMillis = echo.lagMillis();
     usualLagMillis += (lagMillis - usualLagMillis) / 64;
     saveWaitMillis = echo.saveWaitMillis();

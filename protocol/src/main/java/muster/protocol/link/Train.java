@@ -36,7 +36,7 @@ public final class Train {
   }
 
   /** Infinite if the link is too wide to be measured this way. */
-  double bytesPerSecond() {
+  public double bytesPerSecond() {
     return bytesPerSecond;
   }
 
@@ -60,10 +60,11 @@ public final class Train {
     double[] millis = Arrays.copyOf(samples, (int) Math.min(taken, MAX_SAMPLES));
     Arrays.sort(millis);
     double medianMillis = millis[millis.length / 2];
-    boolean clear = medianMillis >= MIN_MILLIS && millis[millis.length / 4] > 0;
-    bytesPerSecond =
-        clear
-            ? 1000.0 * reports * (reportBytes + HEADER_BYTES) / medianMillis
-            : Double.POSITIVE_INFINITY;
+    if (medianMillis < MIN_MILLIS) {
+      bytesPerSecond = Double.POSITIVE_INFINITY;
+    } else if (millis[millis.length / 4] > 0) {
+      // Otherwise too many disagree, and the last verdict stands.
+      bytesPerSecond = 1000.0 * reports * (reportBytes + HEADER_BYTES) / medianMillis;
+    }
   }
 }

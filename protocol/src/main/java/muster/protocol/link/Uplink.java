@@ -10,6 +10,8 @@ import muster.protocol.wire.Wire;
  * that the link is thinner. It leaves the work to hubs with far more room, if there are any.
  */
 public final class Uplink {
+  static final int MAX_ROOM = 255;
+
   private static final double FAIR_SHARE_FACTOR = 1.4;
 
   /** Serving a unit takes about as much of a hub as sending this many copies of its records. */
@@ -74,6 +76,7 @@ public final class Uplink {
     int copiesToServe = Math.min(COPIES_TO_SERVE, peers / PEERS_FOR_EACH_COPY);
     double share = FAIR_SHARE_FACTOR * cluster.perSecond() - copiesToServe * servedRate.perSecond();
     ceiling.tick(used, own.perSecond(), share, now);
+    weather.setWidth(roomOf(ceiling.bytesPerSecond()));
     double wanted = Math.max(floor, weather.isLaggard() ? 0 : share);
     own.setPerSecond(Math.min(ceiling.bytesPerSecond(), wanted));
     double tried = weather.isNear() ? floor : OFFERED_OVER_USED * used;
@@ -90,9 +93,7 @@ public final class Uplink {
   /** What our own records leave for relaying, on a logarithmic scale. */
   public int room() {
     double spare = offered - ownRate.perSecond();
-    return spare <= 1000 || weather.isLaggard() || isDwarfed(spare)
-        ? 0
-        : (int) Math.min(255, 8 * Math.log(spare / 1000) / Math.log(2));
+    return weather.isLaggard() || isDwarfed(spare) ? 0 : roomOf(spare);
   }
 
   /**
@@ -121,6 +122,10 @@ public final class Uplink {
 
   public void relayed(long bytes) {
     relayedBytes += bytes;
+  }
+
+  private static int roomOf(double bytesPerSecond) {
+    return (int) Math.min(MAX_ROOM, 8 * Math.log(Math.max(1, bytesPerSecond / 1000)) / Math.log(2));
   }
 
   private boolean isDwarfed(double bytesPerSecond) {

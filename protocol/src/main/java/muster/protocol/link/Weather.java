@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import muster.protocol.node.Turn;
+import muster.protocol.wire.Echo;
 
 /**
  * The state of this hub's own links, worked out from all its peers at once. A queue on our uplink
@@ -40,6 +41,8 @@ public final class Weather {
   private long downlinkQueueMillis;
   private long pulledAtMillis = Long.MIN_VALUE / 2;
   private int ampleRoom;
+  private int width = Uplink.MAX_ROOM;
+  private int usualWidth = Uplink.MAX_ROOM;
 
   public Weather(Peers peers, Turn turn) {
     this.peers = peers;
@@ -57,7 +60,9 @@ public final class Weather {
       }
     }
     ampleRoom = ampleRoomOf(measured);
-    train.measure(measured);
+    if (!uplinkCongested()) {
+      train.measure(measured);
+    }
     if (measured.isEmpty()) {
       // Distance outlasts a cut link, but queues and strain do not.
       roundTripMillis = distanceMillis;
@@ -69,6 +74,7 @@ public final class Weather {
     } else {
       roundTripMillis = quantile(measured, Peer::roundTripMillis, 2);
       distanceMillis = quantile(measured, Peer::distanceMillis, 2);
+      usualWidth = (int) quantile(measured, peer -> peer.width, 2);
       silenceMillis = quantile(measured, this::silenceOf, 2);
       waitMillis = quantile(measured, Weather::waitOf, 2);
       strainMillis = quantile(measured, peer -> peer.lagMillis, 2);
@@ -180,6 +186,20 @@ public final class Weather {
 
   public Train train() {
     return train;
+  }
+
+  /** See {@link Echo#width}. */
+  public int width() {
+    return width;
+  }
+
+  void setWidth(int width) {
+    this.width = width;
+  }
+
+  /** What the median peer's uplink bears. It is vast unless that has been found to be thin. */
+  public double usualUplinkBytesPerSecond() {
+    return Uplink.spareBytesPerSecond(usualWidth);
   }
 
   /** The room that each of the few peers with most has. */

@@ -28,6 +28,9 @@ public final class DonorQueue {
   /** A link this short is likely to be wide, and soon shows it if it is not. */
   private static final double NEAR_GROWTH = 3;
 
+  /** Every peer pulls what a full link is slow to push, and answering them all would jam it. */
+  private static final double FULL_LINK_SHARE = 0.05;
+
   private static final int BUSY_LAG_MILLIS = 4;
 
   /** Serving this much takes about 1% of a core, so a hub that lags even then has another cause. */
@@ -100,7 +103,7 @@ public final class DonorQueue {
       adjustedAtMillis = turn.millis();
       double rate = budget.perSecond();
       if (weather.uplinkCongested()) {
-        rate *= 0.7;
+        rate = Math.min(0.7 * rate, FULL_LINK_SHARE * weather.train().bytesPerSecond());
       } else if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= BUSY_BYTES_PER_SECOND) {
         rate = Math.max(BUSY_BYTES_PER_SECOND, rate * 0.8);
       } else if (heldBack || rate < START_BYTES_PER_SECOND) {

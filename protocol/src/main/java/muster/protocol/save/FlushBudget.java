@@ -14,7 +14,7 @@ final class FlushBudget {
   /** What the whole cluster starts with, should units come back at every hub at once. */
   private static final double CLUSTER_BYTES_PER_SECOND = 6e6;
 
-  private static final double MIN_BYTES_PER_SECOND = 8e3;
+  private static final double MIN_BYTES_PER_SECOND = 2e3;
   private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
   private static final double GROW = 1.15;
   private static final double SHRINK = 0.7;
@@ -86,7 +86,9 @@ final class FlushBudget {
   }
 
   private double startingBytesPerSecond() {
-    return CLUSTER_BYTES_PER_SECOND / (peers.all().size() + 1);
+    // The average hub sends as much as the whole cluster takes in.
+    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.usualUplinkBytesPerSecond());
+    return cluster / (peers.all().size() + 1);
   }
 
   private boolean isFlushing(Session session) {

@@ -15,9 +15,16 @@ final class Backlog {
   private static final long PACED_FROM_RECORDS = 4_096;
 
   private static final long MAX_EARNED_RECORDS = 512;
+  private static final long FEW_RECORDS = 4;
+  private static final long AWAIT_PACE_MILLIS = 500;
   private static final long ASK_EVERY_MILLIS = 250;
   private static final long FIRST_BYTES_PER_SECOND = 128_000;
-  private static final long MIN_BYTES_PER_SECOND = 8_000;
+
+  /** No hub can slow a unit to less than this. Long links tend to be thin, so there it is less. */
+  private static final long LEAST_BYTES_FOR_A_ROUND_TRIP = 500;
+
+  private static final long MIN_LEAST_BYTES_PER_SECOND = 2_000;
+  private static final long MAX_LEAST_BYTES_PER_SECOND = 8_000;
 
   /** What was in the outbox at the start is of unknown age. */
   private long behindSinceMillis = -NEVER;
@@ -39,13 +46,26 @@ final class Backlog {
         nowMillis - behindSinceMillis >= PACED_AFTER_MILLIS || queued - sent >= PACED_FROM_RECORDS;
   }
 
-  /** A link begins. What was made while there was none is backlog, and earns nothing. */
-  void connected() {
+  /**
+   * A link begins, with this many records to send, and this says whether to ask for the pace first.
+   * What was made while there was none is backlog, and earns nothing.
+   */
+  boolean connected(long unsent, long nowMillis) {
     earnedRecords = 0;
+    // Many units may be returning at once, and even their first batches could fill thin links.
+    boolean waits = paced && unsent > FEW_RECORDS;
+    bytesPerSecond = waits ? MIN_LEAST_BYTES_PER_SECOND : FIRST_BYTES_PER_SECOND;
+    turnAtMillis = waits ? (double) (nowMillis + AWAIT_PACE_MILLIS) : turnAtMillis;
+    return waits;
   }
 
-  void setPace(long wantedBytesPerSecond, long nowMillis) {
-    long next = Math.max(MIN_BYTES_PER_SECOND, wantedBytesPerSecond);
+  void setPace(long wantedBytesPerSecond, long roundTripMillis, long nowMillis) {
+    long least =
+        Math.clamp(
+            1000 * LEAST_BYTES_FOR_A_ROUND_TRIP / Math.max(1, roundTripMillis),
+            MIN_LEAST_BYTES_PER_SECOND,
+            MAX_LEAST_BYTES_PER_SECOND);
+    long next = Math.max(least, wantedBytesPerSecond);
     turnAtMillis = nowMillis + Math.max(0, turnAtMillis - nowMillis) * bytesPerSecond / next;
     bytesPerSecond = next;
   }
@@ -53,6 +73,12 @@ final class Backlog {
   /** How many records the next batch may have. */
   long allowedRecords(long nowMillis) {
     return paced && nowMillis < turnAtMillis() ? earnedRecords : NEVER;
+  }
+
+  /** How large the next batch may be, if the window would allow that many bytes. */
+  int allowedBytes(int batchBytes, long nowMillis) {
+    boolean inTurn = paced && nowMillis >= turnAtMillis();
+    return inTurn ? (int) Math.min(batchBytes, bytesPerSecond / 2) : batchBytes;
   }
 
   long turnAtMillis() {

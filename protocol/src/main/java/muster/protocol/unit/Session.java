@@ -124,6 +124,12 @@ final class Session {
     }
   }
 
+  void startBacklog(Moment now) {
+    if (backlog.connected(log.queued().size() - Math.max(sent, log.saved()), now.millis())) {
+      send(new Flushing(), now);
+    }
+  }
+
   /** Names the hubs whose receipts were bad, each only once, and says whether any was new. */
   boolean doubt(List<Integer> hubs, Moment now) {
     int before = doubted.size();
@@ -188,7 +194,7 @@ final class Session {
       if (to == sent) {
         return backlog.turnAtMillis();
       }
-      Stretch stretch = log.read(sent, to, window.batchBytes());
+      Stretch stretch = log.read(sent, to, backlog.allowedBytes(window.batchBytes(), now.millis()));
       if (stretch == null) {
         batchAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
         return batchAtMillis;

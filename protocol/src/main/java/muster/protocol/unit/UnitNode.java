@@ -234,7 +234,8 @@ public final class UnitNode {
       case HubMessage.Slow slow -> session.window.bearWith(slow.millis(), now.millis());
       case HubMessage.Gather gather -> session.window.gather = gather;
       case HubMessage.Crowded _ -> session.crowdedAtMillis = now.millis();
-      case HubMessage.Pace pace -> backlog.setPace(pace.bytesPerSecond(), now.millis());
+      case HubMessage.Pace pace ->
+          backlog.setPace(pace.bytesPerSecond(), session.window.roundTripMillis(), now.millis());
       case Fill fill -> fill(session, fill);
       case Refused refused -> {
         refusal = session.hub.name() + " refused: " + refused.text();
@@ -284,7 +285,6 @@ public final class UnitNode {
     }
     everWelcomed = true;
     owedUpTo = roster().lastForcedEpoch() > 0 && heldSize < log.saved() ? log.saved() : 0;
-    backlog.connected();
     Peaks queued = log.queued();
     Peaks tip = tipAhead(welcome.ahead(), queued);
     Peaks held = tip != null ? queued : longestPrefix(welcome.tips());
@@ -292,6 +292,7 @@ public final class UnitNode {
       session.begin(held, now);
       accepted = Math.max(accepted, held.size());
     }
+    session.startBacklog(now);
     if (tip != null) {
       ahead = new Ahead(queued.size(), tip, new ReceiptBook(checks));
       session.sendHead(tip, true, now);

@@ -16,6 +16,7 @@ import muster.proof.crypto.Hash;
  * @param room how much relaying the sender's uplink would bear, from 0 (none) to 255
  * @param lagMillis how late the sender is in handling events, for lack of CPU; at most 255
  * @param saveWaitMillis how much longer than distance explains the sender's units wait for saves
+ * @param width the most that the sender's uplink bears, as far as it knows, on the scale of room
  */
 public record Echo(
     long counter,
@@ -24,10 +25,12 @@ public record Echo(
     long heldMillis,
     int room,
     int lagMillis,
-    long saveWaitMillis) {
+    long saveWaitMillis,
+    int width) {
   void write(Encoder out) {
     out.varint(counter).list(path, (hash, to) -> to.hash(hash));
     out.i64(seenAtMillis).varint(heldMillis).u8(room).u8(lagMillis).varint(saveWaitMillis);
+    out.u8(width);
   }
 
   static Echo read(Decoder in) {
@@ -38,6 +41,7 @@ public record Echo(
         in.varint(),
         in.u8(),
         in.u8(),
-        in.varint());
+        in.varint(),
+        in.u8());
   }
 }

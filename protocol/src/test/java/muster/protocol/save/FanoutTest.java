@@ -76,7 +76,7 @@ class FanoutTest {
       turn.begin(new Moment(now * 1_000_000, now));
       for (Peer peer : peers.all()) {
         if (peer.hub() != quietHub) {
-          Echo echo = new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, 0, 0);
+          Echo echo = new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, 0, 0, 255);
           peer.measure(echo, now - ROUND_TRIP_MILLIS, now);
           peers.heard(peer);
         }
