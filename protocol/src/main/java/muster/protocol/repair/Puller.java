@@ -42,7 +42,7 @@ public final class Puller {
   private static final int MAX_LIVE_BYTES = 32 << 10;
   private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
-  private static final int FEW_PULLS = 8;
+  private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
