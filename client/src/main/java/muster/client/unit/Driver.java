@@ -20,7 +20,8 @@ import muster.protocol.unit.UnitNode;
 
 /**
  * Runs a {@link UnitNode}. Whichever thread has an event handles it under one lock and carries out
- * the effects. One virtual thread syncs the outbox, and another keeps the time.
+ * the effects. A virtual thread keeps the time. A platform thread syncs the outbox, since a sync
+ * would hold a carrier that all the units of a process share.
  */
 final class Driver {
   private static final UnitEvent TICK = new UnitEvent.Tick();
@@ -50,7 +51,7 @@ final class Driver {
   void start() {
     handle(options.hubs() == null ? TICK : new UnitEvent.UseHubs(options.hubs()));
     timer.start();
-    Thread.ofVirtual().name("unit-sync").start(this::keepSyncing);
+    Thread.ofPlatform().daemon().name("unit-sync").start(this::keepSyncing);
   }
 
   /** It takes no lock, so it works even on a unit that is stuck. */
