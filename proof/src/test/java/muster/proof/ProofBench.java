@@ -17,6 +17,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.ProvedLog;
+import muster.proof.file.SizedWitness;
 import muster.proof.file.Witness;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -117,7 +118,8 @@ public final class ProofBench {
   private void round(int millis, Checker kept) {
     List<ProvedLog> proved = new ArrayList<>(List.of(cluster.rosterLog.proved()));
     logs.forEach(log -> proved.add(log.provedAt(millis)));
-    List<Witness> witnesses = IntStream.range(0, 41).mapToObj(hub -> witness(hub, millis)).toList();
+    List<SizedWitness> witnesses =
+        IntStream.range(0, 41).mapToObj(hub -> witness(hub, millis)).toList();
     List<List<FieldRecord>> roster = List.of(cluster.roster.records());
     Proof proof =
         timed("build, ms", () -> ProofWriter.write(cluster.id, roster, proved, witnesses, null));
@@ -132,10 +134,14 @@ public final class ProofBench {
     timeCheck("check, same proof again, ms", kept, file);
   }
 
-  private Witness witness(int hub, int millis) {
+  private SizedWitness witness(int hub, int millis) {
     List<Entry> entries = new ArrayList<>(List.of(cluster.roster.entry()));
     logs.forEach(log -> entries.add(log.entryAt(millis - random.nextDouble(50, 150))));
-    return cluster.witness(hub, millis, Standing.sound(cluster.roster), Frontier.of(entries));
+    Witness whole =
+        cluster.witness(hub, millis, Standing.sound(cluster.roster), Frontier.of(entries));
+    long[] sizes = entries.stream().mapToLong(Entry::size).toArray();
+    return new SizedWitness(
+        whole.inventory(), whole.standing(), sizes, Frontier.of(List.of()), 0, List.of());
   }
 
   private void timeCheck(String what, Checker checker, byte[] file) {

@@ -16,6 +16,7 @@ import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.file.ProofWriter;
+import muster.proof.file.SizedWitness;
 import muster.proof.file.Witness;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -118,7 +119,16 @@ public final class TestCluster {
     List<List<FieldRecord>> branches =
         logs.stream().filter(log -> log.unit() == UnitId.ROSTER).map(TestLog::records).toList();
     return ProofWriter.write(
-        id, branches, logs.stream().map(TestLog::proved).toList(), witnesses, anchor);
+        id,
+        branches,
+        logs.stream().map(TestLog::proved).toList(),
+        witnesses.stream().map(TestCluster::spelledOut).toList(),
+        anchor);
+  }
+
+  private static SizedWitness spelledOut(Witness w) {
+    return new SizedWitness(
+        w.inventory(), w.standing(), new long[0], w.frontier(), w.echoedCounter(), w.echoPath());
   }
 
   /** The proof, attested by hub 0. */

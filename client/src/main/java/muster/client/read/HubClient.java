@@ -1,6 +1,8 @@
 package muster.client.read;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import muster.client.transfer.TransferReader;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Proof;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -27,6 +30,9 @@ public final class HubClient {
 
   /** No reply but an audit stream or an export may be larger. */
   private static final int MAX_REPLY_BYTES = 256 << 20;
+
+  private static final String NOT_A_HUB =
+      "The reply is not from a Muster hub. Check the url in api.json.";
 
   private final HubConnection connection;
 
@@ -144,14 +150,36 @@ public final class HubClient {
     options.addTo(parameters);
     byte[] body = encoded(options.at());
     Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
-    return json(connection.open(path, parameters, body, wait), Reading.class);
+    parameters.put("format", "split");
+    try (var reply = new DataInputStream(connection.open(path, parameters, body, wait))) {
+      byte[] json = new byte[length(reply, MAX_REPLY_BYTES)];
+      byte[] proof = new byte[length(reply, Proof.MAX_BYTES)];
+      reply.readFully(json);
+      reply.readFully(proof);
+      Reading reading = json(json, Reading.class);
+      return proof.length == 0 ? reading : reading.withProof(proof);
+    } catch (EOFException e) {
+      throw new IOException("The hub's reply ends too early. Try again, or ask another hub.", e);
+    }
+  }
+
+  private static int length(DataInputStream reply, int maxBytes) throws IOException {
+    int length = reply.readInt();
+    if (length < 0 || length > maxBytes) {
+      throw new IOException(NOT_A_HUB);
+    }
+    return length;
   }
 
   private static <T> T json(InputStream reply, Class<T> type) throws IOException {
+    return json(whole(reply), type);
+  }
+
+  private static <T> T json(byte[] reply, Class<T> type) throws IOException {
     try {
-      return ApiJson.MAPPER.readValue(whole(reply), type);
+      return ApiJson.MAPPER.readValue(reply, type);
     } catch (JsonProcessingException e) {
-      throw new IOException("The reply is not from a Muster hub. Check the url in api.json.", e);
+      throw new IOException(NOT_A_HUB, e);
     }
   }
 

@@ -89,6 +89,33 @@ public record Reading(
         evidence);
   }
 
+  /** The same with this proof in its evidence, if it has any. */
+  public Reading withProof(byte @Nullable [] proof) {
+    return new Reading(
+        status,
+        hub,
+        root,
+        ageMillis,
+        reasons,
+        hubsNeeded,
+        unheardHubs,
+        unaccounted,
+        missing,
+        silent,
+        unoffered,
+        results,
+        cursor,
+        evidence == null
+            ? null
+            : new Evidence(
+                evidence.proofHash(),
+                evidence.attestation(),
+                evidence.query(),
+                evidence.answer(),
+                proof,
+                evidence.unitProof()));
+  }
+
   public boolean complete() {
     return status.equals(COMPLETE);
   }

@@ -1,5 +1,7 @@
 package muster.hub.api;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Queries, proofs, status and monitoring. */
 final class ReadRoutes {
+  private enum Format {
+    JSON,
+    /** Two lengths, the JSON, and then any proof as it is, which spares it base64. */
+    SPLIT,
+    FILE
+  }
+
   private final Reads reads;
   private final Turns turns = Turns.ofThisMachine();
 
@@ -47,17 +56,19 @@ final class ReadRoutes {
 
   private Reply query(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
-    boolean asFile = asFile(request);
+    Format format = format(request);
     ReadOptions options = ReadParameters.options(request, at);
     return reply(
-        reads.query(ReadParameters.question(request), asFile ? options.withProof() : options),
-        asFile);
+        reads.query(
+            ReadParameters.question(request),
+            format == Format.FILE ? options.withProof() : options),
+        format);
   }
 
   private Reply prove(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
-    boolean asFile = asFile(request);
-    return reply(reads.prove(ReadParameters.options(request, at)), asFile);
+    Format format = format(request);
+    return reply(reads.prove(ReadParameters.options(request, at)), format);
   }
 
   private Reply proof(Request request) throws ApiException {
@@ -75,19 +86,34 @@ final class ReadRoutes {
     return request.body("a frontier", Frontier::read);
   }
 
-  private static boolean asFile(Request request) throws ApiException {
+  private static Format format(Request request) throws ApiException {
     return switch (request.text("format")) {
-      case null -> false;
-      case "json" -> false;
-      case "file" -> true;
-      default -> throw ApiException.badRequest("format must be json or file.");
+      case null -> Format.JSON;
+      case "json" -> Format.JSON;
+      case "split" -> Format.SPLIT;
+      case "file" -> Format.FILE;
+      default -> throw ApiException.badRequest("format must be json, split or file.");
     };
   }
 
-  private static Reply reply(Reading reading, boolean asFile) throws ApiException {
-    if (!asFile) {
-      return Reply.json(reading);
-    }
+  private static Reply reply(Reading reading, Format format) throws ApiException {
+    return switch (format) {
+      case JSON -> Reply.json(reading);
+      case SPLIT -> split(reading);
+      case FILE -> file(reading);
+    };
+  }
+
+  private static Reply split(Reading reading) {
+    byte[] proof = reading.evidence() == null ? null : reading.evidence().proof();
+    ByteBuf json = ReplyJson.of(reading.withProof(null));
+    ByteBuf rest = proof == null ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(proof);
+    ByteBuf lengths = Unpooled.copyInt(json.readableBytes(), rest.readableBytes());
+    ByteBuf body = Unpooled.wrappedBuffer(lengths, json, rest);
+    return new Reply.Whole(200, Reply.BINARY, body);
+  }
+
+  private static Reply file(Reading reading) throws ApiException {
     Evidence evidence = reading.evidence();
     if (evidence == null) {
       throw new ApiException(409, String.join(" ", reading.reasons()));

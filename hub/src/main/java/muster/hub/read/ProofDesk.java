@@ -7,6 +7,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -22,12 +24,12 @@ import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the hub's current proofs, all on one thread, so that any number of readers cost at most
+ * Builds the hub's current proofs, one at a time, so that any number of readers cost at most about
  * half a core and readers who wait together share one build. It builds nothing unless someone
  * reads.
  */
 final class ProofDesk implements AutoCloseable {
-  private static final long REST_NANOS = 1_000_000;
+  private static final long REST_NANOS = 2_000_000;
   private static final long QUIET_MILLIS = 2 * BuildPace.MAX_MILLIS;
 
   private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
@@ -40,6 +42,9 @@ final class ProofDesk implements AutoCloseable {
       new AtomicReference<>();
   private final Semaphore bell = new Semaphore(0);
   private final Thread builder = Thread.ofPlatform().name("prover").daemon().unstarted(this::work);
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("proof-writer").daemon().factory());
   private volatile @Nullable Published published;
   private volatile @Nullable SharedProof latest;
   private volatile boolean closed;
@@ -202,7 +207,7 @@ final class ProofDesk implements AutoCloseable {
     long maxAgeMillis = view.roster().maxAgeMillis();
     Claim claim =
         challenge == null
-            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
+            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start), this::startWriting)
             : Prover.prove(view, start, maxAgeMillis, challenge);
     SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
@@ -212,6 +217,10 @@ final class ProofDesk implements AutoCloseable {
       latest = proof;
     }
     return proof;
+  }
+
+  private Supplier<Claim> startWriting(Supplier<Claim> work) {
+    return CompletableFuture.supplyAsync(work, writer)::join;
   }
 
   /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
@@ -233,5 +242,6 @@ final class ProofDesk implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    writer.close();
   }
 }

@@ -113,7 +113,7 @@ class RejoinTest {
     HubView view = stage.view(1);
     return requireNonNull(Coverage.confirmed(view.holdings(), view.witnesses(), _ -> true, needed))
         .stream()
-        .map(witness -> witness.sighting().hub())
+        .map(witness -> witness.hub())
         .toList();
   }
 }

@@ -2,6 +2,7 @@ package muster.proof.file;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,22 +33,12 @@ public final class ProofWriter {
   private final Frontier frontier;
   private final Entry[] entries;
 
-  /** The deltas of a witness that has no prefix of any entry. */
-  private final long[] noPrefixes;
-
-  /** By entry: the prefixes that witnesses have been found to list. */
-  private final @Nullable Known[] known;
-
   private final Encoder out;
-
-  private record Known(Entry prefix, @Nullable Known next) {}
 
   private ProofWriter(List<ProvedLog> unsorted) {
     logs = unsorted.stream().sorted(Comparator.comparing(ProvedLog::entry)).toList();
     entries = logs.stream().map(ProvedLog::entry).toArray(Entry[]::new);
     frontier = Frontier.of(Arrays.asList(entries));
-    noPrefixes = Arrays.stream(entries).mapToLong(entry -> entry.size() + 1).toArray();
-    known = new Known[entries.length];
     out = new Encoder(4096 + 448 * logs.size());
   }
 
@@ -62,7 +53,7 @@ public final class ProofWriter {
       Hash cluster,
       List<List<FieldRecord>> rosterBranches,
       List<ProvedLog> logs,
-      List<Witness> witnesses,
+      List<SizedWitness> witnesses,
       @Nullable Anchor anchor) {
     ProofWriter writer = new ProofWriter(logs);
     Encoder out = writer.out.u8(Proof.VERSION).hash(cluster);
@@ -159,17 +150,17 @@ public final class ProofWriter {
   }
 
   /** Returns how far each is below each entry. */
-  private long[][] writeWitnesses(List<Witness> unsorted, boolean anchored) {
-    List<Witness> witnesses =
+  private long[][] writeWitnesses(List<SizedWitness> unsorted, boolean anchored) {
+    List<SizedWitness> witnesses =
         unsorted.stream().sorted(Comparator.comparingInt(w -> w.inventory().hub())).toList();
-    out.list(witnesses.stream().map(Witness::standing).distinct().toList(), Standing::write);
+    out.list(witnesses.stream().map(SizedWitness::standing).distinct().toList(), Standing::write);
     out.varint(witnesses.size());
     long[][] deltas = new long[witnesses.size()][];
     for (int i = 0; i < deltas.length; i++) {
-      Witness witness = witnesses.get(i);
+      SizedWitness witness = witnesses.get(i);
       witness.inventory().write(out);
       List<Entry> beyond = new ArrayList<>();
-      deltas[i] = deltasOf(witness.frontier(), beyond);
+      deltas[i] = deltasOf(witness, beyond);
       Deltas.write(out, deltas[i]);
       out.list(beyond, Entry::write);
       if (anchored) {
@@ -183,10 +174,21 @@ public final class ProofWriter {
    * How far the witness is below each entry, or one more than the entry's size where it has no
    * prefix of it. Entries that find no place go to {@code beyond}.
    */
-  private long[] deltasOf(Frontier witnessed, List<Entry> beyond) {
-    long[] below = noPrefixes.clone();
+  private long[] deltasOf(SizedWitness witness, List<Entry> beyond) {
+    long[] sizes = witness.sizes();
+    BitSet spelled = new BitSet();
+    witness.spelled().entries().stream()
+        .mapToInt(entry -> UnitId.ordinal(entry.unit()))
+        .filter(ordinal -> ordinal >= 0 && ordinal < sizes.length)
+        .forEach(spelled::set);
+    long[] below = new long[entries.length];
+    for (int i = 0; i < below.length; i++) {
+      int ordinal = UnitId.ordinal(entries[i].unit());
+      boolean sized = ordinal >= 0 && ordinal < sizes.length && !spelled.get(ordinal);
+      below[i] = entries[i].size() - (sized ? sizes[ordinal] : -1);
+    }
     int first = 0;
-    for (Entry entry : witnessed.entries().toArray(new Entry[0])) {
+    for (Entry entry : witness.spelled().entries()) {
       while (first < below.length
           && Long.compareUnsigned(entries[first].unit(), entry.unit()) < 0) {
         first++;
@@ -200,28 +202,12 @@ public final class ProofWriter {
 
   private boolean place(Entry entry, int first, long[] below) {
     for (int i = first; i < below.length && entries[i].unit() == entry.unit(); i++) {
-      if (below[i] == noPrefixes[i] && isPrefix(entry, i)) {
+      if (below[i] > entries[i].size() && logs.get(i).hasPrefix(entry)) {
         below[i] = entries[i].size() - entry.size();
         return true;
       }
     }
     return false;
-  }
-
-  /** Many witnesses list the same prefix, and looking up its root is the dear part. */
-  @SuppressWarnings(
-      "ReferenceEquality") // They share the objects too. If not, it only takes longer.
-  private boolean isPrefix(Entry entry, int index) {
-    for (Known seen = known[index]; seen != null; seen = seen.next) {
-      if (seen.prefix == entry) {
-        return true;
-      }
-    }
-    boolean isPrefix = logs.get(index).hasPrefix(entry);
-    if (isPrefix) {
-      known[index] = new Known(entry, known[index]);
-    }
-    return isPrefix;
   }
 
   private void writeTiles(int index, long[][] deltas, List<Long> listed) {

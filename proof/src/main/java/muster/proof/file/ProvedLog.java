@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * One entry of the frontier, with the means to prove it and its prefixes.
  *
  * @param seal at the entry's size; null if the entry is empty
- * @param rootAt the root at any size from 1 to the entry's; called often, so it should be cheap
+ * @param rootAt the root at any size from 1 to the entry's
  */
 public record ProvedLog(
     Entry entry, @Nullable Seal seal, TreeNodes nodes, LongFunction<Hash> rootAt) {

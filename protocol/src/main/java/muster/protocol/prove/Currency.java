@@ -9,7 +9,6 @@ import java.util.function.Predicate;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.view.Coverage;
-import muster.protocol.view.Coverage.Confirmed;
 import muster.protocol.view.HubView;
 import muster.protocol.view.Sighting;
 import muster.protocol.view.WitnessLog;
@@ -17,24 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence for claim 2: inventories from a quorum, all made after {@code asOf}, that this hub's
- * frontier covers.
+ * frontier seems to cover. It counts only once it {@link #isTrue}.
  */
-record Currency(Moment asOf, List<Confirmed> witnesses) {
+record Currency(Moment asOf, List<Sighting> witnesses) {
   /** The inventories that count now and were made at or after that monotonic time. */
   static Predicate<Sighting> madeSince(Roster roster, long monotonicNanos) {
     int epoch = roster.quorum().epoch();
-    return sighting -> {
-      Moment after = sighting.after();
-      return after != null
-          && after.monotonicNanos() - monotonicNanos >= 0
-          && sighting.standing().countsFor(sighting.hub(), roster, epoch);
-    };
+    return sighting ->
+        isAfter(sighting, monotonicNanos)
+            && sighting.standing().countsFor(sighting.hub(), roster, epoch);
   }
 
   static @Nullable Currency since(HubView view, long monotonicNanos) {
     Roster roster = view.roster();
-    List<Confirmed> witnesses =
-        Coverage.confirmed(
+    List<Sighting> witnesses =
+        Coverage.seeming(
             view.holdings(),
             view.witnesses(),
             madeSince(roster, monotonicNanos),
@@ -45,8 +41,8 @@ record Currency(Moment asOf, List<Confirmed> witnesses) {
     // The oldest by each clock, since the wall clock may have been set in between.
     long earliestNanos = Long.MAX_VALUE;
     long earliestWallMillis = Long.MAX_VALUE;
-    for (Confirmed witness : witnesses) {
-      Moment after = Objects.requireNonNull(witness.sighting().after());
+    for (Sighting witness : witnesses) {
+      Moment after = Objects.requireNonNull(witness.after());
       earliestNanos = Math.min(earliestNanos, after.monotonicNanos());
       earliestWallMillis = Math.min(earliestWallMillis, after.wallMillis());
     }
@@ -68,13 +64,13 @@ record Currency(Moment asOf, List<Confirmed> witnesses) {
         high = middle;
       }
     }
-    for (int i = low - 1; i >= 0; i--) {
-      Currency currency = since(view, times[i]);
-      if (currency != null) {
-        return now.millisSince(currency.asOf()) <= maxAgeMillis ? currency : null;
-      }
-    }
-    return null;
+    Currency currency = low == 0 ? null : since(view, times[low - 1]);
+    return currency != null && now.millisSince(currency.asOf()) <= maxAgeMillis ? currency : null;
+  }
+
+  /** Checks hashes and signatures. An inventory that fails is left out of all later evidence. */
+  boolean isTrue(HubView view) {
+    return Coverage.confirms(view.holdings(), witnesses);
   }
 
   /** When the inventories of ours that others echo were made, oldest first. */
@@ -98,15 +94,34 @@ record Currency(Moment asOf, List<Confirmed> witnesses) {
 
   /** Does ahead of time what it can for the witnesses that {@link #since} is likely to choose. */
   static void prepare(HubView view, long monotonicNanos) {
-    Predicate<Sighting> admitted = madeSince(view.roster(), monotonicNanos);
     for (WitnessLog log : view.witnesses()) {
-      for (Sighting sighting : log.sightings()) {
-        if (admitted.test(sighting)) {
-          sighting.prepare(view.roster());
-          break;
-        }
+      List<Sighting> all = log.sightings();
+      int first = all.size();
+      while (first > 0 && isAfter(all.get(first - 1), monotonicNanos)) {
+        first--;
+      }
+      if (first < all.size()) {
+        all.get(first).prepare(view.roster());
       }
     }
+  }
+
+  /** A quick first test for a waiting reader: whether enough hubs' newest inventories will do. */
+  static boolean seemsHeard(HubView view, long monotonicNanos) {
+    int heard = 0;
+    for (WitnessLog log : view.witnesses()) {
+      Sighting newest = log.newest();
+      // One that echoes nothing says nothing about those before it.
+      if (newest != null && (newest.after() == null || isAfter(newest, monotonicNanos))) {
+        heard++;
+      }
+    }
+    return heard >= view.roster().quorum().witnesses();
+  }
+
+  private static boolean isAfter(Sighting sighting, long monotonicNanos) {
+    Moment after = sighting.after();
+    return after != null && after.monotonicNanos() - monotonicNanos >= 0;
   }
 
   /** Judges by sizes, which is cheap. If this is false, so is the real test. */

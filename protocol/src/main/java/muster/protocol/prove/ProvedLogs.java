@@ -11,8 +11,8 @@ import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
-import muster.protocol.view.Coverage.Confirmed;
 import muster.protocol.view.Holdings;
+import muster.protocol.view.Sighting;
 
 /** Finds, in what the hub holds, the entries of a proof's frontier and the means to prove them. */
 final class ProvedLogs {
@@ -37,13 +37,15 @@ final class ProvedLogs {
    *
    * @param floor by ordinal, sizes that the frontier must reach too, as far as they are held
    */
-  static List<ProvedLog> over(Holdings held, List<Confirmed> witnesses, long[] floor) {
+  static List<ProvedLog> over(Holdings held, List<Sighting> witnesses, long[] floor) {
     long[] least = floor.clone();
-    for (Confirmed witness : witnesses) {
-      long[] listed = witness.sighting().sizes();
+    for (Sighting witness : witnesses) {
+      long[] listed = witness.sizes();
       for (int ordinal = 0; ordinal < listed.length; ordinal++) {
         least[ordinal] = Math.max(least[ordinal], listed[ordinal]);
       }
+      // A liar's sizes need not agree with the entries that it spells out.
+      witness.spelled().keySet().forEach(ordinal -> least[ordinal] = Long.MAX_VALUE);
     }
     List<UnitInfo> units = held.roster().units();
     List<ProvedLog> logs = new ArrayList<>(held.count());

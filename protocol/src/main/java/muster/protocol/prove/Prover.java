@@ -3,13 +3,16 @@ package muster.protocol.prove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.ProvedLog;
-import muster.proof.file.Witness;
+import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -19,12 +22,11 @@ import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.prove.Reasons.Range;
 import muster.protocol.replica.Branch;
-import muster.protocol.view.Coverage.Confirmed;
+import muster.protocol.view.Coverage;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.Sighting;
-import muster.protocol.wire.Echo;
 import org.jspecify.annotations.Nullable;
 
 /** Makes proofs from a hub's view. It is safe on any thread, and may wait for the disk. */
@@ -33,7 +35,12 @@ public final class Prover {
 
   /** Whether a proof from this view would be current as of that moment. */
   public static boolean currentSince(HubView view, Moment asked) {
-    return Reasons.faultsOf(view).isEmpty() && Currency.since(view, asked.monotonicNanos()) != null;
+    Roster roster = view.roster();
+    Predicate<Sighting> admitted = Currency.madeSince(roster, asked.monotonicNanos());
+    return Reasons.faultsOf(view).isEmpty()
+        && Coverage.confirmed(
+                view.holdings(), view.witnesses(), admitted, roster.quorum().witnesses())
+            != null;
   }
 
   /**
@@ -41,7 +48,9 @@ public final class Prover {
    * signature. A build remembers which inventories were false, so this is not fooled by them twice.
    */
   public static boolean seemsCurrentSince(HubView view, Moment asked) {
-    return Reasons.faultsOf(view).isEmpty() && Currency.seemsCovered(view, asked.monotonicNanos());
+    return Reasons.faultsOf(view).isEmpty()
+        && Currency.seemsHeard(view, asked.monotonicNanos())
+        && Currency.seemsCovered(view, asked.monotonicNanos());
   }
 
   /** Uses the wait of someone who asked at that moment to check the signatures that have come. */
@@ -57,7 +66,7 @@ public final class Prover {
 
   /** The freshest proof that there is, at the hub's newest frontier. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis) {
-    return proveOver(view, now, maxAgeMillis, view.holdings().sizes());
+    return proveOver(view, now, maxAgeMillis, view.holdings().sizes(), UnaryOperator.identity());
   }
 
   /**
@@ -65,10 +74,27 @@ public final class Prover {
    * witnesses lists.
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
+   * @param beside may start the writing on another thread, while this one checks the witnesses. It
+   *     returns the way to get the result, which is never used if one of them is false.
    */
-  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, long[] floor) {
+  public static Claim proveOver(
+      HubView view,
+      Moment now,
+      long maxAgeMillis,
+      long[] floor,
+      UnaryOperator<Supplier<Claim>> beside) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
-    return claim(view, now, ageMillis, Currency.freshest(view, now, ageMillis), null, floor);
+    while (true) {
+      Currency currency = Currency.freshest(view, now, ageMillis);
+      if (currency == null) {
+        return claim(view, now, ageMillis, null, null, floor);
+      }
+      Supplier<Claim> written =
+          beside.apply(() -> claim(view, now, ageMillis, currency, null, floor));
+      if (currency.isTrue(view)) {
+        return written.get();
+      }
+    }
   }
 
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */
@@ -76,16 +102,16 @@ public final class Prover {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     long[] floor = view.holdings().sizes();
     List<OwnInventory> chain = chainFrom(view, challenge);
-    Currency currency =
-        chain.isEmpty() ? null : Currency.since(view, chain.getFirst().madeAt().monotonicNanos());
+    Currency currency;
+    do {
+      currency =
+          chain.isEmpty() ? null : Currency.since(view, chain.getFirst().madeAt().monotonicNanos());
+    } while (currency != null && !currency.isTrue(view));
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
       return claim(view, now, ageMillis, null, null, floor);
     }
     long last =
-        currency.witnesses().stream()
-            .mapToLong(seen -> seen.sighting().echo().counter())
-            .max()
-            .orElseThrow();
+        currency.witnesses().stream().mapToLong(seen -> seen.echo().counter()).max().orElseThrow();
     long end = Math.max(last, chain.getFirst().inventory().counter());
     List<Inventory> links =
         chain.stream().map(OwnInventory::inventory).filter(own -> own.counter() <= end).toList();
@@ -171,25 +197,18 @@ public final class Prover {
       Roster roster = rosterAt(held, held.frontier());
       return new Claim(proof, roster, null, shortfall.explain(maxAgeMillis), held.mark());
     }
-    List<Witness> witnesses = new ArrayList<>();
-    for (Confirmed witness : currency.witnesses()) {
-      Sighting seen = witness.sighting();
-      Echo echo = seen.echo();
-      witnesses.add(
-          new Witness(
-              seen.inventory(), seen.standing(), witness.frontier(), echo.counter(), echo.path()));
-    }
+    List<SizedWitness> witnesses =
+        currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList();
     Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
-    return new Claim(
-        write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor),
-        held.roster(),
-        currency.asOf(),
-        notes,
-        held.mark());
+    Proof proof =
+        write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor);
+    // Every answer needs it, and a frontier remembers it.
+    var _ = proof.frontier().root();
+    return new Claim(proof, held.roster(), currency.asOf(), notes, held.mark());
   }
 
   private static Proof write(
-      Holdings held, List<ProvedLog> logs, List<Witness> witnesses, @Nullable Anchor anchor) {
+      Holdings held, List<ProvedLog> logs, List<SizedWitness> witnesses, @Nullable Anchor anchor) {
     List<List<FieldRecord>> rosters = held.rosterBranches().stream().map(Roster::records).toList();
     return ProofWriter.write(held.roster().cluster(), rosters, logs, witnesses, anchor);
   }

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import muster.proof.log.Entry;
-import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +14,6 @@ import org.jspecify.annotations.Nullable;
  * they admit and how many they need.
  */
 public final class Coverage {
-  /** An inventory that has been checked, with the frontier that it lists. */
-  public record Confirmed(Sighting sighting, Frontier frontier) {}
-
   private static final BitSet NO_GAPS = new BitSet();
 
   /** A hub this far behind is a sound witness, but can triple the size of a proof. */
@@ -63,25 +59,26 @@ public final class Coverage {
    *
    * @param logs by hub id
    */
-  public static @Nullable List<Confirmed> confirmed(
+  public static @Nullable List<Sighting> confirmed(
       Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
-    Hearing hearing = null;
     while (true) {
-      Coverage coverage = new Coverage(held, logs, admitted, needed);
-      if (!coverage.coversAll()) {
-        return null;
-      }
-      hearing = hearing == null ? new Hearing(held) : hearing;
-      List<Sighting> witnesses = coverage.witnesses(logs, admitted);
-      // A failed check is remembered, so each round has fewer inventories to choose from.
-      if (hearing.confirms(witnesses)) {
-        List<Confirmed> confirmed = new ArrayList<>();
-        for (Sighting witness : witnesses) {
-          confirmed.add(new Confirmed(witness, hearing.frontierOf(witness)));
-        }
-        return confirmed;
+      List<Sighting> witnesses = seeming(held, logs, admitted, needed);
+      if (witnesses == null || confirms(held, witnesses)) {
+        return witnesses;
       }
     }
+  }
+
+  /** The same, but judged by sizes alone. They count only once {@link #confirms} says so. */
+  public static @Nullable List<Sighting> seeming(
+      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
+    Coverage coverage = new Coverage(held, logs, admitted, needed);
+    return coverage.coversAll() ? coverage.witnesses(logs, admitted) : null;
+  }
+
+  /** Whether all of them are true. One that is not is remembered, and never chosen again. */
+  public static boolean confirms(Holdings held, List<Sighting> seeming) {
+    return new Hearing(held).confirms(seeming);
   }
 
   public boolean coversAll() {

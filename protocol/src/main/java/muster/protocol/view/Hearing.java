@@ -25,7 +25,7 @@ final class Hearing {
   }
 
   /** The frontier that an inventory seems to list. */
-  Frontier frontierOf(Sighting sighting) {
+  private Frontier frontierOf(Sighting sighting) {
     return frontiers.computeIfAbsent(sighting, _ -> sighting.frontier(prefixes));
   }
 

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
+import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -157,6 +159,19 @@ public final class Sighting {
   /** The frontier that it seems to list. It must have {@link #gaps} against those holdings. */
   public Frontier frontier(Holdings held) {
     return frontier(new Prefixes(held));
+  }
+
+  /** As a proof's writer takes it. It must have {@link #gaps} against those holdings. */
+  public SizedWitness asWitness(Holdings held) {
+    List<Entry> entries = new ArrayList<>();
+    spelled.values().forEach(entries::addAll);
+    for (int ordinal : held.forked()) {
+      if (ordinal < sizes.length && !spelled.containsKey(ordinal)) {
+        entries.add(Objects.requireNonNull(held.prefixAt(ordinal, sizes[ordinal])));
+      }
+    }
+    return new SizedWitness(
+        inventory(), standing(), sizes, Frontier.of(entries), echo.counter(), echo.path());
   }
 
   Frontier frontier(Prefixes held) {

@@ -1,0 +1,23 @@
+package muster.proof.file;
+
+import java.util.List;
+import muster.proof.claim.Inventory;
+import muster.proof.claim.Standing;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Frontier;
+
+/**
+ * A {@link Witness} as a writer takes it. A proof carries no root of a witness's prefixes, so most
+ * logs need only a size.
+ *
+ * @param sizes by ordinal, its prefixes of the proof's entries, for logs that are not spelled out
+ * @param spelled all of its entries for the other logs, which must include those that have forked
+ */
+@SuppressWarnings("ArrayRecordComponent") // Shared, and never compared.
+public record SizedWitness(
+    Inventory inventory,
+    Standing standing,
+    long[] sizes,
+    Frontier spelled,
+    long echoedCounter,
+    List<Hash> echoPath) {}
