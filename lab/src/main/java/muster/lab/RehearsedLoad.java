@@ -14,6 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import muster.cli.cluster.ClusterFolder;
 import muster.client.NodeFolder;
 import muster.client.read.Evidence;
@@ -43,7 +44,7 @@ final class RehearsedLoad {
   private final Checker checker;
 
   private RehearsedLoad(Hash cluster) {
-    checker = new Checker(cluster);
+    checker = new Checker(cluster, Stream::parallel);
   }
 
   static void play(ClusterFolder cluster, int hubs, int units)

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
@@ -65,7 +66,7 @@ public final class VerifyCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "--full needs --audit, and --since needs --full.", "Add --audit HUB --full.");
     }
-    Checker checker = new Checker(TrustFile.read(trust));
+    Checker checker = new Checker(TrustFile.read(trust), Stream::parallel);
     VerifyReport report = new VerifyReport(Instant.now());
     try {
       int exitCode = verify(checker, report);

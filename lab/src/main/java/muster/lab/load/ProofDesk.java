@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.lab.history.Mark;
@@ -58,7 +59,7 @@ final class ProofDesk implements AutoCloseable {
   ProofDesk(Hash cluster, Script script, Recorder recorder) {
     this.script = script;
     this.recorder = recorder;
-    this.checker = new Checker(cluster);
+    this.checker = new Checker(cluster, Stream::parallel);
   }
 
   /**

@@ -2,6 +2,8 @@ package muster.proof.check;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -12,6 +14,7 @@ import muster.proof.file.Label;
 import muster.proof.file.ProofContents;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import muster.proof.log.Head;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +34,18 @@ public final class Checker {
   private final Completeness completeness;
   private final BoundedCache<Hash, Examined> proofs = new BoundedCache<>(MAX_PROOFS);
 
+  /** A checker that works on its caller's thread alone. */
   public Checker(Hash cluster) {
+    this(cluster, UnaryOperator.identity());
+  }
+
+  /**
+   * Heads' signatures are two thirds of a check's work. With {@code Stream::parallel} as {@code
+   * spread}, they are checked on all cores.
+   */
+  public Checker(Hash cluster, UnaryOperator<Stream<Head>> spread) {
     this.cluster = cluster;
-    this.completeness = new Completeness(cluster);
+    this.completeness = new Completeness(cluster, spread);
   }
 
   /** Checks a file's bytes offline. No input makes it throw. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
@@ -25,7 +26,6 @@ import muster.proof.tree.Peaks;
 final class Completeness {
   private static final int MAX_ROSTERS = 16;
   private static final int MAX_HEADS = 1 << 15;
-  private static final int MIN_SPREAD_HEADS = 64;
 
   /**
    * The rosters of a proof that passed.
@@ -39,10 +39,12 @@ final class Completeness {
   private record Signed(Head head, VerifyingKey key) {}
 
   private final Hash cluster;
+  private final UnaryOperator<Stream<Head>> spread;
   private final BoundedCache<Hash, Roster> rosters = new BoundedCache<>(MAX_ROSTERS);
   private final BoundedCache<Signed, Boolean> heads = new BoundedCache<>(MAX_HEADS);
 
-  Completeness(Hash cluster) {
+  Completeness(Hash cluster, UnaryOperator<Stream<Head>> spread) {
+    this.spread = spread;
     this.cluster = cluster;
   }
 
@@ -85,10 +87,9 @@ final class Completeness {
     return rosters.get(carried.root(), () -> Roster.of(records));
   }
 
-  /** Signatures are two thirds of a check's work, so they are spread over the cores. */
   private void requireSigned(List<Head> all, Roster roster) {
-    Stream<Head> each = all.size() < MIN_SPREAD_HEADS ? all.stream() : all.parallelStream();
-    Head forged = each.filter(head -> !isSigned(head, roster)).findFirst().orElse(null);
+    Head forged =
+        spread.apply(all.stream()).filter(head -> !isSigned(head, roster)).findFirst().orElse(null);
     if (forged != null) {
       throw new MalformedException(
           "the entry of " + nameOf(forged.unit(), roster) + " is not a prefix of a signed head");
