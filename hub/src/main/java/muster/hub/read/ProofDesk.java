@@ -7,8 +7,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -24,7 +22,7 @@ import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds the hub's current proofs, one at a time, so that any number of readers cost at most about
+ * Builds the hub's current proofs, all on one thread, so that any number of readers cost at most
  * half a core and readers who wait together share one build. It builds nothing unless someone
  * reads.
  */
@@ -42,9 +40,6 @@ final class ProofDesk implements AutoCloseable {
       new AtomicReference<>();
   private final Semaphore bell = new Semaphore(0);
   private final Thread builder = Thread.ofPlatform().name("prover").daemon().unstarted(this::work);
-  private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(
-          Thread.ofPlatform().name("proof-writer").daemon().factory());
   private volatile @Nullable Published published;
   private volatile @Nullable SharedProof latest;
   private volatile boolean closed;
@@ -207,7 +202,7 @@ final class ProofDesk implements AutoCloseable {
     long maxAgeMillis = view.roster().maxAgeMillis();
     Claim claim =
         challenge == null
-            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start), this::startWriting)
+            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
             : Prover.prove(view, start, maxAgeMillis, challenge);
     SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
@@ -217,10 +212,6 @@ final class ProofDesk implements AutoCloseable {
       latest = proof;
     }
     return proof;
-  }
-
-  private Supplier<Claim> startWriting(Supplier<Claim> work) {
-    return CompletableFuture.supplyAsync(work, writer)::join;
   }
 
   /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
@@ -242,6 +233,5 @@ final class ProofDesk implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    writer.close();
   }
 }

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.file.Attestation;
@@ -109,7 +108,7 @@ final class Judge {
     // Every other proof leaves out all that it may.
     long[] floor =
         proved.size() % 2 == 0 ? view.holdings().sizes() : new long[view.holdings().count()];
-    Claim claim = Prover.proveOver(view, now, maxAgeMillis, floor, UnaryOperator.identity());
+    Claim claim = Prover.proveOver(view, now, maxAgeMillis, floor);
     boolean complete = claim.completeAt(now, maxAgeMillis, view);
     world.marks.reach(complete ? "a complete read" : "a provisional read");
     Frontier frontier = claim.proof().frontier();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The evidence for claim 2: inventories from a quorum, all made after {@code asOf}, that this hub's
- * frontier seems to cover. It counts only once it {@link #isTrue}.
+ * frontier covers.
  */
 record Currency(Moment asOf, List<Sighting> witnesses) {
   /** The inventories that count now and were made at or after that monotonic time. */
@@ -30,7 +30,7 @@ record Currency(Moment asOf, List<Sighting> witnesses) {
   static @Nullable Currency since(HubView view, long monotonicNanos) {
     Roster roster = view.roster();
     List<Sighting> witnesses =
-        Coverage.seeming(
+        Coverage.confirmed(
             view.holdings(),
             view.witnesses(),
             madeSince(roster, monotonicNanos),
@@ -64,13 +64,13 @@ record Currency(Moment asOf, List<Sighting> witnesses) {
         high = middle;
       }
     }
-    Currency currency = low == 0 ? null : since(view, times[low - 1]);
-    return currency != null && now.millisSince(currency.asOf()) <= maxAgeMillis ? currency : null;
-  }
-
-  /** Checks hashes and signatures. An inventory that fails is left out of all later evidence. */
-  boolean isTrue(HubView view) {
-    return Coverage.confirms(view.holdings(), witnesses);
+    for (int i = low - 1; i >= 0; i--) {
+      Currency currency = since(view, times[i]);
+      if (currency != null) {
+        return now.millisSince(currency.asOf()) <= maxAgeMillis ? currency : null;
+      }
+    }
+    return null;
   }
 
   /** When the inventories of ours that others echo were made, oldest first. */

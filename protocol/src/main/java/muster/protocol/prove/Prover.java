@@ -3,9 +3,6 @@ package muster.protocol.prove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
@@ -22,11 +19,9 @@ import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.prove.Reasons.Range;
 import muster.protocol.replica.Branch;
-import muster.protocol.view.Coverage;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
-import muster.protocol.view.Sighting;
 import org.jspecify.annotations.Nullable;
 
 /** Makes proofs from a hub's view. It is safe on any thread, and may wait for the disk. */
@@ -35,12 +30,7 @@ public final class Prover {
 
   /** Whether a proof from this view would be current as of that moment. */
   public static boolean currentSince(HubView view, Moment asked) {
-    Roster roster = view.roster();
-    Predicate<Sighting> admitted = Currency.madeSince(roster, asked.monotonicNanos());
-    return Reasons.faultsOf(view).isEmpty()
-        && Coverage.confirmed(
-                view.holdings(), view.witnesses(), admitted, roster.quorum().witnesses())
-            != null;
+    return Reasons.faultsOf(view).isEmpty() && Currency.since(view, asked.monotonicNanos()) != null;
   }
 
   /**
@@ -66,7 +56,7 @@ public final class Prover {
 
   /** The freshest proof that there is, at the hub's newest frontier. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis) {
-    return proveOver(view, now, maxAgeMillis, view.holdings().sizes(), UnaryOperator.identity());
+    return proveOver(view, now, maxAgeMillis, view.holdings().sizes());
   }
 
   /**
@@ -74,27 +64,10 @@ public final class Prover {
    * witnesses lists.
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
-   * @param beside may start the writing on another thread, while this one checks the witnesses. It
-   *     returns the way to get the result, which is never used if one of them is false.
    */
-  public static Claim proveOver(
-      HubView view,
-      Moment now,
-      long maxAgeMillis,
-      long[] floor,
-      UnaryOperator<Supplier<Claim>> beside) {
+  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, long[] floor) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
-    while (true) {
-      Currency currency = Currency.freshest(view, now, ageMillis);
-      if (currency == null) {
-        return claim(view, now, ageMillis, null, null, floor);
-      }
-      Supplier<Claim> written =
-          beside.apply(() -> claim(view, now, ageMillis, currency, null, floor));
-      if (currency.isTrue(view)) {
-        return written.get();
-      }
-    }
+    return claim(view, now, ageMillis, Currency.freshest(view, now, ageMillis), null, floor);
   }
 
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */
@@ -102,11 +75,8 @@ public final class Prover {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     long[] floor = view.holdings().sizes();
     List<OwnInventory> chain = chainFrom(view, challenge);
-    Currency currency;
-    do {
-      currency =
-          chain.isEmpty() ? null : Currency.since(view, chain.getFirst().madeAt().monotonicNanos());
-    } while (currency != null && !currency.isTrue(view));
+    Currency currency =
+        chain.isEmpty() ? null : Currency.since(view, chain.getFirst().madeAt().monotonicNanos());
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
       return claim(view, now, ageMillis, null, null, floor);
     }
@@ -202,8 +172,6 @@ public final class Prover {
     Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
     Proof proof =
         write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor);
-    // Every answer needs it, and a frontier remembers it.
-    var _ = proof.frontier().root();
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.mark());
   }
 

@@ -62,23 +62,16 @@ public final class Coverage {
   public static @Nullable List<Sighting> confirmed(
       Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
     while (true) {
-      List<Sighting> witnesses = seeming(held, logs, admitted, needed);
-      if (witnesses == null || confirms(held, witnesses)) {
+      Coverage coverage = new Coverage(held, logs, admitted, needed);
+      if (!coverage.coversAll()) {
+        return null;
+      }
+      List<Sighting> witnesses = coverage.witnesses(logs, admitted);
+      // A failed check is remembered, so each round has fewer inventories to choose from.
+      if (new Hearing(held).confirms(witnesses)) {
         return witnesses;
       }
     }
-  }
-
-  /** The same, but judged by sizes alone. They count only once {@link #confirms} says so. */
-  public static @Nullable List<Sighting> seeming(
-      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
-    Coverage coverage = new Coverage(held, logs, admitted, needed);
-    return coverage.coversAll() ? coverage.witnesses(logs, admitted) : null;
-  }
-
-  /** Whether all of them are true. One that is not is remembered, and never chosen again. */
-  public static boolean confirms(Holdings held, List<Sighting> seeming) {
-    return new Hearing(held).confirms(seeming);
   }
 
   public boolean coversAll() {
