@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
-import muster.protocol.link.Budget;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Weather;
 import muster.protocol.node.Effect;
@@ -20,22 +19,6 @@ import muster.protocol.wire.Wire;
  * traffic. The limit is for all askers together, however many hubs return at once.
  */
 public final class DonorQueue {
-  private static final double MIN_BYTES_PER_SECOND = 16e3;
-  private static final double START_BYTES_PER_SECOND = 1e6;
-  private static final double MAX_BYTES_PER_SECOND = 1e9;
-  private static final double GROWTH = 1.25;
-
-  /** A link this short is likely to be wide, and soon shows it if it is not. */
-  private static final double NEAR_GROWTH = 3;
-
-  /** Every peer pulls what a full link is slow to push, and answering them all would jam it. */
-  private static final double FULL_LINK_SHARE = 0.05;
-
-  private static final int BUSY_LAG_MILLIS = 4;
-
-  /** Serving this much takes about 1% of a core, so a hub that lags even then has another cause. */
-  private static final double BUSY_BYTES_PER_SECOND = 5e6;
-
   /** By then the asker has turned to another hub. */
   private static final long STALE_MILLIS = 10_000;
 
@@ -44,22 +27,17 @@ public final class DonorQueue {
 
   private record Waiting(Peer peer, Pull pull, long atMillis) {}
 
-  private final Weather weather;
   private final LongPredicate pushing;
   private final Turn turn;
-  private final Budget budget;
+  private final DonorPace pace;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Handouts handouts = new Handouts();
-  private long adjustedAtMillis;
-  private boolean heldBack;
 
   /** {@code pushing} names the logs that every hub is about to be sent anyway. */
   public DonorQueue(Weather weather, LongPredicate pushing, Turn turn) {
     this.pushing = pushing;
-    this.weather = weather;
     this.turn = turn;
-    this.budget = new Budget(START_BYTES_PER_SECOND, 100, turn.millis());
-    this.adjustedAtMillis = turn.millis();
+    this.pace = new DonorPace(weather, turn);
   }
 
   public void offer(Peer peer, Pull asked) {
@@ -73,7 +51,7 @@ public final class DonorQueue {
     Pull pull = new Pull(asked.id(), asked.lane(), asked.maxBytes(), granted);
     if (granted.isEmpty()) {
       turn.emit(new Effect.Serve(peer.hub(), new Pull(pull.id(), Lane.LIVE, 0, granted)));
-    } else if (!bulk && budget.debtMillis(turn.millis()) < LIVE_CREDIT_MILLIS) {
+    } else if (!bulk && pace.debtMillis() < LIVE_CREDIT_MILLIS) {
       serve(peer, pull);
     } else {
       queue(peer, pull);
@@ -81,40 +59,27 @@ public final class DonorQueue {
   }
 
   public boolean isBusy() {
-    return heldBack || !waiting.isEmpty();
+    return !waiting.isEmpty();
   }
 
   public long dueAtMillis() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : turn.millis() + budget.debtMillis(turn.millis());
+    return waiting.isEmpty() ? Long.MAX_VALUE : turn.millis() + pace.debtMillis();
   }
 
   public void drain() {
-    while (!waiting.isEmpty() && budget.debtMillis(turn.millis()) == 0) {
+    while (!waiting.isEmpty() && pace.debtMillis() == 0) {
       Waiting next = waiting.removeFirst();
       if (next.peer().direct() && turn.millis() - next.atMillis() < STALE_MILLIS) {
         serve(next.peer(), next.pull());
       }
     }
-    heldBack |= !waiting.isEmpty();
+    if (!waiting.isEmpty()) {
+      pace.noteHeldBack();
+    }
   }
 
   public void tick() {
-    if (turn.millis() - adjustedAtMillis >= 50 + 2 * weather.roundTripMillis()) {
-      adjustedAtMillis = turn.millis();
-      double rate = budget.perSecond();
-      if (weather.uplinkCongested()) {
-        rate = Math.min(0.7 * rate, FULL_LINK_SHARE * weather.train().bytesPerSecond());
-      } else if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= BUSY_BYTES_PER_SECOND) {
-        rate = Math.max(BUSY_BYTES_PER_SECOND, rate * 0.8);
-      } else if (heldBack || rate < START_BYTES_PER_SECOND) {
-        rate *= weather.isNear() ? NEAR_GROWTH : GROWTH;
-      } else {
-        // What the link bore a while ago says little about now.
-        rate = Math.max(START_BYTES_PER_SECOND, rate * 0.98);
-      }
-      budget.setPerSecond(Math.clamp(rate, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
-      heldBack = false;
-    }
+    pace.tick();
   }
 
   private void queue(Peer peer, Pull pull) {
@@ -128,7 +93,15 @@ public final class DonorQueue {
   }
 
   private void serve(Peer peer, Pull pull) {
-    budget.spend(pull.maxBytes() / (pull.lane() == Lane.LIVE ? 8.0 : 2.0), turn.millis());
-    turn.emit(new Effect.Serve(peer.hub(), pull));
+    // An asker leaves room for more than it expects.
+    int bytes = pull.maxBytes() / (pull.lane() == Lane.LIVE ? 8 : 2);
+    boolean trimmed = pull.lane() == Lane.BULK && bytes > pace.burstBytes();
+    if (trimmed) {
+      pace.noteHeldBack();
+    }
+    int maxBytes = trimmed ? pace.burstBytes() : pull.maxBytes();
+    pace.spend(Math.min(bytes, maxBytes));
+    turn.emit(
+        new Effect.Serve(peer.hub(), new Pull(pull.id(), pull.lane(), maxBytes, pull.wants())));
   }
 }
