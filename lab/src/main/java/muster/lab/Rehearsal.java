@@ -61,6 +61,7 @@ public final class Rehearsal {
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
+      run("sample", cluster.hub(0), "--stripes=8");
     }
   }
 
