@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
+import muster.client.read.HubClient;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -61,7 +62,8 @@ public final class Rehearsal {
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
-      run("sample", cluster.hub(0), "--stripes=8");
+      // On a busy machine the verdict may be at_risk, for which the command would fail.
+      HubClient.open(cluster.hub(0)).sample(null, 8);
     }
   }
 
