@@ -1,15 +1,18 @@
 package muster.hub.index.kv;
 
+import java.util.concurrent.CompletableFuture;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 
 /**
  * How RocksDB is set up. Its memory is the write buffers and the block cache, which both fill on
@@ -27,6 +30,7 @@ final class RocksSettings implements AutoCloseable {
   private final Options options = new Options();
 
   RocksSettings() {
+    startCompactor();
     options
         .setCreateIfMissing(true)
         // With no log, only this makes RocksDB promise that a crash leaves a prefix of the writes.
@@ -62,6 +66,19 @@ final class RocksSettings implements AutoCloseable {
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinTopLevelIndexAndFilter(true));
+  }
+
+  /**
+   * RocksDB's thread gets the priority of the one that starts it. Its own way of lowering that is
+   * to run only on an idle core, which a busy hub may never have.
+   */
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private static void startCompactor() {
+    Env env = Env.getDefault();
+    Runnable startThread = () -> env.setBackgroundThreads(1, Priority.LOW);
+    CompletableFuture.runAsync(
+            startThread, task -> Thread.ofPlatform().priority(Thread.MIN_PRIORITY).start(task))
+        .join();
   }
 
   Options options() {
