@@ -80,4 +80,5 @@ four a second to each of 59 peers would have been an idle hub's whole budget.
 
 - Nothing paces a hub's datagrams as a whole. The uplink's size is judged from delay, so a router with a very
   short queue shows only as loss, and each circuit backs off by itself at 20%.
-- One system call for each packet. The thread takes a quarter of a core at peak.
+- One system call for each packet. The thread takes a quarter of a core at peak, and
+  [batching them would not help](cpu-at-peak.md#what-did-not-pay).
