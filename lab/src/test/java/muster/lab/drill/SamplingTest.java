@@ -64,6 +64,22 @@ class SamplingTest {
   }
 
   @Test
+  void hubsWithNoTimeToSpareKeepWhatSamplesMakeThemCodeAndSamplingMovesOn() {
+    MadeLog log = rig.preload(0, Stripe.FULL_BYTES * 3 / 2, hubs);
+    start(hubs);
+    hubs.forEach(hub -> hub.sampler().giveWay(true));
+    rig.run(3_000);
+    long unit = log.entry().unit();
+
+    Finding first = rig.sample(hubs.getFirst(), log);
+    assertThat(hubs).allMatch(hub -> hub.shelf.starts(unit).equals(List.of(0L)));
+    for (int more = 0; more < 40; more++) {
+      assertThat(rig.sample(hubs.get(more % hubs.size()), log).verdict()).isEqualTo(AVAILABLE);
+    }
+    assertThat(hubs).allMatch(hub -> hub.shelf.starts(unit).equals(List.of(0L, first.to())));
+  }
+
+  @Test
   void aStripeWithTooFewColumnsInReachIsAtRiskWhileAFullCopyIsLeft() {
     MadeLog log = coded(SMALL);
     hubs.subList(NEEDED - 1, 12).forEach(RigHub::stop);

@@ -1,7 +1,9 @@
 package muster.protocol.sample;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import muster.protocol.link.Budget;
 import muster.protocol.replica.Branch;
 import muster.protocol.stripe.Certificate;
@@ -34,6 +36,8 @@ final class Keeper {
   /** About full stripes. An inquiry that finds a certificate counts for a quarter. */
   private static final double INQUIRIES_PER_SECOND = 1;
 
+  private static final int MAX_ANNOUNCED = 128;
+
   private final Scene scene;
   private final Host host;
   private final Shelf shelf;
@@ -42,6 +46,7 @@ final class Keeper {
   private final Columns columns;
   private final Notary notary;
   private final List<CodedLog> logs = new ArrayList<>();
+  private final SequencedMap<Stripe, Certificate> announced = new LinkedHashMap<>();
   private final Budget tails;
   private final Budget inquiries;
   private final Budget tailInquiries;
@@ -112,8 +117,33 @@ final class Keeper {
     }
   }
 
+  /** Takes a peer's new certificate, to be adopted when there is time. */
+  void announced(Certificate certificate) {
+    announced.put(certificate.stripe(), certificate);
+    if (announced.size() > MAX_ANNOUNCED) {
+      announced.pollFirstEntry();
+    }
+    effort.offer(
+        false,
+        () -> {
+          announced.remove(certificate.stripe(), certificate);
+          adopt(certificate);
+        });
+  }
+
+  /**
+   * Stores a column that a sample has just had computed. A busy hub would get to it only when it
+   * had to be computed again, as it would be for each sample until then.
+   */
+  void adoptAnnounced(Stripe stripe) {
+    Certificate certificate = announced.remove(stripe);
+    if (certificate != null) {
+      adopt(certificate);
+    }
+  }
+
   /** Checks this hub's column of a certified stripe against its replica, and stores it. */
-  void adopt(Certificate certificate) {
+  private void adopt(Certificate certificate) {
     Stripe stripe = certificate.stripe();
     int ordinal = scene.held().ordinalOf(stripe.unit());
     if (ordinal < 0 || !certificate.isCertified(scene.roster())) {
@@ -132,6 +162,8 @@ final class Keeper {
       certificate.signers(scene.roster()).forEach(hub -> host.suspect(hub, Notary.WRONG_CODING));
     } else if (shelf.put(new Custody(certificate, made.seal(), made.column()))) {
       log.stored(stripe.from());
+      // Sampling goes by how far the columns reach, and a busy hub seldom goes round the logs.
+      log.walk(scene.layout().epoch(), scene.millis());
       log.restUntilMillis = scene.millis();
     }
   }

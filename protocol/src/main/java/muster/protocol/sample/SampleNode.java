@@ -133,13 +133,20 @@ public final class SampleNode {
         case Reply reply -> calls.answered(hub, reply.id(), reply);
         // Cells hold records, and a retired hub may still be linked.
         case Ask _ when !scene.roster().quorum().contains(hub) -> {}
-        case Ask ask -> effort.offer(true, () -> calls.send(hub, columns.answer(ask)));
+        case Ask ask -> effort.offer(true, () -> answer(hub, ask));
         case Locate locate -> effort.offer(true, () -> notary.locate(hub, locate));
         case Propose propose ->
             effort.offer(propose.urgent(), () -> calls.send(hub, notary.consider(propose)));
-        case Certified certified ->
-            effort.offer(false, () -> keeper.adopt(certified.certificate()));
+        case Certified certified -> keeper.announced(certified.certificate());
       }
+    }
+  }
+
+  private void answer(int hub, Ask ask) {
+    Reply reply = columns.answer(ask);
+    calls.send(hub, reply);
+    if (reply instanceof Cells) {
+      keeper.adoptAnnounced(ask.stripe());
     }
   }
 
