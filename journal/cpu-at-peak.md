@@ -20,20 +20,20 @@ A sampling profile of an ordinary hub at peak, with kernel stacks, part-way thro
 | Proofs and queries | 6 |
 | Collector and compilers | 4 |
 
-Head checks alone are over 20 µs a record there. What is left is flat.
+Head checks alone are about 20 µs a record there. What is left is flat.
 
 ## What was kept
 
 Local figures are from a shared 32-core machine at a load average of 30 to 110. Hubs of one cluster ran
 different builds or flags at the same time, since two runs of one build differed by more than most changes.
-Each comparison is one run.
+Each comparison is one run, at 7,000 to 16,000 records a second, and a hub's total includes its link emulator.
 
 | Change | Evidence |
 |---|---|
 | A stripe is read in parts | Its two 4 MB arrays each began a collection once the heap was half full: bursts of eight pauses a second on real machines. With 12 local hubs, 4 of 86 collections still began with a large array |
 | `XorKernel` works on words, and only on as many as a cell has | 20 to 60 shards: 150 to 440 MB/s. A column's code: 3.5 to 1.1 ms. The Vector kernel does about 950 MB/s. We think that the scalar ends of each vectorized loop were the cost |
 | A column that a sample has had computed is stored at once | See below |
-| Only circuits with news or a due timer are polled, and a round's messages are handed on together | The thread took 16.5 and 12.9 µs a record with 300 units on each hub. With 12 hubs, and on real machines, **no gain could be seen** |
+| Only circuits with news or a due timer are polled, and a round's messages are handed on together | The thread took 0.26 core for 0.33, with 300 units on each of three hubs. With 12 hubs, and on real machines, **no gain could be seen** |
 | zstd is not tried on bytes that look random | It was 0.8% of a hub. The test has no state, so one blob does not stop the next report from shrinking. It misses a random blob that a frame repeats |
 | RocksDB compacts at low priority | It took half a core in bursts. Not measured apart |
 | A heap of 576 MB, down from 640, and a trim of the C heap | The live set is about 125 MB at three or twelve hubs. The trim gave back 10 to 20 MB |
@@ -52,11 +52,11 @@ columns are as large as its stripes.
 | `sendmmsg`, and UDP segmentation offload | A C probe at 14,000 packets a second. On loopback, sending took 6.4% of a core plainly, 6.6 batched and 2.5 segmented. On real machines either saved 0.01 to 0.03 core, and the machine's load stayed the same. The cost is in the kernel's work for each packet, and not in the call |
 | Another Ed25519 | Corretto 2.5.0 is the newest, and took 35 to 42 µs here; libsodium 1.0.18 took 48 to 54. Of the library's time, 97% is curve arithmetic. Decoding the key again for each check is 8%, and no public call avoids it |
 | Corretto's AES-GCM for datagrams | Sealing and opening a full packet: 1.0 to 1.2 µs, against 1.2 to 1.4. Hubs use it anyway, for the sake of catch-ups |
-| The JVM's usual inlining, from 20 to 170 s after a start | Compilers 12.6 µs a record against 3.6, and the other threads under 2 µs better together |
-| Still less inlining; or higher thresholds for C2 | Compilers 0.5 µs less, and no gain in all |
-| The one-core flags on four cores | 68 µs against 59 |
+| The JVM's usual inlining, from 20 to 170 s after a start | Compilers 0.25 core against 0.07, and the other threads 0.06 better together |
+| Still less inlining; or higher thresholds for C2 | Compilers 0.01 core less, and no gain in all |
+| The one-core flags on four cores | 1.37 cores against 1.18 |
 | `AOTCompileEagerly`, with 30 s idle before the load | 3.5 s more CPU while idle, and the first 3 s of load cost the same. The archive's profiles do pay: the loop took 0.25 core, and 0.35 without them |
-| Rounds of 3 ms in the datagram thread, for 1.5 | 77 µs against 80. It adds about 5 ms to a report's seven crossings of that thread, and latency comes first |
+| Rounds of 3 ms in the datagram thread, for 1.5 | 1.55 cores against 1.60. By arithmetic it adds about 5 ms to a report's seven crossings of that thread, and latency comes first |
 | Regions of 2 MB; promoting after one collection | The same pauses |
 | Touching the heap at start; a short scheduler slice for the loop and the datagrams | On half the hubs of a real run, no clear gain in the tail |
 
