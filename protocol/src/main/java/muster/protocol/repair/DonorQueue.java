@@ -22,7 +22,10 @@ public final class DonorQueue {
   /** By then the asker has turned to another hub. */
   private static final long STALE_MILLIS = 10_000;
 
-  /** Small repairs keep live reads fresh, so they may borrow this far ahead. */
+  /**
+   * Small repairs keep live reads fresh, so they may borrow this far ahead. Further ones are
+   * dropped, since late answers would teach the askers to wait when other hubs could serve them.
+   */
   private static final long LIVE_CREDIT_MILLIS = 1_000;
 
   private record Waiting(Peer peer, Pull pull, long atMillis) {}
@@ -51,10 +54,12 @@ public final class DonorQueue {
     Pull pull = new Pull(asked.id(), asked.lane(), asked.maxBytes(), granted);
     if (granted.isEmpty()) {
       turn.emit(new Effect.Serve(peer.hub(), new Pull(pull.id(), Lane.LIVE, 0, granted)));
-    } else if (!bulk && pace.debtMillis() < LIVE_CREDIT_MILLIS) {
+    } else if (bulk) {
+      queue(peer, pull);
+    } else if (pace.debtMillis() < LIVE_CREDIT_MILLIS) {
       serve(peer, pull);
     } else {
-      queue(peer, pull);
+      pace.noteHeldBack();
     }
   }
 
