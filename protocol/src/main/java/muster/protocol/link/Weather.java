@@ -137,7 +137,7 @@ public final class Weather {
 
   /** Whether this hub is much shorter of CPU than most, so that others would do its work better. */
   public boolean isLaggard() {
-    return lagMillis > LAGGARD_MILLIS + 3 * strainMillis;
+    return lagMillis > Math.max(LAGGARD_MILLIS, distanceMillis / 8) + 3 * strainMillis;
   }
 
   /**

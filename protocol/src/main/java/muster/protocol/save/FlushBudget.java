@@ -28,6 +28,7 @@ final class FlushBudget {
   private final Weather weather;
   private final Turn turn;
   private double bytesPerSecond;
+  private double startedAtBytesPerSecond;
   private int flushers;
   private long roundBytes;
   private long roundSinceMillis;
@@ -43,6 +44,7 @@ final class FlushBudget {
   long paceFor(Session session) {
     if (!isFlushing(session) && flushers++ == 0) {
       bytesPerSecond = startingBytesPerSecond();
+      startedAtBytesPerSecond = bytesPerSecond;
       beginRound();
     }
     session.flushingAtMillis = turn.millis();
@@ -66,6 +68,11 @@ final class FlushBudget {
       return;
     }
     flushers = (int) sessions.stream().filter(this::isFlushing).count();
+    if (startingBytesPerSecond() > 2 * startedAtBytesPerSecond) {
+      // The links have recovered, from what may well have made the backlog.
+      startedAtBytesPerSecond = startingBytesPerSecond();
+      bytesPerSecond = Math.max(bytesPerSecond, startedAtBytesPerSecond);
+    }
     long lateMillis = LATE_SAVE_MILLIS + 2 * weather.distanceMillis();
     if (weather.uplinkCongested()
         || weather.downlinkOverloaded()
