@@ -6,10 +6,7 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.cli.Exit;
@@ -20,6 +17,7 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
+import muster.hub.datagram.DatagramHooks;
 import muster.hub.net.LinkHooks;
 
 /**
@@ -82,14 +80,11 @@ public final class Rehearsal {
 
   /** Only distant links use datagrams. */
   private static Hub startFarOff(HubFolder folder) throws IOException {
-    Executor later =
-        CompletableFuture.delayedExecutor(FAR_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
     LinkHooks distance =
         new LinkHooks() {
           @Override
           public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-            ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
-            later.execute(() -> pass.accept(copy));
+            DatagramHooks.passLater(packet, FAR_MILLIS, pass);
           }
         };
     return Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withLinks(distance));

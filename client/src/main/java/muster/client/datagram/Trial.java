@@ -1,12 +1,16 @@
 package muster.client.datagram;
 
+import muster.protocol.link.Weather;
+
 /**
  * Whether a circuit is worth using: full-sized datagrams get through, and the other hub is far off.
  * Between near hubs TCP mends a loss as quickly, and costs less CPU.
  */
 final class Trial {
-  private static final long FAR_MILLIS = 12;
-  private static final long NEAR_MILLIS = 6;
+  /** Either side of what counts as near, so that a link at that distance keeps to one way. */
+  private static final long FAR_MILLIS = Weather.NEAR_MILLIS * 6 / 5;
+
+  private static final long NEAR_MILLIS = FAR_MILLIS / 2;
   private static final int FAR_ANSWERS = 3;
 
   /** Spread out, so that one stall at either end does not pass for distance. */

@@ -1,6 +1,8 @@
 package muster.hub.datagram;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -9,6 +11,13 @@ import java.util.function.Consumer;
  * given.
  */
 public interface DatagramHooks {
+  /** Passes a copy on after a delay, as a distant link would. */
+  static void passLater(ByteBuffer packet, long millis, Consumer<ByteBuffer> pass) {
+    ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
+    CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(() -> pass.accept(copy));
+  }
+
   default void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
     pass.accept(packet);
   }

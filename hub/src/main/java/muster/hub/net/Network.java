@@ -32,10 +32,6 @@ public final class Network {
   private final Map<Integer, PeerLink> peers = new HashMap<>();
   private final Door door;
   private volatile @Nullable Roster roster;
-  private volatile Census census = new Census(List.of(), 0);
-
-  /** Who is connected. */
-  public record Census(List<Integer> hubs, int unitConnections) {}
 
   /**
    * @param node takes events on the loop, and must not call back before an earlier call returns
@@ -58,10 +54,7 @@ public final class Network {
             port,
             hooks,
             new HeadChecker(threads, () -> roster),
-            event -> {
-              recount(event);
-              node.accept(event);
-            },
+            node,
             donor,
             new Traffic(),
             new Traffic(),
@@ -166,11 +159,7 @@ public final class Network {
     units.throttle(session, paused);
   }
 
-  /** Safe on any thread, as are the figures below. */
-  public Census census() {
-    return census;
-  }
-
+  /** Safe on any thread, as is the one below. */
   public Traffic hubTraffic() {
     return links.hubTraffic();
   }
@@ -184,20 +173,5 @@ public final class Network {
         "Cannot listen on %s:%d (%s). Stop whatever uses that port, or give the hub another."
             .formatted(address.getHostString(), address.getPort(), Connection.describe(cause)),
         cause);
-  }
-
-  private void recount(Event event) {
-    if (!(event instanceof Event.FromPeer
-        || event instanceof Event.ToRelay
-        || event instanceof Event.Fetched
-        || event instanceof Event.FromUnit)) {
-      List<Integer> up =
-          peers.values().stream()
-              .filter(PeerLink::isUp)
-              .map(link -> link.hub().id())
-              .sorted()
-              .toList();
-      census = new Census(up, units.count());
-    }
   }
 }

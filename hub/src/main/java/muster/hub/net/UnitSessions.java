@@ -52,10 +52,6 @@ final class UnitSessions implements UnitSocket.Listener {
     }
   }
 
-  int count() {
-    return byId.size();
-  }
-
   @Override
   public void opened(UnitSocket socket) {
     ArrayDeque<UnitSocket> ofUnit =

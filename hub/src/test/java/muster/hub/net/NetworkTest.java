@@ -15,14 +15,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import muster.client.tls.Tls;
+import muster.hub.datagram.DatagramHooks;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
@@ -97,8 +96,8 @@ class NetworkTest {
       Event answer = new Event.FromPeer(1, new PeerMessage.Pulled(pull.id(), List.of()));
       repeatUntil(h0, answer, () -> h1.run(network -> network.serve(0, pull)));
     }
-    assertThat(h0.network.census().hubs()).containsExactly(1);
-    assertThat(h1.network.census().hubs()).containsExactly(0);
+    assertThat(h0.linkedHubs).containsExactly(1);
+    assertThat(h1.linkedHubs).containsExactly(0);
   }
 
   @Test
@@ -151,7 +150,7 @@ class NetworkTest {
     linkBoth();
     h0.enrol(roster);
 
-    assertThat(h0.network.census().hubs()).isEmpty();
+    assertThat(h0.linkedHubs).isEmpty();
     assertThat(refusalOn(connect(hubKeys.get(1), Purpose.LIVE)).cause())
         .isEqualTo(Refused.Cause.NOT_ENROLLED);
   }
@@ -175,7 +174,7 @@ class NetworkTest {
     assertThat(plain.getInputStream().readAllBytes()).hasSizeLessThan(100);
 
     assertLinkWorks();
-    assertThat(h0.network.census().unitConnections()).isZero();
+    assertThat(h0.unitSessions).isEmpty();
   }
 
   @Test
@@ -233,9 +232,7 @@ class NetworkTest {
     public void leaving(int toHub, ByteBuffer packet, Consumer<ByteBuffer> pass) {
       if (open) {
         fullPackets.addAndGet(packet.limit() > 1_400 ? 1 : 0);
-        ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
-        CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS)
-            .execute(() -> pass.accept(copy));
+        DatagramHooks.passLater(packet, 20, pass);
       }
     }
   }

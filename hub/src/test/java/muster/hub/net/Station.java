@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,6 +22,8 @@ import muster.protocol.wire.PeerMessage;
 /** A hub's network with no node behind it: events go to a queue, and pulls get empty answers. */
 final class Station implements AutoCloseable {
   final Network network;
+  final Set<Integer> linkedHubs = ConcurrentHashMap.newKeySet();
+  final Set<Long> unitSessions = ConcurrentHashMap.newKeySet();
   private final Port port;
   private final Threads threads = new Threads();
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
@@ -32,9 +36,20 @@ final class Station implements AutoCloseable {
             port,
             key,
             hooks,
-            events::add,
+            this::take,
             pull -> new PeerMessage.Pulled(pull.id(), List.of()),
             _ -> List.of(new Refused(Refused.Cause.NOT_ENROLLED, "nobody joins at a station")));
+  }
+
+  private void take(Event event) {
+    switch (event) {
+      case Event.PeerUp(int hub) -> linkedHubs.add(hub);
+      case Event.PeerDown(int hub) -> linkedHubs.remove(hub);
+      case Event.UnitUp(long session, long _) -> unitSessions.add(session);
+      case Event.UnitDown(long session) -> unitSessions.remove(session);
+      default -> {}
+    }
+    events.add(event);
   }
 
   /** Returns the port. */

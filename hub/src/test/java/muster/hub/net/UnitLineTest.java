@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.client.unit.Connector.Link;
 import muster.client.unit.TlsConnector;
+import muster.hub.datagram.DatagramHooks;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -159,10 +159,8 @@ class UnitLineTest implements LinkHooks {
   @Override
   public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
     if (packetsOut.incrementAndGet() % LOSE_ONE_IN != 0) {
-      ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
-      CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(() -> pass.accept(copy));
-      fullPacketsOut.addAndGet(copy.capacity() > 1_400 ? 1 : 0);
+      fullPacketsOut.addAndGet(packet.remaining() > 1_400 ? 1 : 0);
+      DatagramHooks.passLater(packet, 20, pass);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,7 @@ import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.node.Event;
+import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
@@ -130,7 +132,8 @@ class RunningHubsTest {
     save(1);
     proveFresh(0);
     cable.setCut(true);
-    while (!running.get(0).network().census().hubs().isEmpty()) {
+    while (Objects.requireNonNull(running.get(0).view()).sync().peers().stream()
+        .anyMatch(peer -> peer.reach() != SyncStatus.Reach.NONE)) {
       Thread.sleep(10);
     }
 

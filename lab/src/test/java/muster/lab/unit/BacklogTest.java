@@ -51,6 +51,17 @@ class BacklogTest {
     assertThat(rig.runUntilSaved()).isLessThan(20_000);
   }
 
+  @Test
+  void aUnitThatReturnsWithABacklogSendsNoneOfItBeforeItHasAskedForThePace() {
+    queueOutOfReach(100);
+    rig.sent.clear();
+    rig.runUntilSaved();
+    assertThat(rig.sent.stream().map(sent -> sent.message()))
+        .filteredOn(message -> message instanceof Flushing || message.carriesRecords())
+        .first()
+        .isInstanceOf(Flushing.class);
+  }
+
   private void queueOutOfReach(int records) {
     rig.handle(new UnitEvent.UseHubs(List.of()));
     rig.append(Records.of("first", 1, 0));

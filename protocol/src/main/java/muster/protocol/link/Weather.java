@@ -13,12 +13,14 @@ import muster.protocol.wire.Echo;
  * apart.
  */
 public final class Weather {
+  /** Under this round trip, CPU runs short before links do, and TCP mends a loss in no time. */
+  public static final long NEAR_MILLIS = 10;
+
   private static final long RECENT_MILLIS = 3_000;
   private static final int MAX_LAG_MILLIS = 255;
   private static final int MAX_SAVE_WAIT_MILLIS = 1_000;
   private static final long LAGGARD_MILLIS = 12;
   private static final double HARMLESS_LAG_MILLIS = 0.5;
-  private static final long NEAR_MILLIS = 10;
   private static final long STRAINED_MILLIS = 8;
   private static final long SILENCE_MARGIN_MILLIS = 100;
   private static final int WORST_OVER_MEDIAN = 16;
