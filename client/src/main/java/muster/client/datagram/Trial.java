@@ -18,6 +18,12 @@ final class Trial {
 
   private static final int MAX_TIMEOUTS = 4;
 
+  /** A hub that is short of CPU answers late too, so a link that has been near is given time. */
+  private static final long TRUST_FOR_EACH_NEAR_MILLIS = 500;
+
+  private static final long MAX_TRUST_MILLIS = 10_000;
+
+  private long nearUntilMillis = Long.MIN_VALUE;
   private int farAnswers;
   private long probeNumber;
   private long probeAtMillis = Long.MAX_VALUE;
@@ -45,7 +51,11 @@ final class Trial {
   }
 
   void answered(Ack ack, long roundTripMillis, long nowMillis) {
-    if (roundTripMillis < (passed() ? NEAR_MILLIS : FAR_MILLIS)) {
+    if (roundTripMillis < NEAR_MILLIS) {
+      long earnedMillis = Math.max(nearUntilMillis, nowMillis) + TRUST_FOR_EACH_NEAR_MILLIS;
+      nearUntilMillis = Math.min(earnedMillis, nowMillis + MAX_TRUST_MILLIS);
+    }
+    if (nowMillis < nearUntilMillis || (!passed() && roundTripMillis < FAR_MILLIS)) {
       farAnswers = 0;
       probeNumber = 0;
     } else if (!passed() && probeNumber != 0 && ack.covers(probeNumber)) {

@@ -149,6 +149,24 @@ class CircuitTest {
   }
 
   @Test
+  void aLinkThatHasLongBeenNearIsNotFarAfterAFewLateAnswers() {
+    pair.delayMillis = 1;
+    for (int i = 0; i < 30; i++) {
+      pair.probe(20);
+    }
+
+    pair.delayMillis = 40;
+    for (int i = 0; i < 5; i++) {
+      pair.probe();
+    }
+    assertThat(pair.near.circuit.isUseful()).as("late for a while").isFalse();
+
+    pair.pass(5_000);
+    pair.probe();
+    assertThat(pair.near.circuit.isUseful()).as("late for good").isTrue();
+  }
+
+  @Test
   void itIsUsefulOnlyWhileTheOtherHubIsFarAndFullPacketsGetThrough() {
     pair.delayMillis = 1;
     pair.probe();

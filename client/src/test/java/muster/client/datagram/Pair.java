@@ -101,8 +101,12 @@ final class Pair {
 
   /** Probes once, as a hub with records to send does each second. */
   void probe() {
+    probe(1_000);
+  }
+
+  void probe(int waitMillis) {
     near.circuit.probe(nowMillis + near.clockMillis);
-    pass(1_000);
+    pass(waitMillis);
   }
 
   void pass(int millis) {

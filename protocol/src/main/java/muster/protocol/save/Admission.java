@@ -78,6 +78,7 @@ public final class Admission {
 
   void tick(Collection<Session> sessions) {
     long reachable = peers.all().stream().filter(Peer::reachable).count();
+    int hubs = peers.all().size() + 1;
     canSave = reachable + 1 >= ledger.roster().quorum().receipts();
     long waitMillis = canSave ? Session.usualWaitMillis(sessions, weather.clusterStrained()) : 0;
     // Hubs that are short of CPU hold bundles back on purpose.
@@ -86,44 +87,16 @@ public final class Admission {
     gathering.tick(intake.addedRecords(), sessions.stream().anyMatch(Session::isHolding));
     long lateMillis = dueMillis + LATE_SAVE_MILLIS + weather.distanceMillis() + gathering.millis();
     boolean late = waitMillis > lateMillis;
-    window.tick(sessions, late, lateMillis);
+    window.tick(sessions, late, lateMillis, hubs);
     boolean strained =
         weather.clusterStrained() || weather.usualSaveWaitMillis() >= STRAINED_WAIT_MILLIS;
     if (canSave && (strained || gathering.millis() >= STRAINED_WAIT_MILLIS)) {
       strainedUntilMillis = turn.millis() + STRAIN_LASTS_MILLIS;
     }
     flushes.tick(sessions, canSave);
-    shedding.measure(intake.addedRecords() / (peers.all().size() + 1));
-    shedding.tick(sessions, late && !strained);
-    if (Boolean.getBoolean("g.log") && turn.millis() > logAt) {
-      logAt = turn.millis() + 1000;
-      turn.note(
-          "G "
-              + gathering.millis()
-              + " wait "
-              + weather.saveWaitMillis()
-              + " usual "
-              + weather.usualSaveWaitMillis()
-              + " lag "
-              + weather.lagMillis()
-              + " burden "
-              + weather.burdenMillis()
-              + " share "
-              + window.shareBytes() / 1000
-              + " late "
-              + late
-              + " n "
-              + sessions.size()
-              + " held "
-              + sessions.stream().filter(Session::isHolding).count()
-              + " rtt "
-              + weather.roundTripMillis()
-              + " cong "
-              + weather.uplinkCongested());
-    }
+    shedding.measure(intake.addedRecords() / hubs);
+    shedding.tick(sessions, late && !strained, gathering.millis() >= STRAINED_WAIT_MILLIS);
   }
-
-  private long logAt = Long.MIN_VALUE;
 
   /** Tells a waiting unit that the hub is slow, and whether leaving would help. */
   void explain(Session session) {

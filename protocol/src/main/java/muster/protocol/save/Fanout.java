@@ -30,7 +30,7 @@ public final class Fanout {
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
   private static final int RELAYED_BUNDLE_BYTES = 20 << 10;
   private static final double BUSY_BYTES_PER_SECOND = 5e6;
-  private static final long MAX_STRAIN_MILLIS = Long.getLong("g.bundle", 60);
+  private static final long MAX_STRAIN_MILLIS = 60;
 
   private final Peers peers;
   private final Uplink uplink;

@@ -11,18 +11,21 @@ import muster.protocol.wire.HubMessage.Gather;
  * hubs ask the same and no single one can slow the rest.
  */
 final class Gathering {
-  private static final double MAX_MILLIS = Long.getLong("g.max", 700);
+  private static final double MAX_MILLIS = 700;
 
   /** Syncs and bursts delay saves by this much with no hub behind. */
-  private static final long USUAL_WAIT_MILLIS = Long.getLong("g.usual", 25);
+  private static final long USUAL_WAIT_MILLIS = 25;
 
-  private static final int TIMES_THE_WAIT = Integer.getInteger("g.k", 6);
+  private static final int TIMES_THE_WAIT = 6;
 
   /** Batches that are few anyway are not what holds the hubs up. */
   private static final double RECORDS_PER_SECOND_FOR_EACH_MILLI = 30;
 
-  private static final double RISE_MILLIS = Long.getLong("g.rise", 1_500);
-  private static final double FALL_MILLIS = Long.getLong("g.fall", 8_000);
+  private static final double QUICK_MILLIS = 1_500;
+
+  /** It falls slowly while hubs are busy, since it is the gathering that lets them keep up. */
+  private static final double SLOW_MILLIS = 8_000;
+
   private static final long TELL_EVERY_MILLIS = 200;
 
   /** Units leave this long between batches unasked. */
@@ -56,13 +59,15 @@ final class Gathering {
     // Lag that is small beside the round trip costs less time than gathering would.
     long lagMillis = weather.burdenMillis() - weather.distanceMillis();
     long waitMillis = Math.max(weather.usualSaveWaitMillis(), lagMillis);
-    double useful = holding ? MAX_MILLIS : records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI;
-    double most =
-        Math.min(MAX_MILLIS, Math.max(useful, millis * (1 - elapsedMillis / RISE_MILLIS)));
     double wanted = Math.max(0, TIMES_THE_WAIT * (waitMillis - USUAL_WAIT_MILLIS));
-    double memoryMillis = wanted > millis ? RISE_MILLIS : FALL_MILLIS;
+    double useful = records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI;
+    if (!holding && !weather.clusterStrained()) {
+      wanted = Math.min(wanted, useful);
+    }
+    boolean spare = waitMillis <= 0 || millis > useful;
+    double memoryMillis = wanted > millis || spare ? QUICK_MILLIS : SLOW_MILLIS;
     millis += (wanted - millis) * elapsedMillis / (elapsedMillis + memoryMillis);
-    millis = Math.max(0, Math.min(millis, most));
+    millis = Math.min(millis, MAX_MILLIS);
   }
 
   /** Tells a unit, if what it was last told is well off. */

@@ -16,6 +16,9 @@ final class SaveWindow {
   /** On top of what is being saved, so that a hub with more units comes to save more. */
   private static final long BYTES_FOR_EACH_UNIT = 2 << 10;
 
+  /** Saves are also late when links grow longer, and then a smaller window would not help. */
+  private static final double MIN_CLUSTER_BYTES = 2 << 20;
+
   /** Room for a burst at a hub that has had little to do. */
   private static final long START_BYTES = 1 << 20;
 
@@ -63,7 +66,7 @@ final class SaveWindow {
   /**
    * @param late whether most units have waited for longer than {@code lateMillis}
    */
-  void tick(Collection<Session> sessions, boolean late, long lateMillis) {
+  void tick(Collection<Session> sessions, boolean late, long lateMillis, int hubs) {
     long allBytes = 0;
     unsavedBytes = 0;
     busyUnits = 0;
@@ -78,6 +81,7 @@ final class SaveWindow {
     if (turn.millis() >= adjustAtMillis) {
       adjustAtMillis = turn.millis() + lateMillis / 2;
       double timely = saving.perSecond() * lateMillis / 1000 + BYTES_FOR_EACH_UNIT * busyUnits;
+      timely = Math.max(timely, MIN_CLUSTER_BYTES / hubs);
       double raised = Math.clamp(GROW * limitBytes, timely, Math.max(START_BYTES, 2 * timely));
       limitBytes = Math.min(MAX_BYTES, (long) (late ? timely : raised));
     }

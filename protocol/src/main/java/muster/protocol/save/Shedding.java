@@ -20,6 +20,7 @@ final class Shedding {
   /** A single freeze, however long, counts for no more than this. */
   private static final long MAX_STEP_MILLIS = 200;
 
+  private static final long HOPELESS_LAG_MILLIS = 100;
   private static final long ROUND_MILLIS = 500;
 
   /** The first round asks one busy unit in this many, and each further round twice the share. */
@@ -35,6 +36,14 @@ final class Shedding {
 
   private static final int MANY_SHARES = 3;
 
+  /** While units gather for lack of CPU, a hub with this many shares is what holds them back. */
+  private static final double GATHERING_MANY_SHARES = 2;
+
+  private static final double GATHERING_FULL_SHARES = 1.5;
+
+  /** Fewer batches than this are no burden, whatever their share. */
+  private static final double SOME_BATCHES_PER_SECOND = 100;
+
   private final Weather weather;
   private final Turn turn;
 
@@ -44,6 +53,7 @@ final class Shedding {
   private final Rate batchRate;
   private final Rate ownRate;
   private final Rate fairRate;
+  private boolean gathering;
   private long batches;
   private long ownRecords;
   private long tickedAtMillis;
@@ -61,7 +71,9 @@ final class Shedding {
   }
 
   boolean isCrowded() {
-    return divisor < FIRST_DIVISOR || isBusiest(FULL_BATCHES_PER_SECOND);
+    return divisor < FIRST_DIVISOR
+        || isBusiest(FULL_BATCHES_PER_SECOND, MANY_SHARES)
+        || (gathering && isBusiest(SOME_BATCHES_PER_SECOND, GATHERING_FULL_SHARES));
   }
 
   void took(int records) {
@@ -78,12 +90,19 @@ final class Shedding {
 
   /**
    * @param late whether saves are late although most hubs have CPU to spare, as on a thin link
+   * @param gathering whether units are being asked for fewer batches
    */
-  void tick(Collection<Session> sessions, boolean late) {
+  void tick(Collection<Session> sessions, boolean late, boolean gathering) {
+    this.gathering = gathering;
     long now = turn.millis();
     long stepMillis = Math.min(now - tickedAtMillis, MAX_STEP_MILLIS);
     tickedAtMillis = now;
-    boolean behind = late || weather.isLaggard();
+    // When all hubs are nearly full each lags now and then, and moving costs them handshakes.
+    boolean nearlyFull =
+        gathering
+            && !isBusiest(0, GATHERING_FULL_SHARES)
+            && weather.lagMillis() < HOPELESS_LAG_MILLIS;
+    boolean behind = late || (weather.isLaggard() && !nearlyFull);
     behindMillis =
         Math.clamp(behindMillis + (behind ? stepMillis : -stepMillis), 0, 2 * CROWDED_AFTER_MILLIS);
     if (behindMillis == 0) {
@@ -95,14 +114,17 @@ final class Shedding {
     if (behind && behindMillis >= CROWDED_AFTER_MILLIS) {
       askSome(sessions, late ? 1 : divisor);
       divisor = Math.max(1, divisor / 2);
-    } else if (isBusiest(MANY_BATCHES_PER_SECOND)) {
+    } else if (isBusiest(MANY_BATCHES_PER_SECOND, MANY_SHARES)
+        || (gathering
+            && sessions.size() >= FIRST_DIVISOR
+            && isBusiest(SOME_BATCHES_PER_SECOND, GATHERING_MANY_SHARES))) {
       askSome(sessions, FIRST_DIVISOR);
     }
   }
 
-  private boolean isBusiest(double batchesPerSecond) {
+  private boolean isBusiest(double batchesPerSecond, double shares) {
     return batchRate.perSecond() > batchesPerSecond
-        && ownRate.perSecond() > MANY_SHARES * fairRate.perSecond();
+        && ownRate.perSecond() > shares * fairRate.perSecond();
   }
 
   /** A hub's work goes by batches, and a unit with little under way loses least by moving. */

@@ -25,25 +25,33 @@ class FairShareTest {
 
   @Test
   void theBusiestHubShedsOnlySomeUnits() {
-    run(200);
+    run(200, false);
     assertThat(sessions.size() - moved.size()).isBetween(75, 100);
   }
 
   @Test
   void aHubThatIsAsBusyAsTheRestKeepsThemAll() {
-    run(1_200);
+    run(1_200, false);
     assertThat(moved).isEmpty();
     assertThat(shedding.isCrowded()).isFalse();
   }
 
-  private void run(int fairRecordsPerSecond) {
+  @Test
+  void whileUnitsGatherTwiceItsShareIsTooMuchAndTheyMayNotComeBack() {
+    run(500, true);
+
+    assertThat(sessions.size() - moved.size()).isBetween(76, 100);
+    assertThat(shedding.isCrowded()).isTrue();
+  }
+
+  private void run(int fairRecordsPerSecond, boolean gathering) {
     sessions.forEach(session -> session.waiting = new Entry(session.unit, 1, Hash.ZERO));
     for (long millis = 100; millis <= 30_000; millis += 100) {
       turn.begin(new Moment(millis * 1_000_000, millis));
       List<Session> left = sessions.stream().filter(each -> !moved.contains(each.id)).toList();
       left.forEach(_ -> shedding.took(1));
       shedding.measure(fairRecordsPerSecond * millis / 1_000);
-      shedding.tick(left, false);
+      shedding.tick(left, false, gathering);
       turn.end().forEach(effect -> moved.add(((Effect.ToUnit) effect).session()));
     }
   }

@@ -20,6 +20,7 @@ class SaveWindowTest {
   private static final int BATCH_BYTES = 12_000;
   private static final int TICK_MILLIS = 25;
   private static final int LATE_MILLIS = 500;
+  private static final int HUBS = 15;
   private static final int TICKS = 800;
 
   private record Batch(Session session, long end) {}
@@ -36,7 +37,8 @@ class SaveWindowTest {
     int mostQueued = 0;
     for (int tick = 1; tick <= TICKS; tick++) {
       turn.begin(new Moment(1_000_000L * tick * TICK_MILLIS, 0));
-      window.tick(sessions, Session.usualWaitMillis(sessions, true) > LATE_MILLIS, LATE_MILLIS);
+      window.tick(
+          sessions, Session.usualWaitMillis(sessions, true) > LATE_MILLIS, LATE_MILLIS, HUBS);
       admit();
       mostQueued = Math.max(mostQueued, tick > TICKS / 2 ? unsaved.size() : 0);
       for (int i = 0; i < batchesEachTick; i++) {
