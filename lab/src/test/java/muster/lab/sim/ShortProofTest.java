@@ -3,9 +3,11 @@ package muster.lab.sim;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import muster.proof.log.Entry;
+import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
@@ -42,6 +44,18 @@ class ShortProofTest {
             .toList();
 
     assertThat(provedSize(understated, 0)).isEqualTo(2);
+  }
+
+  @Test
+  void itHasWhatAHubHasListedForLongerThanTheMaximumAge() {
+    Sighting ahead = requireNonNull(withTwo.witnesses().get(3).newest());
+    Moment longAgo = new Moment(ahead.arrivedAt().monotonicNanos() - 60_000_000_000L, 0);
+    Sighting aged =
+        new Sighting(ahead.statement(), ahead.sizes(), Map.of(), ahead.echo(), null, longAgo);
+    List<WitnessLog> witnesses = new ArrayList<>(withOne.witnesses());
+    witnesses.set(3, new WitnessLog(List.of(aged)));
+
+    assertThat(provedSize(witnesses, 0)).isEqualTo(2);
   }
 
   private HubView saveOne() {

@@ -32,20 +32,22 @@ final class ProvedLogs {
   }
 
   /**
-   * The logs of a frontier that has all that the hub holds of what the witnesses list, and little
-   * more. Each record beyond theirs would add hashes to the proof, and nothing to its claim.
+   * The logs of a frontier that has all that the hub holds of what these inventories list, and
+   * little more. Each record beyond theirs would add hashes to the proof, and nothing to its claim.
    *
    * @param floor by ordinal, sizes that the frontier must reach too, as far as they are held
    */
-  static List<ProvedLog> over(Holdings held, List<Sighting> witnesses, long[] floor) {
+  static List<ProvedLog> over(Holdings held, List<Sighting> inventories, long[] floor) {
     long[] least = floor.clone();
-    for (Sighting witness : witnesses) {
-      long[] listed = witness.sizes();
-      for (int ordinal = 0; ordinal < listed.length; ordinal++) {
+    for (Sighting inventory : inventories) {
+      long[] listed = inventory.sizes();
+      for (int ordinal = 0; ordinal < Math.min(least.length, listed.length); ordinal++) {
         least[ordinal] = Math.max(least[ordinal], listed[ordinal]);
       }
       // A liar's sizes need not agree with the entries that it spells out.
-      witness.spelled().keySet().forEach(ordinal -> least[ordinal] = Long.MAX_VALUE);
+      inventory.spelled().keySet().stream()
+          .filter(ordinal -> ordinal < least.length)
+          .forEach(ordinal -> least[ordinal] = Long.MAX_VALUE);
     }
     List<UnitInfo> units = held.roster().units();
     List<ProvedLog> logs = new ArrayList<>(held.count());

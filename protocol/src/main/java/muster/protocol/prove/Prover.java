@@ -22,6 +22,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
+import muster.protocol.view.Sighting;
 import org.jspecify.annotations.Nullable;
 
 /** Makes proofs from a hub's view. It is safe on any thread, and may wait for the disk. */
@@ -170,8 +171,10 @@ public final class Prover {
     List<SizedWitness> witnesses =
         currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList();
     Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
-    Proof proof =
-        write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor);
+    // A frontier that left out what hubs have long listed could not be called complete.
+    List<Sighting> covered = new ArrayList<>(currency.witnesses());
+    covered.addAll(shortfall.aged());
+    Proof proof = write(held, ProvedLogs.over(held, covered, floor), witnesses, anchor);
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.mark());
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -21,6 +22,7 @@ import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.Sighting;
 import muster.protocol.view.WitnessLog;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Reasons} that go with an answer. */
 final class Shortfall {
@@ -47,6 +49,11 @@ final class Shortfall {
       faults.add(Fault.LONG_BEHIND);
     }
     return faults;
+  }
+
+  /** Each hub's newest inventory that is older than {@code max_age}, if it has one. */
+  List<Sighting> aged() {
+    return view.witnesses().stream().map(this::agedOf).filter(Objects::nonNull).toList();
   }
 
   /** Reasons for a read that makes claim 2, or does not try to. */
@@ -130,8 +137,12 @@ final class Shortfall {
     return missing;
   }
 
+  private @Nullable Sighting agedOf(WitnessLog log) {
+    return log.arrivedBy(now.millis() - held.roster().maxAgeMillis());
+  }
+
   private boolean hasLongListedMore(WitnessLog log) {
-    Sighting old = log.arrivedBy(now.millis() - held.roster().maxAgeMillis());
+    Sighting old = agedOf(log);
     Sighting newest = log.newest();
     if (old == null || newest == null || old.equals(newest) || old.refuted()) {
       return false;
