@@ -6,19 +6,18 @@ import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
+import muster.client.read.HubClient;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
+import muster.hub.datagram.DatagramHooks;
 import muster.hub.net.LinkHooks;
 
 /**
@@ -61,6 +60,8 @@ public final class Rehearsal {
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
+      // On a busy machine the verdict may be at_risk, for which the command would fail.
+      HubClient.open(cluster.hub(0)).sample(null, 8);
     }
   }
 
@@ -79,14 +80,11 @@ public final class Rehearsal {
 
   /** Only distant links use datagrams. */
   private static Hub startFarOff(HubFolder folder) throws IOException {
-    Executor later =
-        CompletableFuture.delayedExecutor(FAR_MILLIS, TimeUnit.MILLISECONDS, Runnable::run);
     LinkHooks distance =
         new LinkHooks() {
           @Override
           public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-            ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
-            later.execute(() -> pass.accept(copy));
+            DatagramHooks.passLater(packet, FAR_MILLIS, pass);
           }
         };
     return Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withLinks(distance));

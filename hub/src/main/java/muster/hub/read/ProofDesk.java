@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * reads.
  */
 final class ProofDesk implements AutoCloseable {
-  private static final long REST_NANOS = 1_000_000;
+  private static final long REST_NANOS = 2_000_000;
   private static final long QUIET_MILLIS = 2 * BuildPace.MAX_MILLIS;
 
   private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import muster.protocol.node.Turn;
+import muster.protocol.wire.Echo;
 
 /**
  * The state of this hub's own links, worked out from all its peers at once. A queue on our uplink
@@ -12,13 +13,15 @@ import muster.protocol.node.Turn;
  * apart.
  */
 public final class Weather {
+  /** Under this round trip, CPU runs short before links do, and TCP mends a loss in no time. */
+  public static final long NEAR_MILLIS = 10;
+
   private static final long RECENT_MILLIS = 3_000;
   private static final int MAX_LAG_MILLIS = 255;
   private static final int MAX_SAVE_WAIT_MILLIS = 1_000;
   private static final long LAGGARD_MILLIS = 12;
   private static final double HARMLESS_LAG_MILLIS = 0.5;
   private static final double SLUGGISH_BELOW = 0.5;
-  private static final long NEAR_MILLIS = 10;
   private static final long STRAINED_MILLIS = 8;
   private static final long SILENCE_MARGIN_MILLIS = 100;
   private static final int WORST_OVER_MEDIAN = 16;
@@ -43,6 +46,8 @@ public final class Weather {
   private long downlinkQueueMillis;
   private long pulledAtMillis = Long.MIN_VALUE / 2;
   private int ampleRoom;
+  private int width = Uplink.MAX_ROOM;
+  private int usualWidth = Uplink.MAX_ROOM;
 
   public Weather(Peers peers, Turn turn) {
     this.peers = peers;
@@ -62,7 +67,9 @@ public final class Weather {
     ampleRoom = ampleRoomOf(measured);
     heardPeers = measured.size();
     ownUsualLagMillis += (lagMillis() - ownUsualLagMillis) / 128;
-    train.measure(measured);
+    if (!uplinkCongested()) {
+      train.measure(measured);
+    }
     if (measured.isEmpty()) {
       // Distance outlasts a cut link, but queues and strain do not.
       roundTripMillis = distanceMillis;
@@ -74,6 +81,7 @@ public final class Weather {
     } else {
       roundTripMillis = quantile(measured, Peer::roundTripMillis, 2);
       distanceMillis = quantile(measured, Peer::distanceMillis, 2);
+      usualWidth = (int) quantile(measured, peer -> peer.width, 2);
       silenceMillis = quantile(measured, this::silenceOf, 2);
       waitMillis = quantile(measured, Weather::waitOf, 2);
       strainMillis = quantile(measured, peer -> peer.lagMillis, 2);
@@ -141,7 +149,7 @@ public final class Weather {
 
   /** Whether this hub is much shorter of CPU than most, so that others would do its work better. */
   public boolean isLaggard() {
-    return lagMillis > LAGGARD_MILLIS + 3 * strainMillis;
+    return lagMillis > Math.max(LAGGARD_MILLIS, distanceMillis / 8) + 3 * strainMillis;
   }
 
   /**
@@ -192,6 +200,20 @@ public final class Weather {
 
   public Train train() {
     return train;
+  }
+
+  /** See {@link Echo#width}. */
+  public int width() {
+    return width;
+  }
+
+  void setWidth(int width) {
+    this.width = width;
+  }
+
+  /** What the median peer's uplink bears. It is vast unless that has been found to be thin. */
+  public double usualUplinkBytesPerSecond() {
+    return Uplink.spareBytesPerSecond(usualWidth);
   }
 
   /** The room that each of the few peers with most has. */

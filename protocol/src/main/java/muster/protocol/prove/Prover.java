@@ -9,7 +9,7 @@ import muster.proof.file.Anchor;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.ProvedLog;
-import muster.proof.file.Witness;
+import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -19,12 +19,10 @@ import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.prove.Reasons.Range;
 import muster.protocol.replica.Branch;
-import muster.protocol.view.Coverage.Confirmed;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.Sighting;
-import muster.protocol.wire.Echo;
 import org.jspecify.annotations.Nullable;
 
 /** Makes proofs from a hub's view. It is safe on any thread, and may wait for the disk. */
@@ -41,7 +39,9 @@ public final class Prover {
    * signature. A build remembers which inventories were false, so this is not fooled by them twice.
    */
   public static boolean seemsCurrentSince(HubView view, Moment asked) {
-    return Reasons.faultsOf(view).isEmpty() && Currency.seemsCovered(view, asked.monotonicNanos());
+    return Reasons.faultsOf(view).isEmpty()
+        && Currency.seemsHeard(view, asked.monotonicNanos())
+        && Currency.seemsCovered(view, asked.monotonicNanos());
   }
 
   /** Uses the wait of someone who asked at that moment to check the signatures that have come. */
@@ -82,10 +82,7 @@ public final class Prover {
       return claim(view, now, ageMillis, null, null, floor);
     }
     long last =
-        currency.witnesses().stream()
-            .mapToLong(seen -> seen.sighting().echo().counter())
-            .max()
-            .orElseThrow();
+        currency.witnesses().stream().mapToLong(seen -> seen.echo().counter()).max().orElseThrow();
     long end = Math.max(last, chain.getFirst().inventory().counter());
     List<Inventory> links =
         chain.stream().map(OwnInventory::inventory).filter(own -> own.counter() <= end).toList();
@@ -171,25 +168,18 @@ public final class Prover {
       Roster roster = rosterAt(held, held.frontier());
       return new Claim(proof, roster, null, shortfall.explain(maxAgeMillis), held.mark());
     }
-    List<Witness> witnesses = new ArrayList<>();
-    for (Confirmed witness : currency.witnesses()) {
-      Sighting seen = witness.sighting();
-      Echo echo = seen.echo();
-      witnesses.add(
-          new Witness(
-              seen.inventory(), seen.standing(), witness.frontier(), echo.counter(), echo.path()));
-    }
+    List<SizedWitness> witnesses =
+        currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList();
     Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
-    return new Claim(
-        write(held, ProvedLogs.over(held, currency.witnesses(), floor), witnesses, anchor),
-        held.roster(),
-        currency.asOf(),
-        notes,
-        held.mark());
+    // A frontier that left out what hubs have long listed could not be called complete.
+    List<Sighting> covered = new ArrayList<>(currency.witnesses());
+    covered.addAll(shortfall.aged());
+    Proof proof = write(held, ProvedLogs.over(held, covered, floor), witnesses, anchor);
+    return new Claim(proof, held.roster(), currency.asOf(), notes, held.mark());
   }
 
   private static Proof write(
-      Holdings held, List<ProvedLog> logs, List<Witness> witnesses, @Nullable Anchor anchor) {
+      Holdings held, List<ProvedLog> logs, List<SizedWitness> witnesses, @Nullable Anchor anchor) {
     List<List<FieldRecord>> rosters = held.rosterBranches().stream().map(Roster::records).toList();
     return ProofWriter.write(held.roster().cluster(), rosters, logs, witnesses, anchor);
   }

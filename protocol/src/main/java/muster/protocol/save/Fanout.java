@@ -33,7 +33,7 @@ public final class Fanout {
   private static final double MAX_LINGERS = 2;
   private static final double MAX_LIGHT_LINGERS = 4;
   private static final double LIGHT_SHARES = 1.2;
-  private static final long MAX_STRAIN_MILLIS = Long.getLong("g.bundle", 60);
+  private static final long MAX_STRAIN_MILLIS = 60;
 
   private final Peers peers;
   private final Uplink uplink;

@@ -14,7 +14,7 @@ final class FlushBudget {
   /** What the whole cluster starts with, should units come back at every hub at once. */
   private static final double CLUSTER_BYTES_PER_SECOND = 6e6;
 
-  private static final double MIN_BYTES_PER_SECOND = 8e3;
+  private static final double MIN_BYTES_PER_SECOND = 2e3;
   private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
   private static final double GROW = 1.15;
   private static final double SHRINK = 0.7;
@@ -28,6 +28,7 @@ final class FlushBudget {
   private final Weather weather;
   private final Turn turn;
   private double bytesPerSecond;
+  private double startedAtBytesPerSecond;
   private int flushers;
   private long roundBytes;
   private long roundSinceMillis;
@@ -43,6 +44,7 @@ final class FlushBudget {
   long paceFor(Session session) {
     if (!isFlushing(session) && flushers++ == 0) {
       bytesPerSecond = startingBytesPerSecond();
+      startedAtBytesPerSecond = bytesPerSecond;
       beginRound();
     }
     session.flushingAtMillis = turn.millis();
@@ -66,6 +68,11 @@ final class FlushBudget {
       return;
     }
     flushers = (int) sessions.stream().filter(this::isFlushing).count();
+    if (startingBytesPerSecond() > 2 * startedAtBytesPerSecond) {
+      // The links have recovered, from what may well have made the backlog.
+      startedAtBytesPerSecond = startingBytesPerSecond();
+      bytesPerSecond = Math.max(bytesPerSecond, startedAtBytesPerSecond);
+    }
     long lateMillis = LATE_SAVE_MILLIS + 2 * weather.distanceMillis();
     if (weather.uplinkCongested()
         || weather.downlinkOverloaded()
@@ -86,7 +93,9 @@ final class FlushBudget {
   }
 
   private double startingBytesPerSecond() {
-    return CLUSTER_BYTES_PER_SECOND / (peers.all().size() + 1);
+    // The average hub sends as much as the whole cluster takes in.
+    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.usualUplinkBytesPerSecond());
+    return cluster / (peers.all().size() + 1);
   }
 
   private boolean isFlushing(Session session) {
