@@ -68,6 +68,8 @@ A fresh *query* also moves the common proof on, since its index wait is already 
 
 On 44 real machines at peak, two runs then gave a query p50 of 7 ms and a p99 of 64 and 68 ms. That still misses 20. In a 13 s profile of a hub from an earlier run there, no single part of a query stood out: the hub's collections took 7 to 24 ms twice a second, half of the HTTP thread's samples were still interpreted at ten requests a second, and the reader checks proofs on the same four cores. The lab's reader had also stopped asking for the JSON rendering, which it never read, so part of the gain is that.
 
+[Proofs at peak](proofs-at-peak.md) and [queries at ten a second](cold-queries.md) take this further.
+
 ## A fresh read on an idle cluster
 
 It waits for this hub's next inventory, and then for the next of `R - 1` others: up to two idle periods of 1.5 s. Ten such reads at 60 idle hubs on one crowded machine took 1.4 to 2.5 s, and one 4.6 s. The nonce must leave after the question and come back, so with nothing sent on a read's account the only lever is the idle period, which is idle traffic. An inventory sent early for a read would halve the wait. I did not build it, since "a read sends nothing" is what shows that a proof is no round of agreement.
