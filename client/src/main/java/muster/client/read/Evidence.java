@@ -47,6 +47,10 @@ public record Evidence(
         Proof.fromBytes(proof), readings.stream().map(Evidence::attested).toList());
   }
 
+  Evidence withProof(byte @Nullable [] other) {
+    return new Evidence(proofHash, attestation, query, answer, other, unitProof);
+  }
+
   /** The attestation with its answer, as a proof file holds them. */
   public Attested attested() {
     return new Attested(

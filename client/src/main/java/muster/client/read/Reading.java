@@ -54,30 +54,37 @@ public record Reading(
 
   /** The label and its reasons alone, with no results, cursor or evidence. */
   public Reading label() {
+    return with(reasons, List.of(), null, null);
+  }
+
+  public Reading withReasons(List<String> others) {
+    return with(others, results, cursor, evidence);
+  }
+
+  /** The same with this proof in its evidence, if it has any. */
+  public Reading withProof(byte @Nullable [] proof) {
+    return evidence == null ? this : with(reasons, results, cursor, evidence.withProof(proof));
+  }
+
+  public boolean complete() {
+    return status.equals(COMPLETE);
+  }
+
+  public boolean provisional() {
+    return status.equals(PROVISIONAL);
+  }
+
+  private Reading with(
+      List<String> reasons,
+      List<JsonNode> results,
+      @Nullable String cursor,
+      @Nullable Evidence evidence) {
     return new Reading(
         status,
         hub,
         root,
         ageMillis,
         reasons,
-        hubsNeeded,
-        unheardHubs,
-        unaccounted,
-        missing,
-        silent,
-        unoffered,
-        List.of(),
-        null,
-        null);
-  }
-
-  public Reading withReasons(List<String> others) {
-    return new Reading(
-        status,
-        hub,
-        root,
-        ageMillis,
-        others,
         hubsNeeded,
         unheardHubs,
         unaccounted,
@@ -87,40 +94,5 @@ public record Reading(
         results,
         cursor,
         evidence);
-  }
-
-  /** The same with this proof in its evidence, if it has any. */
-  public Reading withProof(byte @Nullable [] proof) {
-    return new Reading(
-        status,
-        hub,
-        root,
-        ageMillis,
-        reasons,
-        hubsNeeded,
-        unheardHubs,
-        unaccounted,
-        missing,
-        silent,
-        unoffered,
-        results,
-        cursor,
-        evidence == null
-            ? null
-            : new Evidence(
-                evidence.proofHash(),
-                evidence.attestation(),
-                evidence.query(),
-                evidence.answer(),
-                proof,
-                evidence.unitProof()));
-  }
-
-  public boolean complete() {
-    return status.equals(COMPLETE);
-  }
-
-  public boolean provisional() {
-    return status.equals(PROVISIONAL);
   }
 }
