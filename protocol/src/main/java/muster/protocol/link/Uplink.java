@@ -26,10 +26,7 @@ public final class Uplink {
   private static final double NEAR_BYTES_PER_SECOND = 100e6;
   private static final long MAX_WAIT_MILLIS = 500;
 
-  /**
-   * The floor is a guess, so a far hub offers others no more of it than this times its use, unless
-   * most hubs are known to have far less.
-   */
+  /** The floor is a guess, so a far hub offers others no more of it than this times its use. */
   private static final int OFFERED_OVER_USED = 3;
 
   private static final double LEAST_OFFERED_BYTES_PER_SECOND = 100e3;
@@ -82,8 +79,7 @@ public final class Uplink {
     weather.setWidth(roomOf(ceiling.bytesPerSecond()));
     double wanted = Math.max(floor, weather.isLaggard() ? 0 : share);
     own.setPerSecond(Math.min(ceiling.bytesPerSecond(), wanted));
-    boolean amongThin = ceiling.bytesPerSecond() > DWARFED_BY * weather.usualUplinkBytesPerSecond();
-    double tried = weather.isNear() || amongThin ? floor : OFFERED_OVER_USED * used;
+    double tried = weather.isNear() ? floor : OFFERED_OVER_USED * used;
     offered =
         Math.min(own.perSecond(), Math.max(share, Math.max(tried, LEAST_OFFERED_BYTES_PER_SECOND)));
     this.peers = peers;
