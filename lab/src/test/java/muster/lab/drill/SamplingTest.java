@@ -24,6 +24,7 @@ import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Twelve hubs, any four of whose columns rebuild a stripe. */
@@ -114,6 +115,21 @@ class SamplingTest {
     rig.run(30_000);
 
     assertThat(rig.sample(hubs.getFirst(), log).verdict()).isEqualTo(AT_RISK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, AT_RISK", "7, AT_RISK", "8, UNAVAILABLE"})
+  void itTakesAQuorumInReachToCallAStripeUnavailable(int inReach, Finding.Verdict verdict) {
+    MadeLog log = coded(SMALL);
+    hubs.forEach(RigHub::stop);
+    List<RigHub> near = hubs.subList(0, inReach);
+    near.forEach(RigHub::wipe);
+    near.stream().skip(1).forEach(hub -> hub.shelf.clear());
+    start(near);
+    rig.run(30_000);
+
+    assertThat(rig.roster.quorum().witnesses()).isEqualTo(8);
+    assertThat(rig.sample(hubs.getFirst(), log).verdict()).isEqualTo(verdict);
   }
 
   @Test

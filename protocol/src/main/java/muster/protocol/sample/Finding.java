@@ -29,7 +29,7 @@ public record Finding(
      * Too few passed, but it is not shown to be lost: a rebuild worked, or could not be finished.
      */
     AT_RISK,
-    /** A rebuild failed, though every hub in reach that was asked answered. */
+    /** A rebuild failed, though a quorum was in reach and every hub that was asked answered. */
     UNAVAILABLE
   }
 

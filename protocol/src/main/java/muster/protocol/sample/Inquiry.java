@@ -42,6 +42,7 @@ final class Inquiry {
   private final Deque<Lead> leads = new ArrayDeque<>();
   private final Deque<Certificate> tried = new ArrayDeque<>();
   private final long lapsesBefore;
+  private final boolean reachedEnough;
   private Tally tally = Tally.NONE;
   private int timeouts;
 
@@ -57,6 +58,7 @@ final class Inquiry {
     this.fetch = fetch;
     this.then = then;
     this.lapsesBefore = tools.calls().lapses();
+    this.reachedEnough = scene.reachesQuorum();
     leads.add(new Lead(scene.self(), target.missing() ? 0 : target.limit()));
     List<Integer> holders = scene.holders(target.unit(), target.position());
     holders.stream().limit(MAX_CODERS).forEach(hub -> leads.add(new Lead(hub, target.limit())));
@@ -90,9 +92,14 @@ final class Inquiry {
             });
   }
 
-  /** A hub that is too busy to answer may have the stripe, and an honest hub that lists it does. */
+  /**
+   * A hub that is out of reach or too busy to answer may have the stripe, and an honest hub that
+   * lists it does.
+   */
   private boolean isShownLost() {
     return target.missing()
+        && reachedEnough
+        && scene.reachesQuorum()
         && tools.calls().lapses() == lapsesBefore
         && scene.holders(target.unit(), target.position()).size()
             <= scene.roster().quorum().liars();

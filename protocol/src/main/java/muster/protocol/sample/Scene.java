@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.Branch;
@@ -90,6 +91,14 @@ final class Scene {
   /** A hub always reaches itself. */
   boolean reaches(int hub) {
     return hub == self() || direct.containsKey(hub);
+  }
+
+  /**
+   * Whether so many are in reach that an honest one among them has signed for each saved record.
+   */
+  boolean reachesQuorum() {
+    Quorum quorum = roster().quorum();
+    return quorum.hubs().stream().filter(this::reaches).count() >= quorum.witnesses();
   }
 
   boolean isSuspect(int hub) {
