@@ -26,6 +26,9 @@ public final class Admission {
   /** Strain comes and goes, and the backlog that it leaves takes a while to clear. */
   private static final long STRAIN_LASTS_MILLIS = 1_000;
 
+  /** Long enough to pull what was dropped meanwhile. */
+  private static final long LOAD_LASTS_MILLIS = 3_000;
+
   private final Ledger ledger;
   private final Intake intake;
   private final Bundler bundler;
@@ -37,6 +40,7 @@ public final class Admission {
   private final SaveWindow window;
   private final Gathering gathering;
   private long strainedUntilMillis = Long.MIN_VALUE;
+  private long loadedUntilMillis = Long.MIN_VALUE;
   private boolean canSave;
 
   public Admission(
@@ -78,14 +82,19 @@ public final class Admission {
 
   void tick(Collection<Session> sessions) {
     long reachable = peers.all().stream().filter(Peer::reachable).count();
+    if (weather.clusterStrained() || weather.uplinkCongested() || weather.downlinkCongested()) {
+      loadedUntilMillis = turn.millis() + LOAD_LASTS_MILLIS;
+    }
     int hubs = peers.all().size() + 1;
     canSave = reachable + 1 >= ledger.roster().quorum().receipts();
-    long waitMillis = canSave ? Session.usualWaitMillis(sessions, weather.clusterStrained()) : 0;
+    long waitMillis = canSave ? Session.usualWaitMillis(sessions, isLoaded()) : 0;
     // Hubs that are short of CPU hold bundles back on purpose.
     long dueMillis = 2 * weather.distanceMillis() + bundler.lingerMillis();
     weather.savesWaited(waitMillis - dueMillis);
     gathering.tick(intake.addedRecords(), sessions.stream().anyMatch(Session::isHolding));
-    long lateMillis = dueMillis + LATE_SAVE_MILLIS + weather.distanceMillis() + gathering.millis();
+    // Large batches need a large window, but a distant hub drops what has queued for long.
+    long leewayMillis = weather.isNear() ? gathering.millis() : weather.distanceMillis();
+    long lateMillis = dueMillis + LATE_SAVE_MILLIS + leewayMillis;
     boolean late = waitMillis > lateMillis;
     window.tick(sessions, late, lateMillis, hubs);
     boolean strained =
@@ -110,8 +119,13 @@ public final class Admission {
     }
   }
 
+  /** Whether CPU or links have lately run short, which would explain even a stuck unit. */
+  private boolean isLoaded() {
+    return turn.millis() < loadedUntilMillis;
+  }
+
   /** In a partition nothing gets saved, and the hub must go on accepting all the same. */
   private boolean hasHadItsShare(Session session) {
-    return canSave && window.isFullFor(session, weather.clusterStrained());
+    return canSave && window.isFullFor(session, isLoaded());
   }
 }

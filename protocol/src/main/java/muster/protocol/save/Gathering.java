@@ -58,7 +58,9 @@ final class Gathering {
     records.update(clusterRecords, turn.millis());
     // Lag that is small beside the round trip costs less time than gathering would.
     long lagMillis = weather.burdenMillis() - weather.distanceMillis();
-    long waitMillis = Math.max(weather.usualSaveWaitMillis(), lagMillis);
+    // Between distant hubs late saves mostly mean full links, and gathering spares few bytes.
+    boolean telling = weather.isNear() || weather.clusterStrained();
+    long waitMillis = Math.max(telling ? weather.usualSaveWaitMillis() : 0, lagMillis);
     double wanted = Math.max(0, TIMES_THE_WAIT * (waitMillis - USUAL_WAIT_MILLIS));
     double useful = records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI;
     if (!holding && !weather.clusterStrained()) {

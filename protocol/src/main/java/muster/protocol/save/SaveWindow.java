@@ -52,14 +52,14 @@ final class SaveWindow {
 
   /**
    * The records that would free a stuck unit may be among those to come. It has no limit while hubs
-   * have CPU to spare, and otherwise a trickle, since then it is the load that holds it up.
+   * and links have room, and otherwise a trickle, since then it is the load that holds it up.
    */
-  boolean isFullFor(Session session, boolean shortOfCpu) {
+  boolean isFullFor(Session session, boolean loaded) {
     if (session.unsavedBytes() <= shareBytes()) {
       return false;
     }
     return session.isStuck()
-        ? shortOfCpu && turn.millis() - session.tookAtMillis() < TRICKLE_MILLIS
+        ? loaded && turn.millis() - session.tookAtMillis() < TRICKLE_MILLIS
         : unsavedBytes > limitBytes;
   }
 

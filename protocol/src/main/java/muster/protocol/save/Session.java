@@ -114,12 +114,12 @@ final class Session {
 
   /**
    * How long most of the units that wait for receipts have waited, at least. Stuck ones count only
-   * while hubs are short of CPU.
+   * while hubs or links are loaded.
    */
-  static long usualWaitMillis(Collection<Session> sessions, boolean shortOfCpu) {
+  static long usualWaitMillis(Collection<Session> sessions, boolean loaded) {
     long[] waits =
         sessions.stream()
-            .filter(session -> session.waiting != null && (shortOfCpu || !session.isStuck()))
+            .filter(session -> session.waiting != null && (loaded || !session.isStuck()))
             .mapToLong(Session::waitedMillis)
             .sorted()
             .toArray();
