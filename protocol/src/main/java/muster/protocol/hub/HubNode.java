@@ -354,7 +354,8 @@ public final class HubNode implements Node {
   private void chores() {
     long now = turn.millis();
     weather.tick();
-    uplink.tick(intake.addedBytes() - puller.pulledBytes(), peers.all().size());
+    // A hub far behind is pushed nothing, so part of what it pulls stands in for the live traffic.
+    uplink.tick(intake.addedBytes() - puller.pulledBytes() / 2, peers.all().size());
     greetings.tick();
     routes.tick();
     fanout.tick();

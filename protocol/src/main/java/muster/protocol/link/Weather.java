@@ -221,7 +221,7 @@ public final class Weather {
     return ampleRoom;
   }
 
-  double uplinkQueueOverTolerable() {
+  public double uplinkQueueOverTolerable() {
     return (double) uplinkQueueMillis / tolerableMillis();
   }
 

@@ -35,6 +35,16 @@ final class DonorPace {
   /** A queue that comes later than this after a large answer has another cause. */
   private static final long BLAME_MILLIS = 2_000;
 
+  /** Above this, a catch-up gives way well before live records would, which recover slowly. */
+  private static final double MODEST_BYTES_PER_SECOND = 2e6;
+
+  private static final double EARLY_QUEUE_SHARE = 0.4;
+
+  private static final long EARLY_SAVE_WAIT_MILLIS = 25;
+  private static final double EARLY_SHRINK = 0.85;
+  private static final double AMPLE_GROWTH = 1.1;
+
+  private final boolean forCatchUps;
   private final Weather weather;
   private final Turn turn;
   private final Budget budget;
@@ -44,7 +54,9 @@ final class DonorPace {
   private boolean wasCongested;
   private boolean heldBack;
 
-  DonorPace(Weather weather, Turn turn) {
+  /** {@code forCatchUps} is for askers that are far behind, for whom no proof is waiting. */
+  DonorPace(boolean forCatchUps, Weather weather, Turn turn) {
+    this.forCatchUps = forCatchUps;
     this.weather = weather;
     this.turn = turn;
     this.budget = new Budget(START_BYTES_PER_SECOND, 100, turn.millis());
@@ -78,11 +90,23 @@ final class DonorPace {
       // One sign of a queue may be a stall.
       boolean filled =
           wasCongested && weather.uplinkCongested() && turn.millis() - burstAtMillis < BLAME_MILLIS;
-      clearRounds = filled ? 0 : Math.min(CAUTIOUS_ROUNDS, clearRounds + 1);
+      boolean harming = showsHarm() && isAmple() && budget.perSecond() > MODEST_BYTES_PER_SECOND;
+      clearRounds = filled || harming ? 0 : Math.min(CAUTIOUS_ROUNDS, clearRounds + 1);
       wasCongested = weather.uplinkCongested();
       budget.setPerSecond(Math.clamp(nextRate(), MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
       heldBack = false;
     }
+  }
+
+  /** Between near hubs, the early signs show only a lack of CPU. */
+  private boolean isAmple() {
+    return forCatchUps && !weather.isNear() && budget.perSecond() >= MODEST_BYTES_PER_SECOND;
+  }
+
+  /** Late saves show a queue anywhere in the cluster. */
+  private boolean showsHarm() {
+    return weather.uplinkQueueOverTolerable() > EARLY_QUEUE_SHARE
+        || weather.usualSaveWaitMillis() >= EARLY_SAVE_WAIT_MILLIS;
   }
 
   private double nextRate() {
@@ -90,12 +114,15 @@ final class DonorPace {
     if (weather.uplinkCongested()) {
       return Math.min(0.7 * rate, FULL_LINK_SHARE * weather.train().bytesPerSecond());
     }
+    if (isAmple() && showsHarm()) {
+      return Math.max(MODEST_BYTES_PER_SECOND, EARLY_SHRINK * rate);
+    }
     if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= BUSY_BYTES_PER_SECOND) {
       return Math.max(BUSY_BYTES_PER_SECOND, rate * 0.8);
     }
     if (heldBack || rate < START_BYTES_PER_SECOND) {
       double boldness = Math.pow((double) clearRounds / CAUTIOUS_ROUNDS, 2);
-      double gain = (weather.isNear() ? NEAR_GROWTH : GROWTH) - 1;
+      double gain = (weather.isNear() ? NEAR_GROWTH : isAmple() ? AMPLE_GROWTH : GROWTH) - 1;
       return rate * Math.max(LEAST_GROWTH, 1 + boldness * gain);
     }
     // What the link bore a while ago says little about now.

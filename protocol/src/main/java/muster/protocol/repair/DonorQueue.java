@@ -32,7 +32,11 @@ public final class DonorQueue {
 
   private final LongPredicate pushing;
   private final Turn turn;
-  private final DonorPace pace;
+
+  /** Apart from catch-ups, since proofs wait for the repairs of hubs that are nearly level. */
+  private final DonorPace repairs;
+
+  private final DonorPace catchUps;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private final Handouts handouts = new Handouts();
 
@@ -40,7 +44,8 @@ public final class DonorQueue {
   public DonorQueue(Weather weather, LongPredicate pushing, Turn turn) {
     this.pushing = pushing;
     this.turn = turn;
-    this.pace = new DonorPace(weather, turn);
+    this.repairs = new DonorPace(false, weather, turn);
+    this.catchUps = new DonorPace(true, weather, turn);
   }
 
   public void offer(Peer peer, Pull asked) {
@@ -56,10 +61,10 @@ public final class DonorQueue {
       turn.emit(new Effect.Serve(peer.hub(), new Pull(pull.id(), Lane.LIVE, 0, granted)));
     } else if (bulk) {
       queue(peer, pull);
-    } else if (pace.debtMillis() < LIVE_CREDIT_MILLIS) {
+    } else if (paceFor(peer).debtMillis() < LIVE_CREDIT_MILLIS) {
       serve(peer, pull);
     } else {
-      pace.noteHeldBack();
+      paceFor(peer).noteHeldBack();
     }
   }
 
@@ -68,23 +73,34 @@ public final class DonorQueue {
   }
 
   public long dueAtMillis() {
-    return waiting.isEmpty() ? Long.MAX_VALUE : turn.millis() + pace.debtMillis();
+    long dueAtMillis = Long.MAX_VALUE;
+    for (Waiting each : waiting) {
+      dueAtMillis = Math.min(dueAtMillis, turn.millis() + paceFor(each.peer()).debtMillis());
+    }
+    return dueAtMillis;
   }
 
   public void drain() {
-    while (!waiting.isEmpty() && pace.debtMillis() == 0) {
-      Waiting next = waiting.removeFirst();
-      if (next.peer().direct() && turn.millis() - next.atMillis() < STALE_MILLIS) {
-        serve(next.peer(), next.pull());
+    for (var each = waiting.iterator(); each.hasNext(); ) {
+      Waiting next = each.next();
+      if (paceFor(next.peer()).debtMillis() > 0) {
+        paceFor(next.peer()).noteHeldBack();
+      } else {
+        each.remove();
+        if (next.peer().direct() && turn.millis() - next.atMillis() < STALE_MILLIS) {
+          serve(next.peer(), next.pull());
+        }
       }
-    }
-    if (!waiting.isEmpty()) {
-      pace.noteHeldBack();
     }
   }
 
   public void tick() {
-    pace.tick();
+    repairs.tick();
+    catchUps.tick();
+  }
+
+  private DonorPace paceFor(Peer peer) {
+    return peer.farBehind() ? catchUps : repairs;
   }
 
   private void queue(Peer peer, Pull pull) {
@@ -98,6 +114,7 @@ public final class DonorQueue {
   }
 
   private void serve(Peer peer, Pull pull) {
+    DonorPace pace = paceFor(peer);
     // An asker leaves room for more than it expects.
     int bytes = pull.maxBytes() / (pull.lane() == Lane.LIVE ? 8 : 2);
     boolean trimmed = pull.lane() == Lane.BULK && bytes > pace.burstBytes();

@@ -18,7 +18,8 @@ class DonorPaceTest {
   private final Turn turn = new Turn(new Moment(0, 0));
   private final Peers peers = new Peers(0, turn);
   private final Weather weather = new Weather(peers, turn);
-  private final DonorPace pace = new DonorPace(weather, turn);
+  private DonorPace pace = new DonorPace(true, weather, turn);
+  private long saveWaitMillis;
 
   DonorPaceTest() {
     peers.enrol(List.of(1), List.of(1));
@@ -39,7 +40,8 @@ class DonorPaceTest {
   }
 
   @Test
-  void neitherAStallNorAQueueOfLiveRecordsCutsThemShort() {
+  void neitherAStallNorAQueueOfLiveRecordsCutsRepairsShort() {
+    pace = new DonorPace(false, weather, turn);
     rounds(5, 200, 0);
     assertThat(pace.burstBytes()).isGreaterThan(ANSWER_BYTES);
 
@@ -56,8 +58,31 @@ class DonorPaceTest {
     }
     rounds(50, 0, ANSWER_BYTES);
 
-    pace.spend(5_000_000);
-    assertThat(pace.debtMillis()).isBetween(500L, 1_000L);
+    assertThat(millisToServe(5_000_000)).isBetween(500L, 1_000L);
+  }
+
+  @Test
+  void aCatchUpGivesWayToAQueueThatLiveRecordsWouldBear() {
+    rounds(40, 0, 0);
+    rounds(40, 20, 0);
+
+    assertThat(weather.uplinkCongested()).isFalse();
+    assertThat(millisToServe(2_000_000)).isBetween(500L, 1_000L);
+  }
+
+  @Test
+  void aCatchUpGivesWayWhileTheClustersSavesAreLate() {
+    rounds(40, 0, 0);
+    assertThat(millisToServe(1_000_000)).isZero();
+
+    saveWaitMillis = 50;
+    rounds(40, 0, 0);
+    assertThat(millisToServe(2_000_000)).isBetween(500L, 1_000L);
+  }
+
+  private long millisToServe(int bytes) {
+    pace.spend(bytes);
+    return pace.debtMillis();
   }
 
   /** In each, the uplink has this queue, and the donor serves so much and is asked for more. */
@@ -68,7 +93,7 @@ class DonorPaceTest {
       long now = turn.millis() + ROUND_MILLIS;
       turn.begin(new Moment(now * 1_000_000, now));
       for (Peer peer : peers.all()) {
-        Echo echo = new Echo(1, List.of(), now - 40, 0, 0, 0, 0, 255);
+        Echo echo = new Echo(1, List.of(), now - 40, 0, 0, 0, saveWaitMillis, 255);
         peer.measure(echo, now - 80 - queueMillis, now);
         peers.heard(peer);
       }
