@@ -362,7 +362,7 @@ public final class HubNode implements Node {
     listener.tick();
     puller.tick();
     release.tick();
-    donors.tick();
+    donors.tick(uplink.clusterBytesPerSecond());
     desk.tick();
     if (now >= slowChoresAtMillis) {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;

@@ -84,7 +84,8 @@ final class DonorPace {
     heldBack = true;
   }
 
-  void tick() {
+  /** Takes the rate of new records in the whole cluster. */
+  void tick(double liveBytesPerSecond) {
     if (turn.millis() - adjustedAtMillis >= 50 + 2 * weather.roundTripMillis()) {
       adjustedAtMillis = turn.millis();
       // One sign of a queue may be a stall.
@@ -93,7 +94,8 @@ final class DonorPace {
       boolean harming = showsHarm() && isAmple() && budget.perSecond() > MODEST_BYTES_PER_SECOND;
       clearRounds = filled || harming ? 0 : Math.min(CAUTIOUS_ROUNDS, clearRounds + 1);
       wasCongested = weather.uplinkCongested();
-      budget.setPerSecond(Math.clamp(nextRate(), MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
+      budget.setPerSecond(
+          Math.clamp(nextRate(liveBytesPerSecond), MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
       heldBack = false;
     }
   }
@@ -109,7 +111,7 @@ final class DonorPace {
         || weather.usualSaveWaitMillis() >= EARLY_SAVE_WAIT_MILLIS;
   }
 
-  private double nextRate() {
+  private double nextRate(double liveBytesPerSecond) {
     double rate = budget.perSecond();
     if (weather.uplinkCongested()) {
       return Math.min(0.7 * rate, FULL_LINK_SHARE * weather.train().bytesPerSecond());
@@ -117,8 +119,11 @@ final class DonorPace {
     if (isAmple() && showsHarm()) {
       return Math.max(MODEST_BYTES_PER_SECOND, EARLY_SHRINK * rate);
     }
-    if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= BUSY_BYTES_PER_SECOND) {
-      return Math.max(BUSY_BYTES_PER_SECOND, rate * 0.8);
+    // A few donors must together outrun the live records, or a hub would never catch up.
+    double gaining = forCatchUps ? 2 * liveBytesPerSecond / (weather.heardPeers() + 1) : 0;
+    double least = Math.max(BUSY_BYTES_PER_SECOND, gaining);
+    if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= least) {
+      return Math.max(least, rate * 0.8);
     }
     if (heldBack || rate < START_BYTES_PER_SECOND) {
       double boldness = Math.pow((double) clearRounds / CAUTIOUS_ROUNDS, 2);

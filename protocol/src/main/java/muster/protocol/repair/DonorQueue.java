@@ -94,9 +94,9 @@ public final class DonorQueue {
     }
   }
 
-  public void tick() {
-    repairs.tick();
-    catchUps.tick();
+  public void tick(double liveBytesPerSecond) {
+    repairs.tick(liveBytesPerSecond);
+    catchUps.tick(liveBytesPerSecond);
   }
 
   private DonorPace paceFor(Peer peer) {

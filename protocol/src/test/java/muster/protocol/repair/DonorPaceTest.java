@@ -20,6 +20,7 @@ class DonorPaceTest {
   private final Weather weather = new Weather(peers, turn);
   private DonorPace pace = new DonorPace(true, weather, turn);
   private long saveWaitMillis;
+  private double liveBytesPerSecond;
 
   DonorPaceTest() {
     peers.enrol(List.of(1), List.of(1));
@@ -62,6 +63,17 @@ class DonorPaceTest {
   }
 
   @Test
+  void twoDonorsThatLagStillOutrunTheLiveRecords() {
+    liveBytesPerSecond = 14e6;
+    for (int timer = 0; timer < 100; timer++) {
+      weather.late(50);
+    }
+    rounds(50, 0, ANSWER_BYTES);
+
+    assertThat(millisToServe(14_000_000)).isBetween(500L, 1_000L);
+  }
+
+  @Test
   void aCatchUpGivesWayToAQueueThatLiveRecordsWouldBear() {
     rounds(40, 0, 0);
     rounds(40, 20, 0);
@@ -98,7 +110,7 @@ class DonorPaceTest {
         peers.heard(peer);
       }
       weather.tick();
-      pace.tick();
+      pace.tick(liveBytesPerSecond);
     }
   }
 }
