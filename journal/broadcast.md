@@ -103,7 +103,7 @@ marked themselves lost.
 With that design, the whole of `peak.json` gave 314/759 ms at 2b46fbf. The cluster-wide stalls were not looked
 for again; what is left is mostly the busiest hub's machine, and one unit on it.
 
-## Thin links at 60 hubs: not solved
+## Thin links at 60 hubs: first tries
 
 We tuned for `thin-links.json` with 20 emulated hubs, where the worst read took 2.8 s. Sixty real ones gave
 2.8 s at p50 and 15 s at p99, with the worst seconds just after 100 silent units returned. Hubs received 2.2 bytes
@@ -117,11 +117,8 @@ the unchanged code on that rig, so neither is known to be a gain, and neither wa
 | Inventories and bundles less than half as often | 3,150/8,359 | 2.14 |
 | That, with later pulls, later handovers, and an uplink estimate that rises slowly (`-Dc=12 -Dh=6 -Dr=100 -Dg=60`) | 2,036/7,554 | 2.00 |
 
-The second run's counters point elsewhere. The busiest hub, with a wide link, dropped 440 bundles as stale, and thin
-hubs pulled 6 to 9% of their records, although their downlinks were a quarter full. A circuit judges its
-queue by the round trip, so a queue on the *other* hub's uplink delays acknowledgments and closes this hub's
-window. That would also explain why a hub whose uplink collapses stops receiving (`slow-hub.json`). The next thing to try is
-the receiver's clock in each acknowledgment, and a window that follows the one-way delay.
+The second run's counters showed bundles going stale, and we guessed that windows which follow the round trip were to blame.
+That was wrong too. [Thin links](thin-links.md) has the cause.
 
 ## Compression
 

@@ -102,8 +102,5 @@ from accepting. So there is none without `W` hubs in reach, or for a unit that h
 - Load beyond the hubs' CPU. Six one-core hubs offered 60,000 records a second saved everything in the
   end, but at 1,300 to 25,000 a second. That was before the present allowance, and was not run again.
 - A hub recovers slowly once its bundles have been dropped: 5 s with idle links, in one trace.
-- A hub whose uplink collapses stops receiving too. In one run of `slow-hub.json`, `h1` took in 9 MB/s, and then
-  0.1 to 5 for eight seconds after its uplink fell to 5 Mbit/s. The slowest proof took 11 s. Its acknowledgments
-  probably queue behind its own records, so that its peers shrink their windows. That is not confirmed.
 - Lag is an average, and is capped at 255 ms. In one run with starved compilers, `h0` still took its own
   delay for a full uplink.
