@@ -83,12 +83,11 @@ included. The others' median rose from 585 ms to 2 s. The run showed three fault
 
 We have not repeated it on real machines.
 
-## What the donors' limit buys
+## What came next
 
-We could not show that it buys anything. With `rejoin-thin-donors.json`, four hubs took 15.8 s with the limit
-and 14.4 s without (e7a313d), and the others' p99 was 249 and 261 ms; one run each. The emulated link gives
-each connection its turn, so bulk data cannot queue ahead of live data, and the limit sees no queue. A link
-with one shared queue is the case that it is for, and we have not run it there.
+[Giving way](giving-way.md) has the second round on harm to others: pushing what one hub alone holds, the
+donors' limit on a shared queue, and a storm at peak. [Catch-up speed](catch-up-speed.md) has the second
+round with no link cap, in which the index does pause.
 
 ## With no link cap
 
