@@ -1,12 +1,10 @@
 package muster.hub.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
@@ -89,9 +87,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     purpose = agreed;
     tap.countIn(traffic);
     if (agreed == Purpose.BULK) {
-      tls.setCumulator(Connection::joinOnHeap);
-      // A large frame comes in many TLS records, and is copied once, when the last has come.
-      frames.setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
+      tls.setCumulator(BulkCumulators::forTls);
+      frames.setCumulator(BulkCumulators::forFrames);
     }
   }
 
@@ -301,17 +298,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     ChannelHandlerContext context = channel.pipeline().context(tls);
     if (context != null) {
       context.close();
-    }
-  }
-
-  /** The JDK decrypts an array where it lies, but anything else through two new arrays. */
-  private static ByteBuf joinOnHeap(ByteBufAllocator allocator, ByteBuf left, ByteBuf read) {
-    try {
-      int bytes = left.readableBytes() + read.readableBytes();
-      return allocator.heapBuffer(bytes).writeBytes(left).writeBytes(read);
-    } finally {
-      left.release();
-      read.release();
     }
   }
 

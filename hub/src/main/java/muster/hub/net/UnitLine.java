@@ -23,7 +23,7 @@ final class UnitLine implements Line.Listener {
   private static final int MAX_WAITING_BYTES = 4 << 20;
 
   private final int number;
-  private final UnitLines lines;
+  private final LineNumbers numbers;
   private final Connection connection;
   private final Threads threads;
   private final Port port;
@@ -38,9 +38,9 @@ final class UnitLine implements Line.Listener {
   /**
    * @param arrived is told when {@link #poll} may have more
    */
-  UnitLine(int number, Connection connection, Links links, UnitLines lines, Runnable arrived) {
+  UnitLine(int number, Connection connection, Links links, LineNumbers numbers, Runnable arrived) {
     this.number = number;
-    this.lines = lines;
+    this.numbers = numbers;
     this.connection = connection;
     this.threads = links.threads();
     this.port = links.port();
@@ -92,7 +92,7 @@ final class UnitLine implements Line.Listener {
 
   void close() {
     line.close();
-    lines.free(number);
+    numbers.free(number);
   }
 
   @Override

@@ -23,7 +23,7 @@ final class UnitSessions implements UnitSocket.Listener {
   private final Links links;
   private final Map<Long, UnitSocket> byId = new HashMap<>();
   private final Map<Long, ArrayDeque<UnitSocket>> byUnit = new HashMap<>();
-  private final UnitLines lines = new UnitLines();
+  private final LineNumbers numbers = new LineNumbers();
   private List<Runnable> orders = new ArrayList<>();
   private long lastId;
 
@@ -32,7 +32,7 @@ final class UnitSessions implements UnitSocket.Listener {
   }
 
   void connected(Connection connection, UnitInfo unit, Hash cluster) {
-    new UnitSocket(++lastId, unit, cluster, connection, links, lines, this).start();
+    new UnitSocket(++lastId, unit, cluster, connection, links, numbers, this).start();
   }
 
   void send(long id, Message message) {

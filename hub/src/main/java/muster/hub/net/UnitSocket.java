@@ -36,7 +36,7 @@ final class UnitSocket implements Connection.Owner {
   private final Hash cluster;
   private final Connection connection;
   private final Links links;
-  private final UnitLines lines;
+  private final LineNumbers numbers;
   private final Listener listener;
   private final WaitingBytes waitingBytes = new WaitingBytes(MAX_WAITING_BYTES);
 
@@ -54,14 +54,14 @@ final class UnitSocket implements Connection.Owner {
       Hash cluster,
       Connection connection,
       Links links,
-      UnitLines lines,
+      LineNumbers numbers,
       Listener listener) {
     this.id = id;
     this.unit = unit;
     this.cluster = cluster;
     this.connection = connection;
     this.links = links;
-    this.lines = lines;
+    this.numbers = numbers;
     this.listener = listener;
   }
 
@@ -142,10 +142,10 @@ final class UnitSocket implements Connection.Owner {
   }
 
   private void openLine() {
-    int number = lines.takeNumber();
+    int number = numbers.take();
     if (number >= 0) {
       links.hooks().numbered(number, new Remote.Unit(unit.id()));
-      line = new UnitLine(number, connection, links, lines, this::readLine);
+      line = new UnitLine(number, connection, links, numbers, this::readLine);
     }
   }
 
