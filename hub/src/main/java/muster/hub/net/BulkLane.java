@@ -1,5 +1,7 @@
 package muster.hub.net;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.concurrent.CompletableFuture;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
@@ -39,7 +41,7 @@ final class BulkLane {
             threads::onBulkLoop,
             remote,
             () -> running,
-            Connection::send);
+            frame -> requireNonNull(running).send(frame));
   }
 
   /** Takes a connection in place of the last. */

@@ -58,7 +58,7 @@ final class PeerLink implements Connection.Owner {
             links.threads()::onLoop,
             remote,
             () -> live,
-            (_, frame) -> send(frame));
+            this::send);
     this.bulk = new BulkLane(links, this, remote);
     dial(Purpose.LIVE, 0);
   }

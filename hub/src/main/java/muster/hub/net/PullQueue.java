@@ -2,7 +2,7 @@ package muster.hub.net;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
@@ -24,7 +24,7 @@ final class PullQueue {
   private final Executor loop;
   private final Remote remote;
   private final Supplier<@Nullable Connection> lane;
-  private final BiConsumer<Connection, Frame> sender;
+  private final Consumer<Frame> out;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
   private boolean reading;
 
@@ -34,13 +34,13 @@ final class PullQueue {
       Executor loop,
       Remote remote,
       Supplier<@Nullable Connection> lane,
-      BiConsumer<Connection, Frame> sender) {
+      Consumer<Frame> out) {
     this.links = links;
     this.donors = donors;
     this.loop = loop;
     this.remote = remote;
     this.lane = lane;
-    this.sender = sender;
+    this.out = out;
   }
 
   void add(Pull pull) {
@@ -69,11 +69,12 @@ final class PullQueue {
     });
   }
 
-  private void send(Connection connection, Pulled answer, Frame encoded) {
+  private void send(Connection askedOn, Pulled answer, Frame encoded) {
     reading = false;
     Message message = links.hooks().outgoing(remote, answer);
-    if (message != null) {
-      sender.accept(connection, encoded.orFor(message));
+    // On a later connection, its id could be that of another pull.
+    if (message != null && askedOn.equals(lane.get())) {
+      out.accept(encoded.orFor(message));
     }
     serveNext();
   }
