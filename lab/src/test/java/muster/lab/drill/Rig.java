@@ -19,8 +19,12 @@ import muster.hub.store.StoreLimits;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.protocol.Moment;
 import muster.protocol.hub.HubNode;
 import muster.protocol.node.Effect;
@@ -68,6 +72,15 @@ final class Rig {
     MadeLog log = MadeLog.of(plan, unit, bytes);
     holders.forEach(hub -> log.writeTo(hub.store));
     return log;
+  }
+
+  /** Gives a hub the first roster with one more change, and returns that roster. */
+  Roster change(RigHub hub, RosterChange change) {
+    FieldRecord record = change.toRecord(0);
+    Roster next = roster.apply(record);
+    Head head = Head.sign(roster.cluster(), plan.keyOf(ClusterPlan.AUTHORITY), next.entry(), 0);
+    hub.ingest(new Run(roster.size(), null, List.of(record), Seal.of(head)));
+    return next;
   }
 
   void run(long forMillis) {

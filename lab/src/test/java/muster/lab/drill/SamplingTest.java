@@ -12,9 +12,6 @@ import java.util.Set;
 import muster.client.disk.DiskFile;
 import muster.lab.drill.Rig.RigHub;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Head;
-import muster.proof.log.Run;
-import muster.proof.log.Seal;
 import muster.proof.roster.RosterChange;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.Odds;
@@ -251,12 +248,8 @@ class SamplingTest {
   @Test
   void columnsAreDealtAgainWhenTheHubsChange() {
     MadeLog log = coded(SMALL);
-    FieldRecord change =
-        new RosterChange.ChangeHubs(List.of(), List.of(0, 1, 2), 2, 1, false).toRecord(0);
-    Head head =
-        Head.sign(
-            rig.roster.cluster(), rig.plan.keyOf("authority"), rig.roster.apply(change).entry(), 0);
-    hubs.getLast().ingest(new Run(rig.roster.size(), null, List.of(change), Seal.of(head)));
+    rig.change(
+        hubs.getLast(), new RosterChange.ChangeHubs(List.of(), List.of(0, 1, 2), 2, 1, false));
     List<RigHub> left = hubs.subList(3, 12);
     rig.runUntil(
         () -> left.stream().allMatch(hub -> hub.shelf.last(log).certificate().epoch() == 1));

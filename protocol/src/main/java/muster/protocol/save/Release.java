@@ -212,7 +212,7 @@ public final class Release {
     }
     Holdings held = ledger.holdings();
     logs.keySet().stream()
-        .filter(ordinal -> logs.getOrDefault(ordinal, 0L) < held.sizeAt(ordinal))
+        .filter(ordinal -> logs.getOrDefault(ordinal, 0L) < heldSize(ordinal))
         .min(Comparator.comparingLong(this::soleRecords))
         .ifPresent(ordinal -> {
           long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByMost(ordinal));
@@ -229,7 +229,13 @@ public final class Release {
     for (Sighting sighting : heard) {
       most = Math.max(most, sighting.sizeAt(ordinal));
     }
-    return ledger.holdings().sizeAt(ordinal) - most;
+    return heldSize(ordinal) - most;
+  }
+
+  /** A log may be gone, if the authority has since chosen another branch of the roster. */
+  private long heldSize(int ordinal) {
+    Holdings held = ledger.holdings();
+    return ordinal < held.count() ? held.sizeAt(ordinal) : 0;
   }
 
   private long listedByMost(int ordinal) {
