@@ -33,6 +33,7 @@ class FanoutTest {
   private final Weather weather = new Weather(peers, turn);
   private final Fanout fanout =
       new Fanout(peers, new Uplink(weather, turn), weather, new SplittableRandom(1), turn);
+  private int slowHub = -1;
 
   @BeforeEach
   void link() {
@@ -70,13 +71,35 @@ class FanoutTest {
     assertThat(sent()).hasSize(200).noneMatch(send -> send.hubs().contains(5));
   }
 
+  @Test
+  void aHubThatUsuallyRunsLateSeldomRelaysUntilItKeepsUpAgain() {
+    slowHub = 5;
+    pass(25, -1);
+    assertThat(relayingsBy(5)).as("after one late report").isGreaterThan(100);
+
+    pass(10_000, -1);
+    assertThat(relayingsBy(5)).isLessThan(10);
+
+    slowHub = -1;
+    pass(10_000, -1);
+    assertThat(relayingsBy(5)).isGreaterThan(100);
+  }
+
+  /** Of a thousand bundles with two relays each, so an even share is 182. */
+  private long relayingsBy(int hub) {
+    IntStream.range(0, 1_000).forEach(_ -> fanout.send(LARGE, 0));
+    return sent().stream().filter(send -> send.hubs().contains(hub)).count();
+  }
+
   private void pass(long millis, int quietHub) {
     for (long end = turn.millis() + millis; turn.millis() < end; ) {
       long now = turn.millis() + 25;
       turn.begin(new Moment(now * 1_000_000, now));
       for (Peer peer : peers.all()) {
         if (peer.hub() != quietHub) {
-          Echo echo = new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, 0, 0, 255);
+          int lagMillis = peer.hub() == slowHub ? 5 : 0;
+          Echo echo =
+              new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, lagMillis, 0, 255);
           peer.measure(echo, now - ROUND_TRIP_MILLIS, now);
           peers.heard(peer);
         }

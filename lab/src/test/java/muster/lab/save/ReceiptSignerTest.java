@@ -1,0 +1,102 @@
+package muster.lab.save;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import muster.cli.cluster.ClusterPlan;
+import muster.hub.store.Store;
+import muster.hub.store.StoreLimits;
+import muster.lab.disk.MemoryDisk;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Run;
+import muster.proof.roster.Roster;
+import muster.protocol.Moment;
+import muster.protocol.intake.Intake;
+import muster.protocol.intake.Ledger;
+import muster.protocol.link.Greetings;
+import muster.protocol.link.Peer;
+import muster.protocol.link.Peers;
+import muster.protocol.link.Weather;
+import muster.protocol.node.Effect;
+import muster.protocol.node.HubSetup;
+import muster.protocol.node.Turn;
+import muster.protocol.save.ReceiptGatherer;
+import muster.protocol.save.ReceiptSigner;
+import muster.protocol.standing.Identity;
+import muster.protocol.standing.Voice;
+import muster.protocol.wire.Echo;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.BundleReceipt;
+import muster.protocol.wire.PeerMessage.Greeting;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which bundles hub 0 of twelve leaves to the others, when three receipts save a record. */
+class ReceiptSignerTest {
+  private static final List<Integer> OTHERS = IntStream.range(1, 12).boxed().toList();
+  private static final ClusterPlan PLAN =
+      ClusterPlan.of(ClusterPlan.loopback(12, 1), 1, 2, 0).withSecret(Hash.ZERO, 0);
+  private static final Run HELD = PLAN.signedRoster();
+
+  private final Turn turn = new Turn(new Moment(0, 0));
+  private final Peers peers = new Peers(0, turn);
+  private final Weather weather = new Weather(peers, turn);
+  private final ReceiptSigner signer;
+
+  ReceiptSignerTest() throws IOException {
+    Store store = Store.open(new MemoryDisk(1), StoreLimits.SMALL);
+    Hash cluster = Roster.of(HELD.records()).cluster();
+    var setup = new HubSetup(cluster, PLAN.keyOf("h0"), HELD, true, false, new SplittableRandom(1));
+    Identity identity = new Identity(setup, 0, store, turn);
+    store.append(null, 0, HELD.records(), HELD.seal(), HELD.head().root());
+    store.commit();
+    identity.synced(store.mark());
+    Ledger ledger = new Ledger(store, store.mark());
+    Intake intake = new Intake(store, ledger, turn);
+    Voice voice = new Voice(identity, ledger, store, turn);
+    ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, turn);
+    signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
+    peers.enrol(OTHERS, OTHERS);
+    for (Peer peer : peers.all()) {
+      peers.linked(peer.hub(), true);
+      new Greetings(peers, turn, _ -> null).greeted(peer, new Greeting(null, false));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+          own lag, others' lag, others heard, asked again, signs
+          0,       0,           11,           false,       true
+          20,      20,          11,           false,       true
+          20,      0,           11,           false,       false
+          20,      0,           11,           true,        true
+          20,      0,           8,            false,       false
+          20,      0,           7,            false,       true
+          """)
+  void aSluggishHubLeavesABundleOnlyWhileTheQuickerHalfCanSaveIt(
+      int lagMillis, int othersLagMillis, int heard, boolean askedAgain, boolean signs) {
+    for (long now = 25; now < 20_000; now += 25) {
+      turn.begin(new Moment(now * 1_000_000, now));
+      for (Peer peer : peers.all().subList(0, heard)) {
+        peer.measure(new Echo(1, List.of(), now, 0, 0, othersLagMillis, 0, 255), now, now);
+        peers.heard(peer);
+      }
+      weather.late(lagMillis);
+      weather.tick();
+    }
+    Bundle pushed = new Bundle(1, 1, List.of(), List.of(HELD), List.of(), List.of());
+
+    signer.consider(askedAgain ? pushed.withoutRecords() : pushed);
+
+    assertThat(turn.end())
+        .filteredOn(
+            effect -> effect instanceof Effect.ToPeers to && to.message() instanceof BundleReceipt)
+        .hasSize(signs ? 1 : 0);
+  }
+}
