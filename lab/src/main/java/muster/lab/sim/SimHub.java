@@ -305,8 +305,16 @@ final class SimHub extends Machine {
   }
 
   private Connection.End peerEnd(int hub) {
-    return new Connection.End(
-        this, message -> handle(new Event.FromPeer(hub, message)), () -> dropPeer(hub));
+    return new Connection.End(this, message -> fromPeer(hub, message), () -> dropPeer(hub));
+  }
+
+  private void fromPeer(int hub, Message message) {
+    if (message instanceof PeerMessage.Bundle bundle && !bundle.forwardTo().isEmpty()) {
+      handle(new Event.ToRelay(bundle));
+      handle(new Event.FromPeer(hub, bundle.forwardedTo(List.of())));
+    } else {
+      handle(new Event.FromPeer(hub, message));
+    }
   }
 
   private void dropPeer(int hub) {

@@ -239,7 +239,6 @@ public final class HubNode implements Node {
     if (bundle.origin() == peers.self()) {
       return;
     }
-    fanout.relay(bundle);
     if (bundle.counter() == Release.COUNTER) {
       bundle.runs().forEach(intake::pushOld);
     } else {
