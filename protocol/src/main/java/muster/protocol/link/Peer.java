@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long MAX_ROUND_TRIP_MILLIS = 30_000;
+  private static final int REFUSALS_TO_WITHHOLD = 2;
+  private static final long WITHHOLDS_FOR_MILLIS = 60_000;
 
   private final int hub;
   boolean enrolled;
@@ -31,6 +33,8 @@ public final class Peer {
   private int room;
   int width;
   private boolean farBehind;
+  private long refusals;
+  private long refusedAtMillis = NEVER;
   int lagMillis;
   double usualLagMillis;
   long saveWaitMillis;
@@ -95,6 +99,17 @@ public final class Peer {
 
   public void setFarBehind(boolean farBehind) {
     this.farBehind = farBehind;
+  }
+
+  /** It has answered a pull with none of the records that it lists, or has given some. */
+  public void noteGiving(boolean gave, long nowMillis) {
+    refusals = gave ? 0 : refusals + 1;
+    refusedAtMillis = nowMillis;
+  }
+
+  /** Whether it has lately kept records back time after time. That proves nothing against it. */
+  public boolean seemsToWithhold(long nowMillis) {
+    return refusals >= REFUSALS_TO_WITHHOLD && nowMillis - refusedAtMillis < WITHHOLDS_FOR_MILLIS;
   }
 
   /** What it has lately been caught at, if anything. */

@@ -162,10 +162,12 @@ public final class Puller {
     pulledBytes += intake.addedBytes() - bytesBefore;
     if (helpful) {
       source.served();
+      source.peer.noteGiving(true, turn.millis());
     } else if (bulk && runs.isEmpty() && asked.pull().wants().stream().allMatch(Handouts::counts)) {
       source.declinedAll(turn.millis());
     } else {
       source.failed(turn.millis());
+      source.peer.noteGiving(false, turn.millis());
     }
   }
 

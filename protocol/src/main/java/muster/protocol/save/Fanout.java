@@ -137,7 +137,10 @@ public final class Fanout {
     record Draw(Peer peer, double rank) {}
     List<Draw> draws = new ArrayList<>();
     for (Peer peer : direct) {
-      if (peer.room() > 0 && weather.isPrompt(peer) && peer.suspicion(turn.millis()) == null) {
+      if (peer.room() > 0
+          && weather.isPrompt(peer)
+          && peer.suspicion(turn.millis()) == null
+          && !peer.seemsToWithhold(turn.millis())) {
         draws.add(new Draw(peer, random.nextExponential() / weightOf(peer)));
       }
     }

@@ -20,7 +20,7 @@ public final class Coverage {
   private static final long STRAGGLER_RECORDS = 20_000;
 
   /** All that it lists is held already, so without a handicap it would be among the first. */
-  private static final long STRAGGLER_WAIT_MILLIS = 1_000;
+  private static final long STRAGGLER_WAIT_MILLIS = 400;
 
   private final Holdings held;
   private final int needed;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import muster.proof.log.Entry;
@@ -89,6 +90,19 @@ class FanoutTest {
   private long relayingsBy(int hub) {
     IntStream.range(0, 1_000).forEach(_ -> fanout.send(LARGE, 0));
     return sent().stream().filter(send -> send.hubs().contains(hub)).count();
+  }
+
+  @Test
+  void aHubThatKeepsRecordsBackIsNoRelayUntilItGivesSome() {
+    Peer stingy = Objects.requireNonNull(peers.get(5));
+    stingy.noteGiving(false, turn.millis());
+    stingy.noteGiving(false, turn.millis());
+    IntStream.range(0, 100).forEach(_ -> fanout.send(LARGE, 0));
+    assertThat(sent()).hasSize(200).noneMatch(send -> send.hubs().contains(5));
+
+    stingy.noteGiving(true, turn.millis());
+    IntStream.range(0, 100).forEach(_ -> fanout.send(LARGE, 0));
+    assertThat(sent()).anyMatch(send -> send.hubs().contains(5));
   }
 
   private void pass(long millis, int quietHub) {
