@@ -35,7 +35,7 @@ Meanwhile it offered itself as a relay.
 | That, with the thin hubs told their size beforehand, to see what it was worth | 1.0/1.8 s | 1.2 to 1.4 s |
 | **The hubs measure it themselves, from their inventories** | 1.0/1.8 s | 1.2 to 1.9 s |
 
-The whole file, 180 s: 0.97/2.06 s, with 30 reads a second. So 5 s is met in the model, and 2 s narrowly missed. Most of that tail is
+The whole file, 180 s, at 22ed14d: 0.97/2.06 s, with 30 reads a second. So 5 s is met in the model, and 2 s narrowly missed. Most of that tail is
 the returning units, below. The run before gave 3.2 s: it let a hub offer its whole budget if most others were known to be thin (2ff007c), and
 three thin hubs that had not measured themselves yet were swamped.
 
@@ -53,7 +53,21 @@ A shaper with a burst as large as the round hides it, and then only queues teach
 **Returning units.** A hundred units come back with 2.5 MB, which is three seconds of every wide uplink. Each sent all
 of its 25 kB before its hub's pace arrived. Every proof then took up to 8 s, for 14 s. Now a returning unit asks
 first, and the first pace follows the median hub's uplink. Others are no longer disturbed. The cost is that the returning units'
-own new records wait behind their backlogs, for up to 12 s. Half that pace made it 16 s and helped nobody.
+own new records wait behind their backlogs, for up to 12 s.
+
+**The model was too kind there.** Sixty real machines at d58f45c gave 1.1/7.7 s, and 1.0/1.3 s when steady. All of the tail was the 20 s
+after the return, in which every proof took 5 to 7 s. That pace had left the model's wide uplinks 95% full, and the real ones tipped
+over sooner, for a reason that we did not find. With 41 Mbit/s in place of 50, the model tips too. These are 18 s from the return:
+
+| | Fresh evidence at any hub |
+|---|---|
+| That pace | None came |
+| Half the pace | 1.2/2.1 s |
+| **That, and cuts of a ceiling do not compound while its hub still relays as much** | 1.1/2.0 s |
+| That, and thin hubs also use relays that have queues, and late saves elsewhere slow the backlogs | 1.8 s/never |
+
+At half the pace the returning units wait up to 16 s with 50 Mbit/s, and over 18 s with 41. With 36, every variant collapsed and stayed so for
+the rest of the run. We think that the wide hubs' room falls until thin ones relay again, and that dropped bundles then come back as pulls.
 
 ## A hub whose uplink collapses
 

@@ -88,7 +88,8 @@ final class Ceiling {
     double kept = Math.max(LEAST_KEPT, MOST_KEPT / weather.uplinkQueueOverTolerable());
     // Records that were held back further would be pulled instead, which costs the link more.
     double least = Double.isFinite(measured) ? RECORDS_SHARE * measured / 2 : 0;
-    return Math.max(least, kept * Math.min(bytesPerSecond, used));
+    // Relaying is not held to the ceiling, so cuts must not compound while the use stays high.
+    return Math.max(least, Math.min(bytesPerSecond, kept * used));
   }
 
   /** Quickly back to what last worked, then gently, and ever more boldly while no queue forms. */

@@ -14,7 +14,7 @@ final class FlushBudget {
   /** What the whole cluster starts with, should units come back at every hub at once. */
   private static final double CLUSTER_BYTES_PER_SECOND = 6e6;
 
-  private static final double MIN_BYTES_PER_SECOND = 2e3;
+  private static final double MIN_BYTES_PER_SECOND = 1e3;
   private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
   private static final double GROW = 1.15;
   private static final double SHRINK = 0.7;
@@ -93,8 +93,8 @@ final class FlushBudget {
   }
 
   private double startingBytesPerSecond() {
-    // The average hub sends as much as the whole cluster takes in.
-    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.usualUplinkBytesPerSecond());
+    // The average hub sends as much as the whole cluster takes in, and live records come first.
+    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.usualUplinkBytesPerSecond() / 2);
     return cluster / (peers.all().size() + 1);
   }
 

@@ -21,9 +21,9 @@ final class Backlog {
   private static final long FIRST_BYTES_PER_SECOND = 128_000;
 
   /** No hub can slow a unit to less than this. Long links tend to be thin, so there it is less. */
-  private static final long LEAST_BYTES_FOR_A_ROUND_TRIP = 500;
+  private static final long LEAST_BYTES_FOR_A_ROUND_TRIP = 250;
 
-  private static final long MIN_LEAST_BYTES_PER_SECOND = 2_000;
+  private static final long MIN_LEAST_BYTES_PER_SECOND = 1_000;
   private static final long MAX_LEAST_BYTES_PER_SECOND = 8_000;
 
   /** What was in the outbox at the start is of unknown age. */
