@@ -99,8 +99,7 @@ from accepting. So there is none without `W` hubs in reach, or for a unit that h
 
 ## What is left
 
-- Load beyond the hubs' CPU. Six one-core hubs offered 60,000 records a second saved everything in the
-  end, but at 1,300 to 25,000 a second. That was before the present allowance, and was not run again.
+- Load beyond the hubs' CPU. [One window, and gathering](pushing-back.md) has since replaced the allowance.
 - A hub recovers slowly once its bundles have been dropped: 5 s with idle links, in one trace.
 - Lag is an average, and is capped at 255 ms. In one run with starved compilers, `h0` still took its own
   delay for a full uplink.

@@ -71,7 +71,7 @@ disk: they leave cores idle at the rates that they miss.
 
 Past that limit there is still a cliff. A dropped bundle costs far more than it saves, so a cluster that
 is a little over its rate does not lag a little. Pausing units when send queues fill, before any frame is
-dropped, is what we would try next.
+dropped, is what we [tried next](pushing-back.md).
 
 ## Lossy links
 
