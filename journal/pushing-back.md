@@ -58,7 +58,7 @@ At 100,000 a second with data in memory, which is held at a p99 of 1.6 s with un
 | The 900 units and their generator | 7.0 |
 
 So twice BookKeeper's rate needs more than these 32 cores. On disk the device is the limit. A record costs each
-hub about 900 bytes of writes. The disk took 1.1 GB/s, but in seven of ten runs above 20,000 a second it fell to
+hub about 900 bytes of writes. The disk took 1.1 GB/s, but in seven of twelve runs above 20,000 a second it fell to
 about 0.4 after 12 GB or more, with the hubs' loops idle. We first took that for a fault of ours, since it came at
 the same count of records twice. Plain synced writes on a like machine fell too, from 2.0 to 1.2 GB/s after 8 GB.
 A fresh virtual machine also spends 3 cores on the first touch of its page cache.
@@ -70,4 +70,5 @@ A fresh virtual machine also spends 3 cores on the first touch of its page cache
   are late. Neither is confirmed.
 - Gathering is proportional to lag, so it settles where the busiest hub is still full.
 - Handshakes take 0.4 of those 20 cores. Shedding by share did not clearly lower that.
-- With hubs on a quarter of a core each, one run saved almost nothing for 35 s. It was not explained.
+- One run of `cpu-overload.json` at `f227839` saved almost nothing from its first second until 35 s, while the hubs
+  used a quarter of their cores. We suspect other work pinned to those cores, but its logs were not kept.
