@@ -63,6 +63,10 @@ So a withholder that merely stays silent is drained and listed as unresponsive, 
   It now needs every hub that was asked to have answered, and no more than `b` hubs to list the record.
   Anything less is `at_risk`, with `rebuilt` false. The price is that one silent hub keeps a stripe
   that is really lost at `at_risk`.
+- A hub that could reach nobody met that rule in 1 ms, since it had asked nobody, and called a stripe
+  `unavailable` that all ten others held. The verdict now also needs `R` hubs in reach, the fewest that
+  must include an honest signer of each saved record. The price is that with more than `f + b` hubs
+  down, nothing is called `unavailable`.
 - Donors learned to refuse a range that they had just given to three others, and so refused audits of
   it. Honest hubs were named for withholding. The test that should have caught it passed until an
   unrelated change moved its random numbers. A pull of one record is now always answered.

@@ -31,8 +31,8 @@ public record Availability(
   /**
    * The verdict on the records {@code from} up to but not including {@code to} of a unit's log.
    *
-   * @param rebuilt whether a rebuild worked; if not, a stripe at risk is with hubs that gave no
-   *     answer
+   * @param rebuilt whether a rebuild worked; if not, a stripe at risk may be with hubs that gave no
+   *     answer or are out of reach
    * @param spareHubs if available: how many of the hubs that passed could be withholding, with
    *     enough columns still left
    * @param neededHubs how many columns rebuild the stripe
