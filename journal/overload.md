@@ -42,7 +42,7 @@ batching followed the median, so it settled just where the median hub coped, and
 further behind.
 
 Following the worst hub would let one slow hub, or a liar, slow everyone. So batching follows the worst
-lag, but no further than 16 times the median lag beyond its first millisecond (`Weather.burdenMillis`).
+lag, but no further than 16 times the median lag beyond its first millisecond (`Strain.burdenMillis`).
 One slow hub among idle ones changes nothing. A bundle lingers twice that long, up to 400 ms. Also, a unit
 lingers longer, up to 300 ms, when its own hub answers late, which relieves just that hub.
 

@@ -87,7 +87,7 @@ class ReceiptSignerTest {
         peer.measure(new Echo(1, List.of(), now, 0, 0, othersLagMillis, 0, 255), now, now);
         peers.heard(peer);
       }
-      weather.late(lagMillis);
+      weather.strain().late(lagMillis);
       weather.tick();
     }
     Bundle pushed = new Bundle(1, 1, List.of(), List.of(HELD), List.of(), List.of());

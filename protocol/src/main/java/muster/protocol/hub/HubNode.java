@@ -179,7 +179,7 @@ public final class HubNode implements Node {
 
   private void woken() {
     if (wakeAtMillis != Long.MAX_VALUE) {
-      weather.late(turn.millis() - wakeAtMillis);
+      weather.strain().late(turn.millis() - wakeAtMillis);
     }
     wakeAtMillis = Long.MAX_VALUE;
   }

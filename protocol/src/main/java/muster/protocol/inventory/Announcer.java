@@ -132,7 +132,7 @@ public final class Announcer {
         PeerMessage report = feed.report(peer, inventory, held, echo, growths, turn.millis());
         peers.sendSigned(peer, voice.standing(), report);
         if (sent++ == 0) {
-          weather.train().carried(Wire.encode(report).length);
+          weather.widths().train().carried(Wire.encode(report).length);
         }
       }
     }
@@ -182,7 +182,14 @@ public final class Announcer {
     Sighting newest = witnesses.of(peer.hub()).newest();
     if (newest == null) {
       return new Echo(
-          0, List.of(), 0, 0, room, weather.lagMillis(), weather.saveWaitMillis(), weather.width());
+          0,
+          List.of(),
+          0,
+          0,
+          room,
+          weather.strain().lagMillis(),
+          weather.strain().saveWaitMillis(),
+          weather.widths().own());
     }
     long seenAt = newest.arrivedAt().millis();
     long counter = newest.inventory().counter();
@@ -192,9 +199,9 @@ public final class Announcer {
         seenAt,
         turn.millis() - seenAt,
         room,
-        weather.lagMillis(),
-        weather.saveWaitMillis(),
-        weather.width());
+        weather.strain().lagMillis(),
+        weather.strain().saveWaitMillis(),
+        weather.widths().own());
   }
 
   private Feed feed(Peer peer) {

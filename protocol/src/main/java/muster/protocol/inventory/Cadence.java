@@ -57,7 +57,7 @@ final class Cadence {
     slowdown = Math.clamp(slowdown * (weather.uplinkCongested() ? 1.1 : 0.97), 1, MAX_SLOWDOWN);
     // Inventories much closer together than a round trip would cost more than they gain.
     long roundTrip = weather.distanceMillis();
-    long strained = Math.min(MAX_STRAIN_MILLIS, 2 * weather.burdenMillis());
+    long strained = Math.min(MAX_STRAIN_MILLIS, 2 * weather.strain().burdenMillis());
     long useful = Math.max(roundTrip / 3, roundTrip - 100) + strained;
     long affordable = (long) (1000 * reportsSent / MAX_REPORTS_PER_SECOND);
     long paced = (long) (slowdown * Math.max(MIN_MILLIS, Math.max(useful, affordable)));

@@ -54,7 +54,7 @@ final class Ceiling {
     } else {
       clearAtMillis = nowMillis;
     }
-    measured = weather.train().bytesPerSecond();
+    measured = weather.widths().train().bytesPerSecond();
     if (used > measured && !weather.uplinkCongested()) {
       // The link takes more than that, so it was the CPU that spread the train out.
       measured = Double.POSITIVE_INFINITY;

@@ -76,8 +76,8 @@ public final class Uplink {
     int copiesToServe = Math.min(COPIES_TO_SERVE, peers / PEERS_FOR_EACH_COPY);
     double share = FAIR_SHARE_FACTOR * cluster.perSecond() - copiesToServe * servedRate.perSecond();
     ceiling.tick(used, own.perSecond(), share, now);
-    weather.setWidth(roomOf(ceiling.bytesPerSecond()));
-    double wanted = Math.max(floor, weather.isLaggard() ? 0 : share);
+    weather.widths().setOwn(roomOf(ceiling.bytesPerSecond()));
+    double wanted = Math.max(floor, weather.strain().isLaggard() ? 0 : share);
     own.setPerSecond(Math.min(ceiling.bytesPerSecond(), wanted));
     double tried = weather.isNear() ? floor : OFFERED_OVER_USED * used;
     offered =
@@ -98,7 +98,7 @@ public final class Uplink {
   /** What our own records leave for relaying, on a logarithmic scale. */
   public int room() {
     double spare = offered - ownRate.perSecond();
-    return weather.isLaggard() || isDwarfed(spare) ? 0 : roomOf(spare);
+    return weather.strain().isLaggard() || isDwarfed(spare) ? 0 : roomOf(spare);
   }
 
   /**
@@ -134,6 +134,6 @@ public final class Uplink {
   }
 
   private boolean isDwarfed(double bytesPerSecond) {
-    return DWARFED_BY * bytesPerSecond < spareBytesPerSecond(weather.ampleRoom());
+    return DWARFED_BY * bytesPerSecond < spareBytesPerSecond(weather.widths().ampleRoom());
   }
 }

@@ -108,13 +108,13 @@ final class DonorPace {
   /** Late saves show a queue anywhere in the cluster. */
   private boolean showsHarm() {
     return weather.uplinkQueueOverTolerable() > EARLY_QUEUE_SHARE
-        || weather.usualSaveWaitMillis() >= EARLY_SAVE_WAIT_MILLIS;
+        || weather.strain().usualSaveWaitMillis() >= EARLY_SAVE_WAIT_MILLIS;
   }
 
   private double nextRate(double liveBytesPerSecond) {
     double rate = budget.perSecond();
     if (weather.uplinkCongested()) {
-      return Math.min(0.7 * rate, FULL_LINK_SHARE * weather.train().bytesPerSecond());
+      return Math.min(0.7 * rate, FULL_LINK_SHARE * weather.widths().train().bytesPerSecond());
     }
     if (isAmple() && showsHarm()) {
       return Math.max(MODEST_BYTES_PER_SECOND, EARLY_SHRINK * rate);
@@ -122,7 +122,7 @@ final class DonorPace {
     // A few donors must together outrun the live records, or a hub would never catch up.
     double gaining = forCatchUps ? 2 * liveBytesPerSecond / (weather.heardPeers() + 1) : 0;
     double least = Math.max(BUSY_BYTES_PER_SECOND, gaining);
-    if (weather.lagMillis() >= BUSY_LAG_MILLIS && rate >= least) {
+    if (weather.strain().lagMillis() >= BUSY_LAG_MILLIS && rate >= least) {
       return Math.max(least, rate * 0.8);
     }
     if (heldBack || rate < START_BYTES_PER_SECOND) {

@@ -109,7 +109,7 @@ public final class Puller {
   public void tick() {
     expire();
     // With CPU to spare, a needless pull costs less than a wait that holds up every proof.
-    long lagMillis = Math.max(weather.lagMillis(), weather.strainMillis());
+    long lagMillis = Math.max(weather.strain().lagMillis(), weather.strain().medianLagMillis());
     cautionMillis =
         Math.min(0.995 * cautionMillis, weather.roundTripMillis() / 2.0 + 40 * lagMillis);
     plan();
@@ -234,7 +234,7 @@ public final class Puller {
         40
             + 2 * weather.roundTripMillis()
             + weather.downlinkQueueMillis()
-            + 4L * weather.lagMillis();
+            + 4L * weather.strain().lagMillis();
     long agedMillis = turn.millis() - graceMillis - (long) cautionMillis;
     for (Source source : order) {
       Sighting offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);

@@ -82,7 +82,9 @@ public final class Admission {
 
   void tick(Collection<Session> sessions) {
     long reachable = peers.all().stream().filter(Peer::reachable).count();
-    if (weather.clusterStrained() || weather.uplinkCongested() || weather.downlinkCongested()) {
+    if (weather.strain().isWidespread()
+        || weather.uplinkCongested()
+        || weather.downlinkCongested()) {
       loadedUntilMillis = turn.millis() + LOAD_LASTS_MILLIS;
     }
     int hubs = peers.all().size() + 1;
@@ -90,7 +92,7 @@ public final class Admission {
     long waitMillis = canSave ? Session.usualWaitMillis(sessions, isLoaded()) : 0;
     // Hubs that are short of CPU hold bundles back on purpose.
     long dueMillis = 2 * weather.distanceMillis() + bundler.lingerMillis();
-    weather.savesWaited(waitMillis - dueMillis);
+    weather.strain().savesWaited(waitMillis - dueMillis);
     gathering.tick(intake.addedRecords(), sessions.stream().anyMatch(Session::isHolding));
     // Large batches need a large window, but a distant hub drops what has queued for long.
     long leewayMillis = weather.isNear() ? gathering.millis() : weather.distanceMillis();
@@ -98,7 +100,8 @@ public final class Admission {
     boolean late = waitMillis > lateMillis;
     window.tick(sessions, late, lateMillis, hubs);
     boolean strained =
-        weather.clusterStrained() || weather.usualSaveWaitMillis() >= STRAINED_WAIT_MILLIS;
+        weather.strain().isWidespread()
+            || weather.strain().usualSaveWaitMillis() >= STRAINED_WAIT_MILLIS;
     if (canSave && (strained || gathering.millis() >= STRAINED_WAIT_MILLIS)) {
       strainedUntilMillis = turn.millis() + STRAIN_LASTS_MILLIS;
     }
@@ -110,7 +113,7 @@ public final class Admission {
   /** Tells a waiting unit that the hub is slow, and whether leaving would help. */
   void explain(Session session) {
     boolean excused = turn.millis() < strainedUntilMillis || hasHadItsShare(session);
-    if ((excused || weather.lagMillis() >= SLOW_LAG_MILLIS)
+    if ((excused || weather.strain().lagMillis() >= SLOW_LAG_MILLIS)
         && session.isBusy()
         && turn.millis() - session.excusedAtMillis > EXCUSE_EVERY_MILLIS) {
       session.excusedAtMillis = turn.millis();

@@ -63,7 +63,7 @@ public final class Fanout {
         !weather.isNear() && uplink.servesUnder(LIGHT_SHARES / (peers.all().size() + 1));
     double most = light ? MAX_LIGHT_LINGERS : MAX_LINGERS;
     double busy = Math.clamp(uplink.clusterBytesPerSecond() / BUSY_BYTES_PER_SECOND, 1, most);
-    return (long) (busy * usual) + Math.min(MAX_STRAIN_MILLIS, 2 * weather.burdenMillis());
+    return (long) (busy * usual) + Math.min(MAX_STRAIN_MILLIS, 2 * weather.strain().burdenMillis());
   }
 
   /**
@@ -176,7 +176,7 @@ public final class Fanout {
   }
 
   private double weightOf(Peer relay) {
-    return Uplink.spareBytesPerSecond(relay.room()) * weather.briskness(relay);
+    return Uplink.spareBytesPerSecond(relay.room()) * weather.strain().briskness(relay);
   }
 
   private static int bytesOf(Bundle bundle) {

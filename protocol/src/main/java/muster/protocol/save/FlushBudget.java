@@ -76,7 +76,7 @@ final class FlushBudget {
     long lateMillis = LATE_SAVE_MILLIS + 2 * weather.distanceMillis();
     if (weather.uplinkCongested()
         || weather.downlinkOverloaded()
-        || weather.clusterStrained()
+        || weather.strain().isWidespread()
         || (canSave && Session.usualWaitMillis(sessions, false) > lateMillis)) {
       bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, SHRINK * bytesPerSecond);
     } else if (bytesPerSecond
@@ -94,7 +94,7 @@ final class FlushBudget {
 
   private double startingBytesPerSecond() {
     // The average hub sends as much as the whole cluster takes in, and live records come first.
-    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.usualUplinkBytesPerSecond() / 2);
+    double cluster = Math.min(CLUSTER_BYTES_PER_SECOND, weather.widths().usualBytesPerSecond() / 2);
     return cluster / (peers.all().size() + 1);
   }
 

@@ -57,13 +57,13 @@ final class Gathering {
     tickedAtMillis = turn.millis();
     records.update(clusterRecords, turn.millis());
     // Lag that is small beside the round trip costs less time than gathering would.
-    long lagMillis = weather.burdenMillis() - weather.distanceMillis();
+    long lagMillis = weather.strain().burdenMillis() - weather.distanceMillis();
     // Between distant hubs late saves mostly mean full links, and gathering spares few bytes.
-    boolean telling = weather.isNear() || weather.clusterStrained();
-    long waitMillis = Math.max(telling ? weather.usualSaveWaitMillis() : 0, lagMillis);
+    boolean telling = weather.isNear() || weather.strain().isWidespread();
+    long waitMillis = Math.max(telling ? weather.strain().usualSaveWaitMillis() : 0, lagMillis);
     double wanted = Math.max(0, TIMES_THE_WAIT * (waitMillis - USUAL_WAIT_MILLIS));
     double useful = records.perSecond() / RECORDS_PER_SECOND_FOR_EACH_MILLI;
-    if (!holding && !weather.clusterStrained()) {
+    if (!holding && !weather.strain().isWidespread()) {
       wanted = Math.min(wanted, useful);
     }
     boolean spare = waitMillis <= 0 || millis > useful;

@@ -120,7 +120,7 @@ public final class ReceiptSigner {
   private boolean leavesToOthers(Bundle bundle) {
     return bundle.asks().isEmpty()
         && bundle.origin() != peers.self()
-        && weather.isSluggish()
+        && weather.strain().isSluggish()
         && weather.heardPeers() / 2 > ledger.roster().quorum().receipts();
   }
 

@@ -101,8 +101,8 @@ final class Shedding {
     boolean nearlyFull =
         gathering
             && !isBusiest(0, GATHERING_FULL_SHARES)
-            && weather.lagMillis() < HOPELESS_LAG_MILLIS;
-    boolean behind = late || (weather.isLaggard() && !nearlyFull);
+            && weather.strain().lagMillis() < HOPELESS_LAG_MILLIS;
+    boolean behind = late || (weather.strain().isLaggard() && !nearlyFull);
     behindMillis =
         Math.clamp(behindMillis + (behind ? stepMillis : -stepMillis), 0, 2 * CROWDED_AFTER_MILLIS);
     if (behindMillis == 0) {

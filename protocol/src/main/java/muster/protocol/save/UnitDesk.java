@@ -308,8 +308,8 @@ public final class UnitDesk {
   private long leastPatienceMillis() {
     return 300
         + 4 * weather.roundTripMillis()
-        + 10 * weather.strainMillis()
-        + 2 * weather.usualSaveWaitMillis();
+        + 10 * weather.strain().medianLagMillis()
+        + 2 * weather.strain().usualSaveWaitMillis();
   }
 
   private long mostPatienceMillis() {

@@ -55,7 +55,7 @@ class DonorPaceTest {
   @Test
   void aDonorThatLagsWhateverItServesKeepsAUsefulPace() {
     for (int timer = 0; timer < 100; timer++) {
-      weather.late(50);
+      weather.strain().late(50);
     }
     rounds(50, 0, ANSWER_BYTES);
 
@@ -66,7 +66,7 @@ class DonorPaceTest {
   void twoDonorsThatLagStillOutrunTheLiveRecords() {
     liveBytesPerSecond = 14e6;
     for (int timer = 0; timer < 100; timer++) {
-      weather.late(50);
+      weather.strain().late(50);
     }
     rounds(50, 0, ANSWER_BYTES);
 
