@@ -4,8 +4,8 @@ import static muster.protocol.unit.SendWindow.NEVER;
 
 /**
  * Paces a unit that has long had records unsent, so that its backlog does not crowd out other
- * units' live records. It may always send as many records as it makes, so pacing never puts it
- * further behind. The rest go at the pace that its hub gives.
+ * units' live records. It may always send half again as many records as it makes, so it gains
+ * however little its hub can spare. The rest go at the pace that its hub gives.
  */
 final class Backlog {
   /** Longer than a change of hubs, after which a unit should catch up at once. */
@@ -14,6 +14,7 @@ final class Backlog {
   /** More than a busy unit makes in that time. */
   private static final long PACED_FROM_RECORDS = 4_096;
 
+  private static final double EARNED_BY_EACH_RECORD = 1.5;
   private static final long MAX_EARNED_RECORDS = 512;
   private static final long FEW_RECORDS = 4;
   private static final long AWAIT_PACE_MILLIS = 500;
@@ -31,7 +32,7 @@ final class Backlog {
 
   private long queued = NEVER;
   private boolean paced;
-  private long earnedRecords;
+  private double earnedRecords;
   private long bytesPerSecond = FIRST_BYTES_PER_SECOND;
   private double turnAtMillis = -NEVER;
   private long askAtMillis = -NEVER;
@@ -40,7 +41,8 @@ final class Backlog {
   void note(long nowQueued, long sent, long nowMillis) {
     long made = Math.max(0, nowQueued - queued);
     queued = nowQueued;
-    earnedRecords = paced ? Math.min(MAX_EARNED_RECORDS, earnedRecords + made) : 0;
+    earnedRecords =
+        paced ? Math.min(MAX_EARNED_RECORDS, earnedRecords + EARNED_BY_EACH_RECORD * made) : 0;
     behindSinceMillis = sent < queued ? Math.min(behindSinceMillis, nowMillis) : NEVER;
     paced =
         nowMillis - behindSinceMillis >= PACED_AFTER_MILLIS || queued - sent >= PACED_FROM_RECORDS;
@@ -72,7 +74,7 @@ final class Backlog {
 
   /** How many records the next batch may have. */
   long allowedRecords(long nowMillis) {
-    return paced && nowMillis < turnAtMillis() ? earnedRecords : NEVER;
+    return paced && nowMillis < turnAtMillis() ? (long) earnedRecords : NEVER;
   }
 
   /** How large the next batch may be, if the window would allow that many bytes. */
