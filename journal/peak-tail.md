@@ -91,6 +91,18 @@ the units on eleven, so the step between them is not all the code's.
 - That the busiest hub's saves (200 ms against 125) were slow from loss. Parity on the second hop left them at 202. It is the hop.
 - That touching the heap at start, or shorter scheduler slices, would help. Half the hubs had each; neither half differed.
 
+## What it cost elsewhere
+
+`blackout.json` next gave a p99 of 16 s, where it had given 2.2. We blamed the new pushing back. But that run had two-core machines, on which the
+virtual network left the hubs short of CPU, and the earlier one had four. Counters showed the heaviest unit going round its three hubs
+every few seconds: one withholds, one omits it, and at the honest one its saves came too late for its patience. Six withholders
+among 42 hubs were being drawn as relays, so we took the late saves for gaps. Two changes followed (61c0bbd):
+
+- A hub that twice answers a pull with nothing is no relay for a minute. That accuses nobody, and needs no proof.
+- A hub far behind may be a witness after 400 ms, not 1 s. With one hub to spare, the median proof had been waiting for that.
+
+On four-core machines again, the p99 was 2.6 s. We did not run the two-core case again, so the share of these changes is not known.
+
 ## Not tried
 
 A peer could send parity over what it has just received from all origins, which would mend a loss in about half a round trip

@@ -54,9 +54,10 @@ With more units it is the proof, which passes 400 kB between 900 and 3,000, and 
 
 ## A machine for each node
 
-The plan was 60 and 900 machines. We asked for 160 small ones beside the hubs', since larger requests had been
-falling short and a longer test had to follow on the same network. We got 113 and used 108. So this shows
-separate failures, clocks and links for 168 machines, and not for 960.
+Our first try reached 168 machines, with about eight units to each, because we had been adding machines to a running
+network in small lots. Asked for at once, all 960 started in nine minutes. That is 1,140 cores, so there was one run, with
+the outage made 25 s longer to leave room for slow faults. Nothing about the number of machines broke: not the start, the
+gathering of 960 histories (21 MB), or the check.
 
 - **Histories come to one machine over the network** (`scenario send` and `gather`), since the only other way
   to copy out hundreds of folders had too little room. The histories of 1.9 million records were 13 MB, and took about 15 s to check on 32 cores.
@@ -68,8 +69,14 @@ separate failures, clocks and links for 168 machines, and not for 960.
 - **The first run's p99 of 6.7 s was our own mistake.** The restart came 13 s late, and the heal 6 s after it, so 270
   units wrote into a partition that the file did not have. The second run, with another seed, gave 1.5 s.
 
-Losing 30% cost four bad seconds. The return cost more: with 18 hubs catching up under peak load, report-to-proof
-at the others was 0.7 to 4.4 s at p99 until the load ended. We did not profile that.
+Losing 30% cost four to six bad seconds in each run. The return cost more. On 168 machines, report-to-proof at the others
+was 0.7 to 4.4 s at p99 while the 18 caught up, and we did not profile it. On 960 (51f0699) it was a storm: the median
+reached 9 s. Catch-up had just been made to keep its link fuller, and had been tried only at low rates. At peak the 42
+donors were sending about 275 of their 300 Mbit/s. [Giving way](giving-way.md) has the cure.
+
+The rerun on 69 machines (61c0bbd) held the median near 500 ms. Its tail was in the first tenth of the units, whose acknowledgments
+stayed 5 s late for 16 s. We took that for the heaviest unit being paced as a backlog: it could send as much as it made, and its hub
+could spare nothing more, so it never gained. It may now send half as much again (fb216f4). That has a test, and no run on many machines.
 
 ## What would take it to 1,000 hubs
 
