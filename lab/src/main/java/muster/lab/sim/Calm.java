@@ -4,6 +4,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
@@ -38,9 +40,31 @@ final class Calm {
       retired.forEach(world::destroy);
       writeAndSettle();
     }
-    for (SimHub hub : survivors()) {
-      world.judge.audit(hub, Objects.requireNonNull(hub.view()).holdings());
+    audit();
+  }
+
+  /**
+   * Puts a hub back on an older disk without telling it, if the budget has room. Among other faults
+   * that may go unnoticed, and is rare. Here a peer has seen the newer disk, and must expose it.
+   */
+  void exposeAnOldDisk() {
+    List<SimHub> honest = survivors().stream().filter(hub -> !world.isDishonest(hub)).toList();
+    SimHub hub = honest.get(world.random.nextInt(honest.size()));
+    if (!world.mayBeHarmed(hub)) {
+      return;
     }
+    SimHub.Copy old = hub.copy();
+    Hash oldRoot = rootAt(hub);
+    writeAndSettle();
+    if (rootAt(hub).equals(oldRoot)) {
+      return; // Every unit has been revoked.
+    }
+    await("no peer has seen what " + hub + " holds", () -> isSeenByAPeer(hub));
+    hub.replaceDisk(old, false);
+    hub.start();
+    await(hub + " still counts with an old disk", () -> isLost(hub));
+    settle();
+    audit();
   }
 
   /** Starts all that still exists, and waits until all is saved and every hub proves one root. */
@@ -61,6 +85,38 @@ final class Calm {
       }
     }
     throw new BrokenPromise("long after the faults ended, " + waiting);
+  }
+
+  private void audit() {
+    for (SimHub hub : survivors()) {
+      world.judge.audit(hub, Objects.requireNonNull(hub.view()).holdings());
+    }
+  }
+
+  private void await(String otherwise, BooleanSupplier condition) {
+    long deadline = world.agenda.millis() + SETTLE_MILLIS;
+    while (!condition.getAsBoolean()) {
+      if (world.agenda.millis() > deadline) {
+        throw new BrokenPromise(otherwise);
+      }
+      world.agenda.runFor(1);
+    }
+  }
+
+  private boolean isSeenByAPeer(SimHub hub) {
+    return survivors().stream()
+        .filter(peer -> !peer.equals(hub))
+        .map(peer -> Objects.requireNonNull(peer.view()).witnesses().get(hub.id).newest())
+        .anyMatch(seen -> seen != null && seen.inventory().stateRoot().equals(rootAt(hub)));
+  }
+
+  private static boolean isLost(SimHub hub) {
+    HubView view = hub.view();
+    return view != null && view.standing().lost();
+  }
+
+  private static Hash rootAt(SimHub hub) {
+    return Objects.requireNonNull(hub.view()).holdings().frontier().root();
   }
 
   private void writeAndSettle() {

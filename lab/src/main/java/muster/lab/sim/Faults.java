@@ -253,7 +253,7 @@ final class Faults {
     SimHub.Copy copy = hubCopies.putIfAbsent(hub, hub.copy());
     if (copy == null) {
       world.agenda.after(random.nextInt(4_000), () -> strikeUnlessOver(() -> oldDisk(hub)));
-    } else if (world.mayBeHarmed(hub) && world.mayBeDishonest(hub)) {
+    } else if (random.nextBoolean() && world.mayBeHarmed(hub) && world.mayBeDishonest(hub)) {
       hub.replaceDisk(copy, false);
       rotten.add(hub);
       undo(() -> start(hub));

@@ -70,7 +70,9 @@ public final class Simulation {
     world.agenda.runFor(1_100);
     world.log(null, "the faults end");
     faults.end();
-    new Calm(world).finish();
+    Calm calm = new Calm(world);
+    calm.finish();
+    calm.exposeAnOldDisk();
   }
 
   private void repeat(int meanMillis, Runnable action) {
