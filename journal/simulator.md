@@ -96,6 +96,25 @@ A unit whose dropped records no hub has at all still needs a new key.
 All 100,011 seeds ran again at 67fecb3, a hundred of them with 60 hubs. One failed, 41484:
 see [late loss notices](late-loss-notices.md).
 
+## Two tests that passed by luck
+
+Any change to the protocol's timing gives each seed another run, and two tests then failed now and again.
+
+**The old disk that a peer exposes** came in 2% of seeds: 4 of 200 at one commit, and none at another. It needs a
+run that has old disks and `b = 1`, a second strike before the faults end, a coin, and room in both budgets, where
+other liars have often come first. Removing the coin (020501d) gave 3 of 200 at the next shift, so we put it back.
+Each run now ends with such a rollback, once a peer has seen the newer disk. It must then be noticed, so it needs no
+liar's place, and the run fails if it is not. That reaches the path 141 times in 200 seeds, and leaves all that
+comes before it unchanged.
+
+**What a hub keeps under sabotage** was measured over 40 s, against one object for four messages. We first blamed
+the memos on the signatures of some 1,100 loss notices, which come only where `SignatureMemo` misses. But on 24 other
+seeds the limit was exceeded 9 times with the memos and 5 times without, and 6 seeds sent too little nonsense. A count by
+field over 300 s found nothing unbounded. The standings and spelled entries of recent inventories, and loose parked
+runs, swing by up to 2,000 objects, while the limit was 360 to 1,300. One list does grow throughout, by about
+4 objects a second: the rogue unit's runs beyond a gap, which `Parking` bounds at 21 MiB. The test now leaves the memos out,
+runs for 16,000 messages, and allows one object for five. The 24 seeds grew by 90 to 2,877, of 3,200 allowed.
+
 ## Left as it is
 
 - That slow link showed something true. Peers pace inventories by their median link, and sent that hub

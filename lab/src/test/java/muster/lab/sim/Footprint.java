@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import muster.proof.crypto.Signature;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Replica;
 
@@ -37,6 +38,8 @@ final class Footprint {
       case Collection<?> collection -> collection.stream();
       case Map<?, ?> map -> Stream.concat(map.keySet().stream(), map.values().stream());
       case Object[] array -> Arrays.stream(array);
+      // Its memo of a passed check is of fixed size, and here comes only if SignatureMemo misses.
+      case Signature signature -> Stream.of(signature.toArray());
       default ->
           whole.getClass().getName().startsWith("muster.")
               ? Arrays.stream(whole.getClass().getDeclaredFields())

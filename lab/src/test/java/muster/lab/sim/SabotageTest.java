@@ -26,6 +26,9 @@ class SabotageTest {
   private static final int LIAR = HONEST_HUBS;
   private static final long STEP_MILLIS = 200;
 
+  /** Bounded lists swing by some 2,000 objects, so growth shows only over this many messages. */
+  private static final long NONSENSE = 16_000;
+
   /** How much nonsense one hub got, and how many more objects it then held. */
   private record Growth(long messages, long objects) {}
 
@@ -47,8 +50,8 @@ class SabotageTest {
   void whatAHubKeepsDoesNotGrowWithTheNonsenseThatItGets() {
     Growth growth = SignatureMemo.during(() -> growth(new Stage(5, 1, 1)));
 
-    assertThat(growth.messages()).isGreaterThan(2_000);
-    assertThat(growth.objects()).isLessThan(growth.messages() / 4);
+    assertThat(growth.messages()).isGreaterThanOrEqualTo(NONSENSE);
+    assertThat(growth.objects()).isLessThan(growth.messages() / 5);
   }
 
   @Test
@@ -127,7 +130,11 @@ class SabotageTest {
     work(stage, 25_000);
     long sent = saboteur.sent();
     int kept = footprint(stage.hub(0));
-    work(stage, 40_000);
+    for (int second = 0;
+        second < 1_000 && saboteur.sent() - sent < NONSENSE * HONEST_HUBS;
+        second++) {
+      work(stage, 1_000);
+    }
     return new Growth((saboteur.sent() - sent) / HONEST_HUBS, footprint(stage.hub(0)) - kept);
   }
 
