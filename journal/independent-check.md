@@ -5,8 +5,9 @@
 The simulator, the scenario runner and the history checker were written beside the product and share its
 types, so they can share its mistakes. This check uses only what a user has: the commands, HTTP and the Java
 client. It records what clients send and get back, and judges that with code of its own, which is kept outside
-the repository. It was made twice: [on one machine](#the-first-check-on-one-machine), and then, once links had
-moved to datagrams and saving, catch-up and proofs had been reworked, on separate machines.
+the repository. It was made three times, each with new code: [on one machine](#the-first-check-on-one-machine);
+[on separate machines](#on-separate-machines), once links had moved to datagrams; and
+[with twelve hubs destroyed](#with-twelve-hubs-destroyed), after changes to rejoining, overload, proofs and twin hubs.
 
 | | The promise, as it was judged |
 |---|---|
@@ -15,6 +16,86 @@ moved to datagrams and saving, catch-up and proofs had been reworked, on separat
 | 3 | Two hubs at one frontier give one root and one answer, and that answer is the merge of the records. |
 | 4 | Each unit's records appear in the order of its appends, with no gap. |
 | 5 | A cut-off hub accepts writes, saves none with fewer than `W` hubs in reach, and reads `provisional`. |
+
+## With twelve hubs destroyed
+
+### Method
+
+Thirty-one hubs ran one to a two-core machine, and one was retired on the way. That leaves `f` = 12, `b` = 1,
+`W` = 15 and `R` = 17; `max_age` was 8 s. Links between hubs had 90 ms round trips and 1.5% loss. Three more
+machines, 60 ms and 2% loss away, ran 24 roaming `muster unit` processes at 2,000 records a second in all. A last
+machine, with no added delay, ran 11 more units and the readers, so those shared a clock. The other units'
+acknowledgments were taken to be 100 ms later than they said. Records had blobs of up to 900 KB, repeated ids
+and `supersedes`.
+
+Three tracks of faults ran at once for 200 s. Their order and victims came from a seed that had never been run.
+
+| Track | Faults |
+|---|---|
+| Partitions | A hub that wakes from a power cut alone; one that wakes alone on an old disk, with its clock set back; one that takes a backlog alone, and then loses the unit and its power; four that cannot hear; four that cannot send; 14 hubs, one short of `W`; 12 cut off, and then another 12; three groups joined by one hub |
+| Links and load | Twelve times the load; 8 Mbit/s at three times the load; 22% loss; 600 ms round trips; 3 ms; 35% reordered and 20% repeated |
+| Hubs and units | Four each of SIGKILL, pauses, pauses while the clock goes back, clock steps and full disks. Three each of power cuts, emptied disks with a kill during recovery, and twin hubs. Two disks `--restored`. The retirement. Units killed, cut from power, cloned, restored, and two hours slow. |
+| The end | Two halves of exactly `W` hubs save apart, and every hub loses power under that load. Every unit and 12 hubs of one half are destroyed, and a thirteenth is rolled back with no word. That leaves two copies, on disks that had been slowed. |
+
+The judge hashes every log from the records as they were sent. It builds each state root, and the bytes of each
+answer, by its own reading of `docs/formats.md` and `docs/queries.md`. The [second checker](#a-second-checker)
+judges each proof. I planted 12 faults, one at a time, in this run's history and in a rehearsal's, and the judge
+named each: a wrong answer, a wrong rendering, a wrong root, a refused proof, a stale fresh read, a false age, a lost
+saved record, a lost queued one, two appends swapped, a forgotten frontier, and `complete` and `saved` while cut off.
+
+### Results
+
+One run, on 6ac90d4 with seed 5454076. It was not repeated.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| 1. A saved record survives | 803,940 saved of 856,485 sent, each sought at all 18 survivors; 49,017 were saved in the last partition, on either side | 0 |
+| 1. A queued record survives its unit's kill or power cut | 16 reopened outboxes | 0 |
+| 1. An accepted record survives its unit, if its hub lives | 12,783 records, nearly all held by one hub through a power cut | 0 |
+| 2. `complete` has all that was saved before its age | 3,998 reads | 0 |
+| 2. A fresh read has all that was saved before it was asked | 1,618 reads | 0 |
+| 2. An outsider can check the proof | 8,490 proofs, 790 of them `complete` after a nonce; 113 also by `muster verify`; 18 full audits | 0 |
+| 2. A hub still holds a frontier that it claimed | 268 reads, 38 of them just after it had stopped answering | 0 |
+| 2, 3. The answer is the merge at its frontier, byte for byte | 8,328 answers, and 974,381 rows at the end | 0 |
+| 3. Two hubs at one frontier give the same bytes | 1,082 repeats at another hub; one final root | 0 |
+| 4. A unit's order is kept | 120,356 appends, and 264,916 entries of proofs | 0 |
+| 5. A cut-off hub reads `provisional` | 384 reads | 0 |
+| 5. It does not save | 6 units tied to cut-off hubs | 0 |
+| 5. It accepts a record that was appended after the cut | The same 6 | 1: see below |
+
+**The one rule that failed** is narrower than the promise, and I left it as it was. That unit wrote 2,500 records
+a second, and had a backlog of 16,000 at the cut. It was destroyed 9 s later, with its newer records still behind
+the backlog. The hub accepted 12,600 of the older ones while cut off, so it kept the promise. But it took only
+about 100 a second for the first 6 s, and then over 3,500. I suspect that it had not yet noticed the cut.
+
+Hubs sent 11.4 million datagrams, counted 526,119 as lost, and dropped 28,219 bundles. Units changed hubs 459
+times, and the cloned one forked. Every hub with an old, empty or twin disk marked itself lost and recovered, and
+no other hub was lost. No status showed a suspect, none of 57 samples said `unavailable`, and no process died by
+itself. The survivors were `complete` within 13.3 s of their last start.
+
+**Faults cost much time.** Of the reads that named no frontier, 6 to 28% were `complete` from second 30 to 90, under
+the flood's backlog, thin links and 22% loss. The busiest unit's backlog lasted two minutes, and one record waited
+121 s to be saved. With 600 ms round trips and 12 hubs cut off at a time, almost nothing was saved for 20 s. No read was
+`complete` in 10 s of the three groups joined by one hub. After the last of those faults, 98% were within 25 s. Seven
+reads had no answer in 9 s, and 2,232 failed to connect or were reset.
+
+### Rehearsals
+
+Six other seeds ran first on one crowded machine, on commits from 1a61d56 to beab6ae. They had 11 hubs behind
+emulated links, SIGKILL for power cuts, and no clock steps. They saved 822,127 records, had 18,027 proofs checked,
+and broke no rule. They showed two things:
+
+- A hub that could hear but not send called a saved stripe `unavailable`, having asked nobody. The verdict is now
+  `at_risk` while fewer than `R` hubs are in reach.
+- When round trips jump from 90 to 600 ms with 5% loss, saving nearly stops, even at 350 records a second. The
+  median wait was 6 to 18 s in the three runs where I measured it. In one, a unit waited 50 s, most of it after
+  that fault had ended and under others. I did not find the cause.
+
+### Not covered
+
+Sixty hubs at 20,000 records a second, and more than one seed on separate machines. Hubs that lie on purpose,
+withhold or forge; the one liar here is an old disk. Rotten bytes, revocations, forced changes, `import`, `decide`
+and the console. The size of proofs and the speed were not judged.
 
 ## On separate machines
 
