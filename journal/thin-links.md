@@ -69,6 +69,10 @@ over sooner, for a reason that we did not find. With 41 Mbit/s in place of 50, t
 At half the pace the returning units wait up to 16 s with 50 Mbit/s, and over 18 s with 41. With 36, every variant collapsed and stayed so for
 the rest of the run. We think that the wide hubs' room falls until thin ones relay again, and that dropped bundles then come back as pulls.
 
+Sixty real machines at 5e4aff1, with the pace halved, gave 1.2/5.9 s, and again 1.0/1.3 s when steady. So 5 s is missed. The tail
+was the first 30 s from cold, when proofs took 5 to 6 s, and the returning units' own records. The model shows neither so large.
+Those hubs were pinned to one core each, and we did not find out how much of the cold start was that.
+
 ## A hub whose uplink collapses
 
 Here the one-way delay was the cure. In a model of `slow-hub.json`, the hub's intake fell from 65 to 8 Mbit/s before, and does
