@@ -1,5 +1,7 @@
 package muster.client.datagram;
 
+import muster.protocol.link.Delay;
+
 /**
  * How many bytes may be in flight. It shrinks when the link shows a standing queue or heavy loss.
  * Light loss is taken for damage, and a quiet spell costs nothing, so that a burst leaves at once.
@@ -17,6 +19,9 @@ final class Window {
   private static final double HEAVY_LOSS = 0.2;
   private static final int PACKETS_TO_JUDGE_LOSS = 40;
 
+  /** More than the time-outs that a longer path causes. */
+  private static final int LOSSES_TO_SUSPECT = 4;
+
   /** Longer than a collector's pause at either end, which would pass for a queue. */
   private static final long MIN_ROUND_MILLIS = 250;
 
@@ -26,11 +31,8 @@ final class Window {
   private boolean opening = true;
   private boolean congested;
 
-  /** The least delay on the way out in this spell and the one before, which is the empty link's. */
-  private long baseMillis = Long.MAX_VALUE;
-
-  private long baseBeforeMillis = Long.MAX_VALUE;
-  private long baseSinceMillis;
+  private int uncutBytes = FIRST_BYTES;
+  private Delay outward = new Delay(BASE_MEMORY_MILLIS);
 
   private long roundSinceMillis;
   private long roundLeastMillis = Long.MAX_VALUE;
@@ -60,22 +62,27 @@ final class Window {
     roundArrivedBytes += lost ? 0 : packetBytes;
     packets++;
     lostPackets += lost ? 1 : 0;
+    if (lostPackets >= LOSSES_TO_SUSPECT && isLossHeavy()) {
+      // A queue that overflows is level too.
+      outward.excuse();
+    }
   }
 
   /** The link may have changed since the delays so far. */
   void forgetBase() {
-    baseMillis = Long.MAX_VALUE;
-    baseBeforeMillis = Long.MAX_VALUE;
+    outward = new Delay(BASE_MEMORY_MILLIS);
   }
 
   /** The two clocks may add any constant to {@code outwardMillis}. */
   void measured(long outwardMillis, long roundTripMillis, long nowMillis) {
-    if (baseMillis == Long.MAX_VALUE || nowMillis - baseSinceMillis > BASE_MEMORY_MILLIS) {
-      baseBeforeMillis = baseMillis;
-      baseMillis = outwardMillis;
-      baseSinceMillis = nowMillis;
+    outward.sample(outwardMillis, nowMillis);
+    if (outward.seemsLonger()) {
+      outward.startAfresh();
+      // The cuts were for no queue, and a longer path holds more.
+      bytes = Math.max(bytes, uncutBytes);
+      opening = true;
+      congested = false;
     }
-    baseMillis = Math.min(baseMillis, outwardMillis);
     if (roundSamples++ == 0) {
       roundSinceMillis = nowMillis;
     }
@@ -93,13 +100,16 @@ final class Window {
     return 2 * roundPeakBytes >= bytes;
   }
 
+  private boolean isLossHeavy() {
+    return lostPackets > HEAVY_LOSS * packets;
+  }
+
   private void endRound() {
-    long queueMillis = roundLeastMillis - Math.min(baseMillis, baseBeforeMillis);
+    long queueMillis = roundLeastMillis - outward.leastMillis();
     boolean judged = packets >= PACKETS_TO_JUDGE_LOSS;
     // Catch-up gives way at a shorter queue than this, and so before live traffic does.
     congested =
-        queueMillis > 30 + (roundTripAtLeastMillis - queueMillis) / 4
-            || (judged && lostPackets > HEAVY_LOSS * packets);
+        queueMillis > 30 + (roundTripAtLeastMillis - queueMillis) / 4 || (judged && isLossHeavy());
     if (congested) {
       opening = false;
       // A round is no shorter than a round trip, so more than arrived in it would only be lost.
@@ -108,6 +118,7 @@ final class Window {
     } else if (isWellUsed()) {
       bytes = Math.min(MAX_BYTES, (int) (GROW * bytes));
     }
+    uncutBytes = congested ? uncutBytes : bytes;
     if (judged) {
       packets = 0;
       lostPackets = 0;

@@ -132,6 +132,21 @@ class CircuitTest {
     assertThat(pair.near.tally.messagesDropped()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aPathThatGrowsLongerLosesNoBundle(int lossPercent) {
+    pair.probe();
+    pair.near.loses = _ -> pair.random.nextInt(100) < lossPercent;
+    pair.far.loses = pair.near.loses;
+    for (int tick = 0; tick < 750; tick++) {
+      pair.delayMillis = tick < 100 ? 40 : 320;
+      pair.send(2_000, false, false);
+      pair.pass(20);
+    }
+    pair.pass(3_000);
+    assertThat(pair.far.delivered.size()).isEqualTo(750);
+  }
+
   @Test
   void aHubWhoseUplinkCollapsesGoesOnReceiving() {
     pair.probe();

@@ -49,6 +49,7 @@ final class Cadence {
 
   void made(int reportsSent, long recordsSoFar) {
     long now = turn.millis();
+    slowdown = weather.hasLengthenedSince(madeAtMillis) ? 1 : slowdown;
     madeAtMillis = now;
     records.update(recordsSoFar, now);
     double perSecond = records.perSecond() * REPORTS_FOR_EACH_RECORD;

@@ -59,6 +59,10 @@ final class Ceiling {
       // The link takes more than that, so it was the CPU that spread the train out.
       measured = Double.POSITIVE_INFINITY;
     }
+    if (weather.hasLengthenedSince(loweredAtMillis)) {
+      // The cuts were for no queue, and the new path may bear anything.
+      bytesPerSecond = MAX_BYTES_PER_SECOND;
+    }
     boolean standing = nowMillis - clearAtMillis >= STANDING_MILLIS;
     boolean firstSign = standing && loweredAtMillis != adjustedAtMillis;
     // A change shows in the queues only after a round trip or two.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long MAX_ROUND_TRIP_MILLIS = 30_000;
+  private static final long DELAY_MEMORY_MILLIS = 30_000;
   private static final int REFUSALS_TO_WITHHOLD = 2;
   private static final long WITHHOLDS_FOR_MILLIS = 60_000;
 
@@ -25,9 +26,10 @@ public final class Peer {
   long greetedAtMillis = NEVER;
   boolean greeted;
   @Nullable Hash standingSent;
-  Delay outward = new Delay();
-  Delay inward = new Delay();
+  Delay outward = new Delay(DELAY_MEMORY_MILLIS);
+  Delay inward = new Delay(DELAY_MEMORY_MILLIS);
   final Swing swing = new Swing();
+  private long echoedMillis = NEVER;
   private long session;
   private double roundTripMillis = -1;
   private int room;
@@ -129,7 +131,13 @@ public final class Peer {
     // Falling fast and rising slowly keeps a retransmission from passing for distance.
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
-    outward.sample(echo.seenAtMillis() - sentMillis, nowMillis);
+    // An echo is repeated until the next inventory comes.
+    if (sentMillis == echoedMillis) {
+      outward.confirm(echo.seenAtMillis() - sentMillis, nowMillis);
+    } else {
+      echoedMillis = sentMillis;
+      outward.sample(echo.seenAtMillis() - sentMillis, nowMillis);
+    }
     swing.sample(echo.counter(), echo.seenAtMillis() - sentMillis);
     inward.sample(nowMillis - echo.seenAtMillis() - echo.heldMillis(), nowMillis);
     room = echo.room();
@@ -145,6 +153,19 @@ public final class Peer {
    */
   public void awaits(Echo echo, long sentMillis) {
     outward.atLeast(echo.seenAtMillis() + echo.heldMillis() - sentMillis);
+  }
+
+  /** The path has changed, so only the last timings still hold. */
+  void startAfresh() {
+    outward.startAfresh();
+    inward.startAfresh();
+    roundTripMillis = (double) distanceMillis();
+  }
+
+  void forgetDelays() {
+    echoedMillis = NEVER;
+    outward = new Delay(DELAY_MEMORY_MILLIS);
+    inward = new Delay(DELAY_MEMORY_MILLIS);
   }
 
   void suspect(String reason, long nowMillis) {

@@ -49,8 +49,7 @@ public final class Peers {
     Peer peer = slot(hub);
     peer.direct = up;
     peer.route = List.of();
-    peer.outward = new Delay();
-    peer.inward = new Delay();
+    peer.forgetDelays();
     peer.greeted = false;
     peer.greetedAtMillis = Long.MIN_VALUE / 2;
     peer.restart();

@@ -1,5 +1,6 @@
 package muster.protocol.link;
 
+import java.util.List;
 import muster.protocol.node.Turn;
 
 /**
@@ -25,6 +26,7 @@ public final class Weather {
   private long waitMillis;
   private long uplinkQueueMillis;
   private long downlinkQueueMillis;
+  private long lengthenedAtMillis = Long.MIN_VALUE / 2;
   private long pulledAtMillis = Long.MIN_VALUE / 2;
 
   public Weather(Peers peers, Turn turn) {
@@ -35,6 +37,7 @@ public final class Weather {
   public void tick() {
     Measured measured = new Measured(peers.all().stream().filter(this::isMeasured).toList());
     heardPeers = measured.peers().size();
+    followPath(measured.peers());
     widths.tick(measured, uplinkCongested(), turn.millis());
     if (measured.isEmpty()) {
       // Distance outlasts a cut link, but queues do not.
@@ -94,6 +97,11 @@ public final class Weather {
     return roundTripMillis;
   }
 
+  /** Whether the path has been found longer since then, so that backing off was a mistake. */
+  public boolean hasLengthenedSince(long millis) {
+    return lengthenedAtMillis >= millis;
+  }
+
   public long downlinkQueueMillis() {
     return downlinkQueueMillis;
   }
@@ -142,6 +150,34 @@ public final class Weather {
 
   private long tolerableMillis() {
     return 20 + distanceMillis / 6;
+  }
+
+  /**
+   * Notices that this hub's own path has grown longer. The way in takes more peers to show it,
+   * since each of their uplinks may be full.
+   */
+  private void followPath(List<Peer> measured) {
+    int longerOut = 0;
+    int longerIn = 0;
+    for (Peer peer : measured) {
+      excuse(peer.outward, peer);
+      excuse(peer.inward, peer);
+      longerOut += peer.outward.seemsLonger() ? 1 : 0;
+      longerIn += peer.inward.seemsLonger() ? 1 : 0;
+    }
+    if (4 * longerOut > measured.size() || 2 * longerIn > measured.size()) {
+      lengthenedAtMillis = turn.millis();
+      measured.forEach(Peer::startAfresh);
+    }
+  }
+
+  /** A lack of CPU can keep a delay level, and so can a queue too short to make us back off. */
+  private void excuse(Delay delay, Peer peer) {
+    long linkMillis = onTheLink(delay, peer);
+    boolean lagging = strain.isWidespread() || 2 * linkMillis < delay.queuedMillis();
+    if (lagging || linkMillis <= tolerableMillis()) {
+      delay.excuse();
+    }
   }
 
   /** A busy CPU at either end also delays a message, and sending less of it would not help. */

@@ -1,6 +1,7 @@
 package muster.protocol.unit;
 
 import java.util.ArrayDeque;
+import muster.protocol.link.Delay;
 import muster.protocol.wire.HubMessage.Gather;
 
 /**
@@ -45,10 +46,14 @@ final class SendWindow {
 
   private static final long SLACK_FOR_MILLIS = 1_000;
 
+  /** A large batch on a thin link can take nearly this much longer than a small one. */
+  private static final long LONGER_PATH_MILLIS = 250;
+
   private record Batch(long end, int bytes, long sentAtMillis, long allowanceMillis) {}
 
   private record Answered(long end, long sentAtMillis, long answeredAtMillis) {}
 
+  private final Delay answers = new Delay(NEVER);
   private final Patience forAnswer;
   private final Patience forSave;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
@@ -60,7 +65,6 @@ final class SendWindow {
   private int limitBytes = 2 * MIN_BYTES;
   private int unansweredBytes;
   private double delayMillis;
-  private long quickestMillis = NEVER;
   private long excusedUntilMillis = -NEVER;
   private long slowUntilMillis = -NEVER;
   private long answeredAtMillis = -NEVER;
@@ -86,9 +90,9 @@ final class SendWindow {
     return (int) Math.min(limitBytes / 4, gather.batchBytes());
   }
 
-  /** The quickest answer so far, which stands for the round trip. */
+  /** The quickest answer on this path, which stands for the round trip. */
   long roundTripMillis() {
-    return quickestMillis == NEVER ? UNMEASURED_ROUND_TRIP_MILLIS : quickestMillis;
+    return answers.isKnown() ? answers.leastMillis() : UNMEASURED_ROUND_TRIP_MILLIS;
   }
 
   /** How much longer than the quickest the hub's answers have been taking. */
@@ -115,7 +119,7 @@ final class SendWindow {
     while (!unanswered.isEmpty() && unanswered.getFirst().end <= size) {
       Batch batch = unanswered.removeFirst();
       long tookMillis = nowMillis - batch.sentAtMillis;
-      resize(batch, tookMillis, nowMillis < slowUntilMillis);
+      resize(batch, tookMillis, nowMillis);
       unansweredBytes -= batch.bytes;
       answeredAtMillis = nowMillis;
       boolean slack =
@@ -184,14 +188,31 @@ final class SendWindow {
     (nowMillis >= answerDueMillis() ? forAnswer : forSave).missed();
   }
 
-  private void resize(Batch batch, long tookMillis, boolean hubIsSlow) {
-    quickestMillis = Math.min(quickestMillis, tookMillis);
+  private boolean isWellUsed() {
+    return 2 * unansweredBytes >= limitBytes;
+  }
+
+  private void followPath(long tookMillis, boolean hubIsSlow, long nowMillis) {
+    answers.sample(tookMillis, nowMillis);
+    // A window that could still shrink may be holding its own queue level.
+    boolean ownQueue = isWellUsed() && limitBytes > MIN_BYTES;
+    if (ownQueue || hubIsSlow || tookMillis - roundTripMillis() < LONGER_PATH_MILLIS) {
+      answers.excuse();
+    } else if (answers.seemsLonger()) {
+      answers.startAfresh();
+    }
+  }
+
+  private void resize(Batch batch, long tookMillis, long nowMillis) {
+    boolean hubIsSlow = nowMillis < slowUntilMillis;
+    followPath(tookMillis, hubIsSlow, nowMillis);
+    long quickestMillis = answers.leastMillis();
     long lateMillis = Math.min(tookMillis - quickestMillis, QUEUEING_MILLIS);
     delayMillis += (lateMillis - delayMillis) / 4;
     boolean queued = tookMillis > 2 * quickestMillis + QUEUEING_MILLIS;
     if (queued && !hubIsSlow) {
       limitBytes = Math.max(MIN_BYTES, limitBytes - batch.bytes / 2);
-    } else if (2 * unansweredBytes >= limitBytes && !(queued && limitBytes >= MAX_HELD_BYTES)) {
+    } else if (isWellUsed() && !(queued && limitBytes >= MAX_HELD_BYTES)) {
       limitBytes = Math.min(MAX_BYTES, limitBytes + batch.bytes);
     }
   }

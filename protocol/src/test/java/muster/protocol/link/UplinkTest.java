@@ -9,6 +9,8 @@ import muster.protocol.node.Turn;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UplinkTest {
   private static final List<Integer> OTHERS = IntStream.range(1, 20).boxed().toList();
@@ -23,6 +25,7 @@ class UplinkTest {
   private final Uplink uplink = new Uplink(weather, turn);
   private int widePeers;
   private int bytesEachTick;
+  private int peersLagMillis;
 
   /** How long the inventory after the echoed one has been on its way, if there is one. */
   private long awaitedMillis;
@@ -43,7 +46,7 @@ class UplinkTest {
     for (Peer peer : peers.all()) {
       int room = peer.hub() <= widePeers ? WIDE_ROOM : 0;
       long seenAtMillis = now - inwardMillis - awaitedMillis;
-      Echo echo = new Echo(1, List.of(), seenAtMillis, awaitedMillis, room, 0, 0, 255);
+      Echo echo = new Echo(1, List.of(), seenAtMillis, awaitedMillis, room, peersLagMillis, 0, 255);
       peer.measure(echo, seenAtMillis - outwardMillis, now);
       peer.awaits(echo, seenAtMillis);
       peers.heard(peer);
@@ -85,6 +88,43 @@ class UplinkTest {
     awaitedMillis = 300;
     echo(40, 40);
     assertThat(weather.uplinkCongested()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 300", "300, 40", "40, 300"})
+  void aLongerPathIsSoonNoQueueAndCostsNoRoom(long outwardMillis, long inwardMillis) {
+    bytesEachTick = 10_000;
+    echo(40, 40);
+    int copies = uplink.affordableCopies(10_000);
+
+    echo(outwardMillis, inwardMillis);
+    assertThat(weather.uplinkCongested() || weather.downlinkCongested()).isTrue();
+    echo(outwardMillis, inwardMillis);
+    assertThat(weather.uplinkCongested() || weather.downlinkCongested()).isFalse();
+    assertThat(weather.distanceMillis()).isEqualTo(outwardMillis + inwardMillis);
+    assertThat(weather.roundTripMillis()).isEqualTo(outwardMillis + inwardMillis);
+    assertThat(uplink.affordableCopies(10_000)).isEqualTo(copies);
+
+    echo(40, 40);
+    assertThat(weather.distanceMillis()).isEqualTo(80);
+  }
+
+  @Test
+  void oneLateInventoryEchoedOverAndOverIsNoLongerPath() {
+    echo(40, 40);
+    for (int i = 0; i < 30; i++) {
+      awaitedMillis += 100;
+      tick(300, 40);
+    }
+    assertThat(weather.distanceMillis()).isEqualTo(80);
+  }
+
+  @Test
+  void nearHubsThatAreShortOfCpuStayNear() {
+    echo(1, 1);
+    peersLagMillis = 20;
+    IntStream.range(0, 10).forEach(_ -> echo(300, 300));
+    assertThat(weather.isNear()).isTrue();
   }
 
   @Test

@@ -25,6 +25,28 @@ class SendWindowTest {
   }
 
   @Test
+  void aFullWindowGrowsAgainOnALongerPath() {
+    int grown = grow();
+    for (int i = 0; i < 12; i++) {
+      roundTrip(700);
+    }
+    assertThat(window.roundTripMillis()).isEqualTo(700);
+    assertThat(window.batchBytes()).isGreaterThanOrEqualTo(grown);
+  }
+
+  @Test
+  void aHubThatSaysItIsSlowIsNoFurtherAway() {
+    grow();
+    for (int i = 0; i < 12; i++) {
+      window.bearWith(0, nowMillis);
+      window.sent(++end, 100, nowMillis);
+      nowMillis += 700;
+      window.answered(end, nowMillis);
+    }
+    assertThat(window.roundTripMillis()).isEqualTo(10);
+  }
+
+  @Test
   void theDelayLeavesOutTheRoundTrip() {
     roundTrip(300);
     roundTrip(300);
