@@ -152,10 +152,10 @@ public final class HubClient {
     Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
     parameters.put("format", "split");
     try (var reply = new DataInputStream(connection.open(path, parameters, body, wait))) {
-      byte[] json = new byte[length(reply, MAX_REPLY_BYTES)];
-      byte[] proof = new byte[length(reply, Proof.MAX_BYTES)];
-      reply.readFully(json);
-      reply.readFully(proof);
+      int jsonBytes = length(reply, MAX_REPLY_BYTES);
+      int proofBytes = length(reply, Proof.MAX_BYTES);
+      byte[] json = part(reply, jsonBytes);
+      byte[] proof = part(reply, proofBytes);
       Reading reading = json(json, Reading.class);
       return proof.length == 0 ? reading : reading.withProof(proof);
     } catch (EOFException e) {
@@ -169,6 +169,15 @@ public final class HubClient {
       throw new IOException(NOT_A_HUB);
     }
     return length;
+  }
+
+  /** Takes memory as the bytes come, since the length is only the hub's word. */
+  private static byte[] part(InputStream reply, int length) throws IOException {
+    byte[] bytes = reply.readNBytes(length);
+    if (bytes.length < length) {
+      throw new EOFException();
+    }
+    return bytes;
   }
 
   private static <T> T json(InputStream reply, Class<T> type) throws IOException {
