@@ -75,7 +75,7 @@ final class HeadChecker {
   }
 
   private boolean admits(List<Run> runs) {
-    if (runs.isEmpty() || lanes.isEmpty() || waitingRuns.get() > MAX_WAITING_RUNS) {
+    if (runs.isEmpty() || waitingRuns.get() > MAX_WAITING_RUNS) {
       return false;
     }
     waitingRuns.addAndGet(runs.size());

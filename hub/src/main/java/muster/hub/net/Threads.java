@@ -36,9 +36,12 @@ public final class Threads implements AutoCloseable {
   final ExecutorService lookups = pool("lookup", 4);
   final ExecutorService decoders = pool("decode", 3);
 
-  /** One for each two cores, up to four. With a single core the loop does that work itself. */
+  /**
+   * One for each two cores, up to four. Even a single core has one, so that the loop answers its
+   * own units while peers' records wait, and those that wait together share a check.
+   */
   final List<ExecutorService> checkers =
-      IntStream.range(0, Math.min(4, Runtime.getRuntime().availableProcessors() / 2))
+      IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4))
           .mapToObj(_ -> pool("head-check", 1))
           .toList();
 
