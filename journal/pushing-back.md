@@ -66,8 +66,7 @@ A fresh virtual machine also spends 3 cores on the first touch of its page cache
 ## What is left
 
 - `one-machine-peak.json` is no steadier: p99 1.3, 1.5 and 14 s. In the bad run only the heaviest units fell behind.
-  We suspect the even share of the window, or the unit's own window, which stops growing at 256 KiB while answers
-  are late. Neither is confirmed.
+  [one-core-stalls.md](one-core-stalls.md) found the cause later.
 - Gathering is proportional to lag, so it settles where the busiest hub is still full.
 - Handshakes take 0.4 of those 20 cores. Shedding by share did not clearly lower that.
 - One run of `cpu-overload.json` at `f227839` saved almost nothing from its first second until 35 s, while the hubs
