@@ -103,5 +103,5 @@ Real hubs on emulated links then gave 2.3 s for the slowest proof, where an earl
   now drops small pulls that it cannot answer soon. Proofs take up to 10 s until its units have moved, which takes 15 s.
 - **No wide hubs at all.** At 200 records a second the links are 80% full, and it swings: 2.5/11 s. Fewer inventories under
   load gave 2.6/8.5 s and no steady state, and were not kept. This is where a pacer might pay.
-- **A path that gets longer looks like a queue** until the least delay is forgotten, after 30 to 60 s. With 11 hubs whose round trip
-  goes from 80 to 700 ms for 16 s, saves take up to 15 s, as they did before this work.
+
+A path that gets longer used to look like a queue. [That is mended](longer-paths.md).
