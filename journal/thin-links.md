@@ -73,6 +73,21 @@ Sixty real machines at 5e4aff1, with the pace halved, gave 1.2/5.9 s, and again 
 was the first 30 s from cold, when proofs took 5 to 6 s, and the returning units' own records. The model shows neither so large.
 Those hubs were pinned to one core each, and we did not find out how much of the cold start was that.
 
+**Second copies kept it collapsed.** A relay with a full uplink goes quiet, so its bundles were handed to another, which filled that one too. Hubs
+offered 1.62 bytes of bundles for each of payload, where 1.28 is usual. These are 50 s in the model (54976c2) with 36 Mbit/s, and the units return at 12 s.
+Figures are report-to-proof at p50/p90, one for each seed.
+
+| | | At the end |
+|---|---|---|
+| Unchanged | 6.4/12.1 and 7.0/13.1 s | No proof came |
+| Later pulls while saves are late | 6.1/14.2 s | The same |
+| No second copies while the median hub's saves are 100 ms late | 6.3/11.8 and 6.6/12.7 s | The same, and so with 250 ms. We think that the median hub is too idle to show it |
+| **None where the median uplink is thin, unless the link is lost** | 1.8/7.0 and 2.0/6.6 s | p99 1.6 and 2.9 s |
+| No second copies anywhere, and later pulls | 1.4/6.5 s | p99 2.2 s. Not kept, since it could act at peak |
+
+With 50 Mbit/s, the p99 of three seeds went from 11.7, 12.2 and 11.4 s to 11.6, 11.4 and 9.2, all of it the returning units'. The cost, which we did not measure,
+is that on thin links the hubs behind a frozen relay must pull its bundles. None of this was run with real processes.
+
 ## A hub whose uplink collapses
 
 Here the one-way delay was the cure. In a model of `slow-hub.json`, the hub's intake fell from 65 to 8 Mbit/s before, and does

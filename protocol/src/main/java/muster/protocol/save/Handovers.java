@@ -16,6 +16,7 @@ import muster.protocol.wire.PeerMessage.Bundle;
  */
 final class Handovers {
   private static final long FORGET_MILLIS = 3_000;
+  private static final double THIN_BYTES_PER_SECOND = 500e3;
   private static final int MAX_WATCHED = 4_096;
 
   private record Handover(Peer relay, Bundle bundle, long atMillis) {}
@@ -42,12 +43,21 @@ final class Handovers {
       Handover handover = each.next();
       if (isPassedOn(handover)) {
         each.remove();
-      } else if (weather.isQuiet(handover.relay())) {
+      } else if (hasStopped(handover.relay())) {
         each.remove();
         stranded.add(handover.bundle());
       }
     }
     return stranded;
+  }
+
+  /**
+   * Where most uplinks are thin, a quiet relay is likelier to have a full link than to have
+   * stopped, and second copies would keep the other relays full too.
+   */
+  private boolean hasStopped(Peer relay) {
+    boolean thin = weather.widths().usualBytesPerSecond() < THIN_BYTES_PER_SECOND;
+    return thin ? !relay.direct() : weather.isQuiet(relay);
   }
 
   private boolean isPassedOn(Handover handover) {

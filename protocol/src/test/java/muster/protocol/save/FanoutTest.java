@@ -25,6 +25,9 @@ class FanoutTest {
   private static final List<Integer> OTHERS = IntStream.range(1, 12).boxed().toList();
   private static final int ROUND_TRIP_MILLIS = 80;
 
+  /** About 250 kB a second. */
+  private static final int THIN_WIDTH = 64;
+
   /** Too large to send to every hub. */
   private static final Bundle LARGE =
       new Bundle(0, 1, List.of(), List.of(), Collections.nCopies(2_000, Entry.empty(1)), List.of());
@@ -35,6 +38,7 @@ class FanoutTest {
   private final Fanout fanout =
       new Fanout(peers, new Uplink(weather, turn), weather, new SplittableRandom(1), turn);
   private int slowHub = -1;
+  private int width = 255;
 
   @BeforeEach
   void link() {
@@ -60,6 +64,22 @@ class FanoutTest {
     Effect.ToPeers stranded = sent().getFirst();
     pass(1_000, stranded.hubs().getFirst());
 
+    assertThat(reachedBy(sent()))
+        .containsExactlyInAnyOrderElementsOf(((Bundle) stranded.message()).forwardTo());
+  }
+
+  @Test
+  void whereMostUplinksAreThinOnlyALostLinkMakesASecondCopy() {
+    width = THIN_WIDTH;
+    pass(25, -1);
+    fanout.send(LARGE, 0);
+    Effect.ToPeers stranded = sent().getFirst();
+    int relay = stranded.hubs().getFirst();
+    pass(1_000, relay);
+    assertThat(sent()).isEmpty();
+
+    peers.linked(relay, false);
+    pass(25, relay);
     assertThat(reachedBy(sent()))
         .containsExactlyInAnyOrderElementsOf(((Bundle) stranded.message()).forwardTo());
   }
@@ -113,7 +133,7 @@ class FanoutTest {
         if (peer.hub() != quietHub) {
           int lagMillis = peer.hub() == slowHub ? 5 : 0;
           Echo echo =
-              new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, lagMillis, 0, 255);
+              new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, lagMillis, 0, width);
           peer.measure(echo, now - ROUND_TRIP_MILLIS, now);
           peers.heard(peer);
         }
