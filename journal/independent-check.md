@@ -5,9 +5,10 @@
 The simulator, the scenario runner and the history checker were written beside the product and share its
 types, so they can share its mistakes. This check uses only what a user has: the commands, HTTP and the Java
 client. It records what clients send and get back, and judges that with code of its own, which is kept outside
-the repository. It was made three times, each with new code: [on one machine](#the-first-check-on-one-machine);
-[on separate machines](#on-separate-machines), once links had moved to datagrams; and
-[with twelve hubs destroyed](#with-twelve-hubs-destroyed), after changes to rejoining, overload, proofs and twin hubs.
+the repository. It was made four times, each with new code: [on one machine](#the-first-check-on-one-machine);
+[on separate machines](#on-separate-machines), once links had moved to datagrams;
+[with twelve hubs destroyed](#with-twelve-hubs-destroyed), after changes to rejoining, overload, proofs and twin hubs; and
+[on changing paths](#on-changing-paths), after changes to links, one-core hubs and the Java client's reads.
 
 | | The promise, as it was judged |
 |---|---|
@@ -16,6 +17,86 @@ the repository. It was made three times, each with new code: [on one machine](#t
 | 3 | Two hubs at one frontier give one root and one answer, and that answer is the merge of the records. |
 | 4 | Each unit's records appear in the order of its appends, with no gap. |
 | 5 | A cut-off hub accepts writes, saves none with fewer than `W` hubs in reach, and reads `provisional`. |
+
+## On changing paths
+
+### Method
+
+Seven hubs (`f` = 2, `b` = 1, so `W` = 5 and `R` = 4; `max_age` 8 s) ran on separate machines, six of them with one
+core. Links began with 60 ms round trips, 1% loss and 1,500-byte packets. One four-core machine ran all the clients, so
+they shared a clock: six roaming `muster unit` processes, one tied to each hub, an HTTP reader for each hub, four loops
+of `muster query` and one of `muster decide`. The load was about 550 records a second, with blobs of up to 900 KB,
+repeated ids and `supersedes`. The schedule lasted 305 s, was fixed beforehand, and had never been run.
+
+| Track | Faults |
+|---|---|
+| Paths | 20 changes, with up to 8% loss. All hubs from 60 to 700 to 20 ms; three hubs 650 ms late one way; 700 ms between two groups; the units 640 ms late; four changes in 12 s. Others fell in partitions, kills and bursts. |
+| Overload | Bursts of 120,000, 120,000 and 90,000 records. During each, three to five busy loops ran for 10 to 14 s beside all the hubs, or four of them. |
+| Partitions | One hub alone; one that cannot send; one that cannot hear; four against three |
+| Hubs and units | Four power cuts of a hub, one SIGKILL and two pauses. An emptied disk, with one of those cuts during recovery; an old disk with `--restored`. Five kills of a unit, and a power cut of all units. |
+| The end | Exactly `W` hubs go on saving, and every hub loses power under that load. The units' folders and two of those five machines are destroyed, and a third is rolled back with no word. |
+
+The judge hashes every log from the records as they were sent, and builds each state root and the bytes of each
+answer. The dispatcher's records are the exception: they are read back from a survivor, and compared with what
+`decide` printed. The [second checker](#a-second-checker) judges each proof.
+
+I planted 15 faults, one at a time, in this run's history and in two rehearsals', and the judge named each: a wrong
+answer, rendering or root, a lost page, a bad signature, another nonce, a stale fresh read, a false age, a lost saved
+record, a lost queued one, two appends swapped, a false go, and a cut-off hub that is `complete`, saves, or accepts nothing.
+
+### Results
+
+One run, on 3f063ad with seed 2179141. It broke no rule, and was not repeated.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| 1. A saved record survives | 474,143 saved of 476,397 sent, each sought at all 5 survivors; 11,760 were saved in the last partition | 0 |
+| 1. A queued record survives its unit's kill or power cut | 18 reopened outboxes | 0 |
+| 2. `complete` has all that was saved before its age | 3,310 reads | 0 |
+| 2. A fresh read has all that was saved before it was asked | 1,658 reads | 0 |
+| 2. An outsider can check the proof | 4,334 proofs, 805 of them `complete` after a nonce; 5 full audits | 0 |
+| 2, 3. The answer is the merge at its frontier, byte for byte | 4,334 answers, with 2.4 million rows at the end | 0 |
+| 3. Two hubs at one frontier give the same bytes | 969 pages repeated at another hub; one final root | 0 |
+| 4. A unit's order is kept | 13,426 appends, and the frontier of every proof | 0 |
+| 5. A cut-off hub reads `provisional` | 120 reads | 0 |
+| 5. It accepts writes, and does not save them | 8 times that a unit was tied to one, with 710 records accepted | 0 |
+| `query` prints the signed answer, with the right exit code | 138 of those answers, of up to 3.4 MB; 12 had several pages | 0 |
+| `decide` says go just when a `complete` read meets the requirements | 9 go and 21 no-go, recomputed; one more no-go when its hub was killed | 0 |
+
+The hubs with an empty or old disk marked themselves lost, and recovered in 6 to 22 s. No other hub was lost, no
+status showed a suspect, and no process died by itself. The survivors were `complete` within 12.5 s of their last start.
+Of the reads, 186 got no answer.
+
+In the 20 s after the plain jump from 60 to 700 ms, with 3% loss, the median save took 1.2 to 1.3 s and the slowest 2.2 s.
+All 201 reads were `complete`. The slowest save by a roaming unit took 20.6 s, across the partition in which no side had `W` hubs.
+
+**The one finding** is a message. When its hub was killed in the middle of a reply, `muster query` exited with 1, as it
+should, but said only `error: Premature EOF`. Its eight other failures named the hub and the way out.
+
+### A hub that lies
+
+A second run used `muster scenario run` on the five surviving machines and the clients', with a new file, seed 7730419
+and emulated links. **The project's own [history checker](../docs/history-checker.md) judged it,** so it is not independent.
+Of five hubs (`f` = 1, `b` = 1), one lied in each of the six modes in turn, over 100 s. Round trips moved between 20 and
+1,200 ms, with a kill and two partitions. At the end, with the liar giving false receipts, every unit and one honest hub were destroyed.
+
+There was no violation. None of 43,261 saved records was lost, 1,323 proofs and 2,638 answers were checked, and 86 lies
+were caught. All four honest hubs logged the liar as a suspect, and no other hub.
+
+### My mistakes
+
+- The first rehearsal of the liar's scenario failed with 75 `refused_in_partition`; the examples were all reads at one hub, which took
+  29 s to restart. I had started five runners on one machine, and each pins its hub to its first core, so all five hubs shared one.
+  With a core for each, the same file and seed passed, on 3f063ad; the first was on d86563c.
+- At first the judge named only 13 of the planted faults in this run's history. The stale read and the false age were
+  planted at second 5, before any record was saved, so they were not faults. I moved them to second 70, and changed no rule.
+
+### Not covered
+
+Sixty hubs at 20,000 records a second, and more than one seed. The hubs were starved by other programs rather than
+saturated by records: no hub used over 81% of a core in any 2 s, and the clients' machine was the busiest. No liar met
+my judge. Forked units, wrong clocks, full or damaged disks, thin links, roster changes, sampling, `import` and the
+console. The two rehearsals of the main run had no delay or loss, and speed was not judged.
 
 ## With twelve hubs destroyed
 
