@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.ByteArrayInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -63,7 +64,7 @@ final class HubConnection {
     if (status != HttpURLConnection.HTTP_OK) {
       throw refusal(http, status);
     }
-    return http.getInputStream();
+    return new Body(http.getInputStream());
   }
 
   private HttpURLConnection prepare(String target, Duration wait) throws IOException {
@@ -119,6 +120,31 @@ final class HubConnection {
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "The \"certificate\" in api.json is not a PEM certificate. Copy the file again.", e);
+    }
+  }
+
+  /** Names the hub when a reply stops part-way, which the JDK does not. */
+  private final class Body extends FilterInputStream {
+    Body(InputStream reply) {
+      super(reply);
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      try {
+        return in.read(into, offset, length);
+      } catch (IOException e) {
+        throw new IOException(
+            "The reply from the hub at %s broke off (%s). Try again, or ask another hub."
+                .formatted(access.url(), e.getMessage()),
+            e);
+      }
     }
   }
 }

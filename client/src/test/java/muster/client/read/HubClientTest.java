@@ -4,42 +4,67 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.sun.management.ThreadMXBean;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class HubClientTest {
   private static final int CLAIMED_BYTES = 200 << 20;
 
+  private final HttpServer hub;
+  private final String url;
+
+  HubClientTest() throws IOException {
+    hub = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    url = "http://127.0.0.1:" + hub.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stop() {
+    hub.stop(0);
+  }
+
   @Test
   void aLengthThatTheHubOnlyClaimsTakesNoMemory() throws IOException {
-    HttpServer hub =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    hub.createContext(
-        "/",
-        exchange -> {
+    HubClient client =
+        clientOf(exchange -> {
           exchange.sendResponseHeaders(200, 0);
           try (var reply = new DataOutputStream(exchange.getResponseBody())) {
             reply.writeInt(CLAIMED_BYTES);
             reply.writeInt(0);
           }
         });
+    var memory = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = memory.getCurrentThreadAllocatedBytes();
+    assertThatIOException()
+        .isThrownBy(() -> client.prove(ReadOptions.RECENT))
+        .withMessageContaining("ends too early");
+    assertThat(memory.getCurrentThreadAllocatedBytes() - before).isLessThan(CLAIMED_BYTES / 4);
+  }
+
+  @Test
+  void aReplyThatBreaksOffNamesTheHubAndAWayOut() throws IOException {
+    HubClient client =
+        clientOf(exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(0);
+          exchange.getResponseBody().flush();
+          throw new IOException("the hub dies");
+        });
+    assertThatIOException()
+        .isThrownBy(() -> client.prove(ReadOptions.RECENT))
+        .withMessageContainingAll(url, "broke off", "ask another hub");
+  }
+
+  private HubClient clientOf(HttpHandler replies) throws IOException {
+    hub.createContext("/", replies);
     hub.start();
-    try {
-      var access = new ApiAccess("http://127.0.0.1:" + hub.getAddress().getPort(), "token", null);
-      var client = new HubClient(access, HubClient.DEFAULT_TIMEOUT);
-      var memory = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-      long before = memory.getCurrentThreadAllocatedBytes();
-      assertThatIOException()
-          .isThrownBy(() -> client.prove(ReadOptions.RECENT))
-          .withMessageContaining("ends too early");
-      assertThat(memory.getCurrentThreadAllocatedBytes() - before).isLessThan(CLAIMED_BYTES / 4);
-    } finally {
-      hub.stop(0);
-    }
+    return new HubClient(new ApiAccess(url, "token", null), HubClient.DEFAULT_TIMEOUT);
   }
 }
