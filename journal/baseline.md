@@ -1,6 +1,6 @@
 # The baseline
 
-The first commit on which the main job ran end to end is tagged `baseline`: `0f46201`. Later versions
+The first commit on which the main job ran end to end is the baseline: `0f46201`. Later versions
 are measured against it.
 
 It fails `scenarios/one-machine-peak.json`. These are three runs on a 32-core AMD EPYC virtual machine

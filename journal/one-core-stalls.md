@@ -49,6 +49,7 @@ On a slower machine that ran nothing else, four runs of each in turn (09fd1f9 ag
 
 Other tenants took a tenth of the cores' time in the thread's worst run, and 3% at most in the rest. The median p99 fell to 0.56, but lies inside
 the old range. We kept the thread because every comparison leaned the same way, and because it removes a special case.
+Three later runs there gave 1,151, 1,235 and 5,621 ms, so the runs of many seconds remain.
 
 ## Wrong guesses
 

@@ -103,6 +103,15 @@ among 42 hubs were being drawn as relays, so we took the late saves for gaps. Tw
 
 On four-core machines again, the p99 was 2.6 s. We did not run the two-core case again, so the share of these changes is not known.
 
+## The run that counts
+
+At a5adaed, with no counters and no switches, 200 s of `peak.json` with the busiest hub killed half-way gave 311/467 ms, and acknowledgments
+281/443. We had machine time for one run, and for 200 of the file's 300 s; the length was fixed before it began. Its p99 in the median
+second was about 430 ms. The slowest read, 4.9 s, was asked just as the killed hub finished catching up. We suppose that it was at that hub, and did not check.
+
+CPU stayed at 73 µs a record and queries at 47 ms. Both miss. The other design that we built for the CPU,
+[signature tables](signature-tables.md), would close under a third of that gap.
+
 ## Not tried
 
 A peer could send parity over what it has just received from all origins, which would mend a loss in about half a round trip
