@@ -72,6 +72,34 @@ All 201 reads were `complete`. The slowest save by a roaming unit took 20.6 s, a
 
 **The one finding** is a message. When its hub was killed in the middle of a reply, `muster query` exited with 1, as it
 should, but said only `error: Premature EOF`. Its eight other failures named the hub and the way out.
+Commit a5adaed fixes it, as [checked below](#after-the-fix).
+
+### After the fix
+
+One run, on a5adaed with the new seed 17395, used the same harness and judge. **It was the short rehearsal, on one machine
+with no delay or loss,** so it changed no paths. In about 60 s of load, one of seven hubs was killed and emptied, one was left
+alone for 13 s by pausing the rest, and each unit was killed. At the end every hub was killed, the units' folders were
+deleted, and five hubs came back, one of them rolled back with no word. It broke no rule, and was not repeated.
+
+| Promise | Checked | Broken |
+|---|---|---|
+| 1 | 154,021 saved of 154,027 sent, each sought at all 5 survivors; 17 reopened outboxes | 0 |
+| 2 | 683 `complete` reads, 308 of them fresh; 850 proofs; 5 full audits | 0 |
+| 3 | 850 answers, byte for byte; 265 pages repeated at another hub; one final root | 0 |
+| 4 | 3,118 appends | 0 |
+| 5 | 7 reads at the cut-off hub, and 85 records that it accepted | 0 |
+| `query` and `decide` | 45 of those answers; 1 go and 10 no-go, recomputed | 0 |
+
+The judge named all 15 faults planted in this history. Seventy HTTP reads got no answer, but no `muster query` failed, so I
+tried the message apart. A hub got SIGKILL part-way through an answer that prints as 10.5 MB, on a loopback link held to
+16 Mbit/s, at three points each with and without TLS. All six times, `query` printed no results, exited with 1, and gave
+this message with its hub's address:
+
+```text
+error: The reply from the hub at https://localhost:25103 broke off (Premature EOF). Try again, or ask another hub.
+```
+
+At the same three points with TLS, the command from 3f063ad said only `error: Premature EOF`.
 
 ### A hub that lies
 
