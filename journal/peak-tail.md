@@ -96,12 +96,13 @@ the units on eleven, so the step between them is not all the code's.
 `blackout.json` next gave a p99 of 16 s, where it had given 2.2. We blamed the new pushing back. But that run had two-core machines, on which the
 virtual network left the hubs short of CPU, and the earlier one had four. Counters showed the heaviest unit going round its three hubs
 every few seconds: one withholds, one omits it, and at the honest one its saves came too late for its patience. Six withholders
-among 42 hubs were being drawn as relays, so we took the late saves for gaps. Two changes followed (61c0bbd):
+among 42 hubs were being drawn as relays, so we took the late saves for gaps. Two changes followed (97bfa34):
 
 - A hub that twice answers a pull with nothing is no relay for a minute. That accuses nobody, and needs no proof.
 - A hub far behind may be a witness after 400 ms, not 1 s. With one hub to spare, the median proof had been waiting for that.
 
 On four-core machines again, the p99 was 2.6 s. We did not run the two-core case again, so the share of these changes is not known.
+The runs that we label 97bfa34 were built from that change before it was rebased, and that build's own commit is lost.
 
 ## The run that counts
 

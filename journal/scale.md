@@ -74,7 +74,7 @@ was 0.7 to 4.4 s at p99 while the 18 caught up, and we did not profile it. On 96
 reached 9 s. Catch-up had just been made to keep its link fuller, and had been tried only at low rates. At peak the 42
 donors were sending about 275 of their 300 Mbit/s. [Giving way](giving-way.md) has the cure.
 
-The rerun on 69 machines (61c0bbd) held the median near 500 ms. Its tail was in the first tenth of the units, whose acknowledgments
+The rerun on 69 machines (97bfa34) held the median near 500 ms. Its tail was in the first tenth of the units, whose acknowledgments
 stayed 5 s late for 16 s. We took that for the heaviest unit being paced as a backlog: it could send as much as it made, and its hub
 could spare nothing more, so it never gained. It may now send half as much again (fb216f4). That has a test, and no run on many machines.
 
