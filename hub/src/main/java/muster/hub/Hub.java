@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import muster.client.NodeFolder;
+import muster.client.address.AddressBook;
 import muster.client.datagram.Tally;
 import muster.client.read.ApiAccess;
 import muster.client.read.HubStatus;
@@ -102,6 +103,7 @@ public final class Hub implements AutoCloseable {
         new Network(
             threads,
             own(new Port(parts.links(), (_, problem) -> failure.complete(problem))),
+            AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
             sampler.before(loop::accept),

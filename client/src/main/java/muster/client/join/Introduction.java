@@ -5,6 +5,8 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import muster.client.address.AddressBook;
+import muster.client.address.AddressRace;
 import muster.client.tls.Tls;
 import muster.client.transfer.SignedRoster;
 import muster.client.unit.Connector;
@@ -41,8 +43,18 @@ public record Introduction(SignedRoster roster, boolean ranBefore) {
   /** Throws {@link MalformedException} if the other end is no hub of that cluster. */
   public static Introduction ask(String host, int port, SigningKey key, Hash cluster)
       throws IOException {
+    // No key is expected, so only the whole exchange shows that an address is the right one.
+    return AddressRace.run(
+        AddressBook.on(null),
+        host,
+        address -> askAt(new InetSocketAddress(address, port), key, cluster),
+        _ -> {});
+  }
+
+  private static Introduction askAt(InetSocketAddress address, SigningKey key, Hash cluster)
+      throws IOException {
     try (Socket tcp = new Socket()) {
-      tcp.connect(new InetSocketAddress(host, port), TIMEOUT_MILLIS);
+      tcp.connect(address, TIMEOUT_MILLIS);
       tcp.setSoTimeout(TIMEOUT_MILLIS);
       Connector.Link link = TlsConnector.secure(tcp, key, null, Tls.JOIN_PROTOCOL);
       List<Run> runs = new ArrayList<>();

@@ -7,6 +7,9 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import muster.client.address.AddressBook;
+import muster.client.address.AddressRace;
+import muster.client.address.AddressRace.Attempt;
 import muster.client.unit.Connector.Link;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
@@ -28,10 +31,16 @@ final class Connection {
   private final Thread writer;
   private volatile @Nullable Link link;
 
-  Connection(Dial dial, Connector connector, SigningKey key, Consumer<UnitEvent> events) {
+  Connection(
+      Dial dial,
+      Connector connector,
+      AddressBook addresses,
+      SigningKey key,
+      Consumer<UnitEvent> events) {
     this.dial = dial;
     this.events = events;
-    this.writer = Thread.ofVirtual().name("unit-link").unstarted(() -> write(connector, key));
+    this.writer =
+        Thread.ofVirtual().name("unit-link").unstarted(() -> write(connector, addresses, key));
     writer.start();
   }
 
@@ -48,17 +57,22 @@ final class Connection {
   void close() {
     writer.interrupt();
     Link open = link;
+    if (open != null) {
+      close(open);
+    }
+  }
+
+  private static void close(Link open) {
     try {
-      if (open != null) {
-        open.close();
-      }
+      open.close();
     } catch (IOException alreadyBroken) {
       // Nothing more will be sent or read on it either way.
     }
   }
 
-  private void write(Connector connector, SigningKey key) {
-    try (Link open = connector.connect(dial.hub(), key)) {
+  private void write(Connector connector, AddressBook addresses, SigningKey key) {
+    Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key);
+    try (Link open = AddressRace.run(addresses, dial.hub().host(), attempt, Connection::close)) {
       link = open;
       Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
       try {

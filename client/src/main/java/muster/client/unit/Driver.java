@@ -12,6 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import muster.client.address.AddressBook;
 import muster.client.outbox.Outbox;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
@@ -29,6 +30,7 @@ final class Driver {
   private final UnitFolder folder;
   private final UnitOptions options;
   private final Outbox outbox;
+  private final AddressBook addresses;
   private final UnitNode node;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
@@ -44,6 +46,7 @@ final class Driver {
     this.folder = folder;
     this.options = options;
     this.outbox = outbox;
+    this.addresses = AddressBook.on(folder.disk());
     this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
     this.progress = node.progress();
   }
@@ -124,7 +127,8 @@ final class Driver {
     switch (effect) {
       case UnitEffect.Dial dial ->
           connections.put(
-              dial.link(), new Connection(dial, options.connector(), folder.key(), this::handle));
+              dial.link(),
+              new Connection(dial, options.connector(), addresses, folder.key(), this::handle));
       case UnitEffect.Send send -> {
         Connection connection = connections.get(send.link());
         if (connection != null && !stopped) {

@@ -5,6 +5,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -21,16 +22,16 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reaches a hub at its roster address, over TLS 1.3 in which both ends prove their keys, and then
- * by datagram if that is better.
+ * Reaches a hub over TLS 1.3 in which both ends prove their keys, and then by datagram if that is
+ * better.
  */
 public final class TlsConnector implements Connector {
   @Override
-  public Link connect(HubInfo hub, SigningKey key) throws IOException {
+  public Link connect(HubInfo hub, InetAddress address, SigningKey key) throws IOException {
     Socket tcp = new Socket();
     try {
       tcp.setTcpNoDelay(true);
-      tcp.connect(new InetSocketAddress(hub.host(), hub.port()));
+      tcp.connect(new InetSocketAddress(address, hub.port()));
       SSLSocket secure = new Tls(key).secure(tcp, hub.key(), Tls.UNIT_PROTOCOL);
       Secrets secrets = Secrets.of((ExtendedSSLSession) secure.getSession(), true);
       return SwitchingLink.over(framed(tcp, secure), tcp.getRemoteSocketAddress(), secrets);

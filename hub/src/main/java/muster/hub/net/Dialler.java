@@ -1,7 +1,10 @@
 package muster.hub.net;
 
 import io.netty.util.concurrent.Future;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -11,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Dials one lane to one hub, with back-off and jitter, until it is stopped or the hub takes the
- * connection. A hub says that it does with a ping, and that it does not with a refusal.
+ * connection. A hub says that it does with a ping, and that it does not with a refusal. Attempts
+ * take the hub's addresses in turn, and never overlap, since a hub keeps only its newest
+ * connection.
  */
 final class Dialler implements Connection.Owner {
   private static final int FIRST_PAUSE_MILLIS = 100;
@@ -30,6 +35,7 @@ final class Dialler implements Connection.Owner {
   private boolean stopped;
   private @Nullable Future<?> timer;
   private @Nullable Connection attempt;
+  private @Nullable InetAddress address;
   private String lastRefusal = "";
 
   /** Makes the first attempt after the delay. */
@@ -59,6 +65,8 @@ final class Dialler implements Connection.Owner {
       connection.close("it refused: " + refusal.text(), true);
     } else if (connection.isOpen()) {
       attempt = null;
+      InetAddress reached = Objects.requireNonNull(address);
+      Thread.ofVirtual().start(() -> links.addresses().worked(hub.host(), reached));
       connected.accept(connection);
     }
   }
@@ -77,6 +85,9 @@ final class Dialler implements Connection.Owner {
   }
 
   private void retry(boolean refused) {
+    if (address != null) {
+      links.addresses().failed(hub.host(), address);
+    }
     pauseMillis = Math.min(2 * pauseMillis, refused ? REFUSED_PAUSE_MILLIS : MAX_PAUSE_MILLIS);
     dialAfter(pauseMillis);
   }
@@ -88,25 +99,29 @@ final class Dialler implements Connection.Owner {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // A look-up does not fail, and may find nothing.
   private void lookUp() {
     links
-        .threads()
-        .lookups
-        .execute(() -> {
-          InetSocketAddress address = new InetSocketAddress(hub.host(), hub.port());
-          links.threads().onLoop(() -> dial(address));
-        });
+        .addresses()
+        .lookUp(hub.host())
+        .thenAccept(addresses -> links.threads().onLoop(() -> dial(addresses)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The listener is the use of the result.
-  private void dial(InetSocketAddress address) {
-    if (stopped || address.isUnresolved()) {
+  private void dial(List<InetAddress> addresses) {
+    if (stopped || addresses.isEmpty()) {
       retry(false);
       return;
     }
+    address = addresses.getFirst();
     links
         .sockets()
-        .dial(hub, address, purpose, this, connection -> attempt = connection)
+        .dial(
+            hub,
+            new InetSocketAddress(address, hub.port()),
+            purpose,
+            this,
+            connection -> attempt = connection)
         .addListener(result -> {
           if (!result.isSuccess()) {
             failed(result.cause());

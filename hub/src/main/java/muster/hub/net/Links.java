@@ -2,6 +2,7 @@ package muster.hub.net;
 
 import java.util.function.Consumer;
 import java.util.function.Function;
+import muster.client.address.AddressBook;
 import muster.hub.datagram.Port;
 import muster.protocol.node.Event;
 import muster.protocol.wire.PeerMessage;
@@ -17,6 +18,7 @@ import muster.protocol.wire.PeerMessage;
 record Links(
     Threads threads,
     Sockets sockets,
+    AddressBook addresses,
     Port port,
     LinkHooks hooks,
     HeadChecker heads,

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import muster.client.address.AddressBook;
 import muster.client.tls.Tls;
 import muster.hub.datagram.Port;
 import muster.proof.crypto.SigningKey;
@@ -41,6 +42,7 @@ public final class Network {
   public Network(
       Threads threads,
       Port port,
+      AddressBook addresses,
       SigningKey key,
       LinkHooks hooks,
       Consumer<Event> node,
@@ -51,6 +53,7 @@ public final class Network {
         new Links(
             threads,
             new Sockets(threads, new Tls(key), hooks),
+            addresses,
             port,
             hooks,
             new HeadChecker(threads, () -> roster),

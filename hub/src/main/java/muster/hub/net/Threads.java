@@ -33,7 +33,6 @@ public final class Threads implements AutoCloseable {
   final EventLoop bulkLoop = besideTheNode("bulk");
 
   final ExecutorService handshakes = pool("handshake", 1);
-  final ExecutorService lookups = pool("lookup", 4);
   final ExecutorService decoders = pool("decode", 3);
 
   /**
@@ -101,7 +100,7 @@ public final class Threads implements AutoCloseable {
     for (EventLoop each : List.of(loop, unitLoop, bulkLoop)) {
       each.parent().shutdownGracefully(0, STOP_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
     }
-    List.of(handshakes, lookups, decoders).forEach(ExecutorService::shutdownNow);
+    List.of(handshakes, decoders).forEach(ExecutorService::shutdownNow);
     checkers.forEach(ExecutorService::shutdownNow);
     // Interrupting a read would close the store's file.
     liveDonors.close();

@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import muster.client.address.AddressBook;
 import muster.hub.datagram.Port;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
@@ -29,11 +30,16 @@ final class Station implements AutoCloseable {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
   Station(SigningKey key, LinkHooks hooks) throws IOException {
+    this(key, hooks, AddressBook.on(null));
+  }
+
+  Station(SigningKey key, LinkHooks hooks, AddressBook addresses) throws IOException {
     port = new Port(hooks, Thread.currentThread().getThreadGroup());
     network =
         new Network(
             threads,
             port,
+            addresses,
             key,
             hooks,
             this::take,

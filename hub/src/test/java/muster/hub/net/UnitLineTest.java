@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
@@ -165,7 +166,7 @@ class UnitLineTest implements LinkHooks {
   }
 
   private void connect() throws Exception {
-    link = new TlsConnector().connect(roster.hub(0), unitKey);
+    link = new TlsConnector().connect(roster.hub(0), InetAddress.getLoopbackAddress(), unitKey);
     session = hub.await(Event.UnitUp.class).session();
   }
 

@@ -89,10 +89,11 @@ class FixturesTest {
     assertThat(done("status", files.resolve("u1"), "--json").json().path("unsaved").asInt())
         .isEqualTo(3);
     Connector toNewPort =
-        (hub, key) ->
+        (hub, address, key) ->
             new TlsConnector()
                 .connect(
                     new HubInfo(hub.id(), hub.name(), hub.region(), hub.key(), LOOPBACK, port),
+                    address,
                     key);
 
     try (Hub _ = start("h0");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -187,7 +188,9 @@ class RunningHubsTest {
     Hash root = Peaks.EMPTY.append(forged.leafHash()).root();
     Head head = Head.sign(roster.cluster(), plan.keyOf("u1"), new Entry(unit, 1, root), 0);
 
-    try (var link = new TlsConnector().connect(roster.hub(0), plan.keyOf("u0"))) {
+    try (var link =
+        new TlsConnector()
+            .connect(roster.hub(0), InetAddress.getLoopbackAddress(), plan.keyOf("u0"))) {
       link.send(
           List.of(
               Wire.encode(new UnitMessage.Hello(roster.entry(), new Entry(unit, 0, Merkle.EMPTY))),

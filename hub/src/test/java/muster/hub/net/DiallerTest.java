@@ -1,0 +1,62 @@
+package muster.hub.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.client.address.AddressBook;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import muster.protocol.node.Event;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class DiallerTest {
+  private static final int HUBS = 10;
+  private static final LinkHooks PLAIN = new LinkHooks() {};
+
+  private final Random random = new Random(1);
+  private final List<SigningKey> keys =
+      Stream.generate(() -> SigningKey.generate(random)).limit(HUBS).toList();
+
+  /** Hub 0 does not listen, so only its own dialling can make the link. */
+  @Test
+  void aHubIsReachedAtItsSecondAddressWhileAllOtherNamesHang() throws Exception {
+    var testOver = new CompletableFuture<InetAddress[]>();
+    InetAddress[] deadThenLive = {
+      InetAddress.ofLiteral("127.0.0.2"), InetAddress.getLoopbackAddress()
+    };
+    var book =
+        new AddressBook(name -> name.equals("h9.test") ? deadThenLive : testOver.join(), null);
+    try (Station first = new Station(keys.getFirst(), PLAIN, book);
+        Station last =
+            new Station(keys.getLast(), PLAIN, new AddressBook(_ -> testOver.join(), null))) {
+      Roster roster = rosterAt(last.listen(0));
+      last.enrol(roster, 0);
+      first.enrol(roster, IntStream.range(1, HUBS).boxed().toArray(Integer[]::new));
+
+      assertThat(first.await(Event.PeerUp.class).hub()).isEqualTo(9);
+    } finally {
+      testOver.complete(new InetAddress[0]);
+    }
+  }
+
+  private Roster rosterAt(int port) {
+    List<RosterChange.NewHub> hubs =
+        IntStream.range(0, HUBS)
+            .mapToObj(i ->
+                new RosterChange.NewHub(
+                    "h" + i, "", keys.get(i).verifyingKey(), "h" + i + ".test", port))
+            .toList();
+    var authority = SigningKey.generate(random).verifyingKey();
+    return Roster.of(
+        List.of(new RosterChange.Genesis(authority, Hash.ZERO, 30_000, hubs, 0, 0).toRecord(0)));
+  }
+}
