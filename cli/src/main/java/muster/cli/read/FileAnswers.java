@@ -74,6 +74,7 @@ final class FileAnswers {
     return switch (query) {
       case Query.Values values -> describe(values.keys());
       case Query.History history -> describe(history.keys()) + " --history";
+      case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
       case Query.Unit unit -> "--unit " + names.unit(unit.unit()) + " --from " + unit.from();
     };
   }

@@ -21,6 +21,9 @@ public record Question(
   public record Keyed(String kind, String text, boolean exact, boolean history)
       implements Subject {}
 
+  /** The latest reports on one key that another unit has superseded. */
+  public record OverruledOn(String kind, String key) implements Subject {}
+
   /** A unit's records from a position on. */
   public record UnitFrom(String unit, long from) implements Subject {}
 
@@ -77,6 +80,11 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
         parameters.put("history", history ? "true" : null);
+      }
+      case OverruledOn(String kind, String key) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("overruled", "true");
       }
       case UnitFrom(String unit, long from) -> {
         parameters.put("unit", unit);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a question and its options from a URL. */
 final class ReadParameters {
   private static final String QUESTION =
-      "kind key prefix history unit from last limit blobs canonical_only cursor include_proof";
+      "kind key prefix history overruled unit from last limit blobs canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -61,6 +61,12 @@ final class ReadParameters {
     Long last = request.number("last", Long.MAX_VALUE);
     boolean aboutKeys = kind != null || key != null || prefix != null || history;
     boolean aboutUnit = unit != null || from != null || last != null;
+    if (request.flag("overruled")) {
+      if (kind == null || key == null || prefix != null || history || aboutUnit) {
+        throw ApiException.badRequest("overruled goes with kind and key alone.");
+      }
+      return new Question.OverruledOn(kind, key);
+    }
     if (kind != null && !aboutUnit && (key == null || prefix == null)) {
       String text = key != null ? key : Objects.requireNonNullElse(prefix, "");
       return new Question.Keyed(kind, text, key != null, history);

@@ -34,6 +34,7 @@ final class Lookup {
     switch (query) {
       case Query.Values merged -> visit(merged.keys());
       case Query.History history -> visit(history.keys());
+      case Query.Overruled overruled -> visit(overruled.keys());
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
         if (unit != null && after.series() == null) {
@@ -68,7 +69,10 @@ final class Lookup {
   }
 
   private void visit(StoreView view, Series series) {
-    boolean merging = query instanceof Query.Values;
+    if (query instanceof Query.Overruled && series.op() != Op.SET) {
+      return;
+    }
+    boolean merging = !(query instanceof Query.History);
     boolean listed = !merging || series.op() == Op.LOG;
     boolean resumed = listed && series.equals(after.series());
     if (page.closed() || !(resumed || page.wants(new Place(series, null)))) {
@@ -93,7 +97,10 @@ final class Lookup {
     }
     List<Candidate> candidates = value.latest(query.page().blobs());
     if (!candidates.isEmpty()) {
-      candidates.removeIf(candidate -> source.marks().superseded(candidate.id()));
+      candidates.removeIf(candidate ->
+          query instanceof Query.Overruled
+              ? !source.marks().overruled(candidate.id())
+              : source.marks().superseded(candidate.id()));
       page.add(new Result.Latest(series, candidates));
     }
   }

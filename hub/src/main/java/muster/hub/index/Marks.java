@@ -19,6 +19,15 @@ final class Marks implements AutoCloseable {
 
   /** Whether a counted record supersedes this one. Cheapest when asked in id order. */
   boolean superseded(RecordId id) {
+    return superseded(id, true);
+  }
+
+  /** Whether a counted record of another unit does. */
+  boolean overruled(RecordId id) {
+    return superseded(id, false);
+  }
+
+  private boolean superseded(RecordId id, boolean byOwnUnitToo) {
     byte[] prefix = Layout.superseded(id);
     for (byte[] key = superseders.moveTo(prefix);
         key != null && Layout.startsWith(key, prefix);
@@ -26,6 +35,7 @@ final class Marks implements AutoCloseable {
       int strand = Layout.strandAfter(prefix, key);
       long position = Layout.positionAfter(prefix, key);
       if (position < scope.standingEnd(strand)
+          && (byOwnUnitToo || scope.unitOf(strand) != id.unit())
           && !outranked(superseders.value(), strand, position)) {
         return true;
       }

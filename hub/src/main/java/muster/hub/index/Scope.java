@@ -44,7 +44,7 @@ final class Scope {
       if (id != UnitId.ROSTER && entries.get(past - 1).size() > 0) {
         IndexedLog log = logs.get(id);
         if (log == null
-            || !scope.add(log, entries.subList(first, past), Revocation.cutOff(roster, id))) {
+            || !scope.add(log, entries.subList(first, past), Revocation.of(roster, id))) {
           return null;
         }
       }
@@ -113,8 +113,8 @@ final class Scope {
   }
 
   /** Returns false unless all of a unit's entries are indexed. */
-  private boolean add(IndexedLog log, List<Entry> entries, @Nullable Entry cutOff) {
-    if (cutOff == null && entries.size() == 1 && log.strands().size() == 1) {
+  private boolean add(IndexedLog log, List<Entry> entries, @Nullable Revocation revocation) {
+    if (revocation == null && entries.size() == 1 && log.strands().size() == 1) {
       Entry entry = entries.getFirst();
       Strand only = log.strandWith(entry);
       if (only != null) {
@@ -123,7 +123,7 @@ final class Scope {
       }
       return only != null;
     }
-    UnitScope unit = UnitScope.of(log, entries, cutOff);
+    UnitScope unit = UnitScope.of(log, entries, revocation);
     if (unit == null) {
       return false;
     }

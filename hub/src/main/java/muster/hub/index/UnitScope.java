@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>> branches) {
   /** Returns null unless all the entries are indexed. None of them is empty. */
-  static @Nullable UnitScope of(IndexedLog log, List<Entry> entries, @Nullable Entry cutOff) {
+  static @Nullable UnitScope of(
+      IndexedLog log, List<Entry> entries, @Nullable Revocation revocation) {
+    Entry cutOff = revocation == null ? null : revocation.cutOff();
     List<Strand> tips = new ArrayList<>(1);
     List<Entry> includingCutOff = new ArrayList<>(0);
     for (Entry entry : entries) {
@@ -30,7 +32,7 @@ record UnitScope(long unit, List<Span> all, List<Span> standing, List<List<Span>
         includingCutOff.add(entry);
       }
     }
-    long[] standingSizes = Revocation.standingSizes(entries, cutOff, includingCutOff::contains);
+    long[] standingSizes = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     List<List<Span>> whole = new ArrayList<>(1);
     List<List<Span>> standing = new ArrayList<>(1);
     for (int i = 0; i < entries.size(); i++) {

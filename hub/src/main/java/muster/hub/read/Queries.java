@@ -23,6 +23,8 @@ final class Queries {
           Keys keys = new Keys(kind, text, exact);
           yield history ? new Query.History(keys, page) : new Query.Values(keys, page);
         }
+        case Question.OverruledOn(String kind, String key) ->
+            new Query.Overruled(Keys.one(kind, key), page);
         case Question.UnitFrom(String unit, long from) ->
             new Query.Unit(names.idOf(unit), from, page);
         case Question.UnitTail(String unit, long last) -> {

@@ -193,6 +193,7 @@ final class RandomLogs {
     return switch (random.nextInt(5)) {
       case 0 -> new Query.Unit(pick(branches).unit(), random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
+      case 2 -> new Query.Overruled(keys, page);
       default -> new Query.Values(keys, page);
     };
   }

@@ -50,7 +50,7 @@ public final class Merge {
         throw new IllegalArgumentException("the records of a unit must come together: " + entry);
       }
       List<Entry> entries = frontier.entriesOf(entry.unit());
-      unit = new UnitMerge(entry.unit(), entries, Revocation.cutOff(roster, entry.unit()), rows);
+      unit = new UnitMerge(entry.unit(), entries, Revocation.of(roster, entry.unit()), rows);
       current = unit;
     }
     unit.add(entry, record);

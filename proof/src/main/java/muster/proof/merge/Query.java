@@ -31,6 +31,17 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * For each {@code set} value, the latest words that would be candidates, had another unit not
+   * superseded them, as a {@link Result.Latest}.
+   */
+  record Overruled(Keys keys, Page page) implements Query {
+    @Override
+    public Overruled with(Page other) {
+      return new Overruled(keys, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -62,6 +73,7 @@ public sealed interface Query {
       case Values values -> values.keys().write(out.u8(0));
       case History history -> history.keys().write(out.u8(1));
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
+      case Overruled overruled -> overruled.keys().write(out.u8(3));
     }
     page().write(out);
   }
@@ -72,6 +84,7 @@ public sealed interface Query {
       case 0 -> new Values(Keys.read(in), Page.read(in));
       case 1 -> new History(Keys.read(in), Page.read(in));
       case 2 -> new Unit(in.i64(), in.varint(), Page.read(in));
+      case 3 -> new Overruled(Keys.read(in), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

@@ -4,41 +4,52 @@ import java.util.List;
 import java.util.function.Predicate;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
-/** Which of a unit's records a revocation leaves standing. */
-public final class Revocation {
-  private Revocation() {}
-
-  /** The unit's cut-off, or null if the roster has not revoked it. */
-  public static @Nullable Entry cutOff(Roster roster, long unit) {
+/** Which of a revoked unit's records stand, at a frontier with this roster. */
+public record Revocation(Entry cutOff, Roster roster) {
+  /** Null if the roster has not revoked the unit. */
+  public static @Nullable Revocation of(Roster roster, long unit) {
     UnitInfo info = roster.unit(unit);
-    return info == null ? null : info.cutOff();
+    Entry cutOff = info == null ? null : info.cutOff();
+    return cutOff == null ? null : new Revocation(cutOff, roster);
   }
 
   /**
    * For each of a unit's entries in a frontier, the size of its prefix that stands. A record is
    * excluded unless it is in one of these prefixes.
    *
-   * <p>While no entry reaches the cut-off, the frontier cannot show whether a shorter entry leads
-   * to it. Such an entry stands, so that a cut-off whose last records were lost hides nothing else.
+   * <p>While no entry includes the cut-off, the frontier cannot show which records lead to it. All
+   * below its last position then stand, so that a cut-off which was lost hides nothing else.
    *
    * @param includesCutOff whether the cut-off is a prefix of an entry that is at least as long
    */
   public static long[] standingSizes(
-      List<Entry> entries, @Nullable Entry cutOff, Predicate<Entry> includesCutOff) {
+      List<Entry> entries, @Nullable Revocation revocation, Predicate<Entry> includesCutOff) {
     long[] sizes = new long[entries.size()];
     for (int i = 0; i < sizes.length; i++) {
       Entry entry = entries.get(i);
-      if (cutOff == null || entry.size() < cutOff.size()) {
+      if (revocation == null || entry.size() < revocation.cutOff.size()) {
         sizes[i] = entry.size();
       } else if (includesCutOff.test(entry)) {
         long[] onlyCutOff = new long[sizes.length];
-        onlyCutOff[i] = cutOff.size();
+        onlyCutOff[i] = revocation.cutOff.size();
         return onlyCutOff;
+      } else if (!revocation.followsFirstRule()) {
+        sizes[i] = Math.max(0, revocation.cutOff.size() - 1);
       }
     }
     return sizes;
+  }
+
+  /**
+   * Under the first rule nothing stands of an entry that passes the cut-off without including it.
+   * It holds until the roster names the second, so that answers at earlier frontiers stay as they
+   * were signed.
+   */
+  public boolean followsFirstRule() {
+    return roster.records().reversed().stream().noneMatch(RosterChange::namesSecondCutOffRule);
   }
 }

@@ -28,6 +28,7 @@ final class Rows {
   private final PageBuilder page;
   private final TreeMap<Place, Row> rows = new TreeMap<>();
   private final Set<RecordId> superseded = new HashSet<>();
+  private final Set<RecordId> overruled = new HashSet<>();
 
   Rows(Query query) {
     this.query = query;
@@ -38,6 +39,7 @@ final class Rows {
     return switch (query) {
       case Query.Values values -> values.keys().contains(Series.of(record));
       case Query.History history -> history.keys().contains(Series.of(record));
+      case Query.Overruled lost -> record.op() == Op.SET && lost.keys().contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
   }
@@ -46,13 +48,16 @@ final class Rows {
     return Report.of(id, record, query.page().blobs(), Report.Status.COUNTED, false);
   }
 
-  void supersede(List<RecordId> ids) {
+  void supersede(long byUnit, List<RecordId> ids) {
     superseded.addAll(ids);
+    if (query instanceof Query.Overruled) {
+      ids.stream().filter(id -> id.unit() != byUnit).forEach(overruled::add);
+    }
   }
 
   /** Takes a selected record. Those of one unit come in id order. */
   void add(Report report, List<Integer> branches) {
-    boolean merging = query instanceof Query.Values;
+    boolean merging = query instanceof Query.Values || query instanceof Query.Overruled;
     if (merging && report.status() != Report.Status.COUNTED) {
       return;
     }
@@ -99,7 +104,10 @@ final class Rows {
   private List<Candidate> candidates(Tips tips) {
     return tips.byBranch().values().stream()
         .distinct()
-        .filter(candidate -> !superseded.contains(candidate.id()))
+        .filter(candidate ->
+            query instanceof Query.Overruled
+                ? overruled.contains(candidate.id())
+                : !superseded.contains(candidate.id()))
         .sorted(Comparator.comparing(Candidate::id))
         .toList();
   }

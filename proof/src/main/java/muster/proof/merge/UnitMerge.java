@@ -26,17 +26,17 @@ final class UnitMerge {
 
   private final long unit;
   private final List<Entry> entries;
-  private final @Nullable Entry cutOff;
+  private final @Nullable Revocation revocation;
   private final Rows rows;
   private final Map<Entry, Peaks> peaks = new HashMap<>();
   private final Set<Entry> includingCutOff = new HashSet<>();
   private final TreeMap<RecordId, Seen> undecided = new TreeMap<>();
   private final Set<String> requestIds = new HashSet<>();
 
-  UnitMerge(long unit, List<Entry> entries, @Nullable Entry cutOff, Rows rows) {
+  UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, Rows rows) {
     this.unit = unit;
     this.entries = entries;
-    this.cutOff = cutOff;
+    this.revocation = revocation;
     this.rows = rows;
   }
 
@@ -51,6 +51,7 @@ final class UnitMerge {
       throw new IllegalArgumentException("a record is beyond the frontier, in " + entry);
     }
     peaks.put(entry, after);
+    Entry cutOff = revocation == null ? null : revocation.cutOff();
     if (cutOff != null && after.size() == cutOff.size() && after.root().equals(cutOff.root())) {
       includingCutOff.add(entry);
     }
@@ -79,12 +80,12 @@ final class UnitMerge {
   }
 
   private void decide() {
-    long[] standing = Revocation.standingSizes(entries, cutOff, includingCutOff::contains);
+    long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
       Status status = statusOf(seen);
       if (status == Status.COUNTED) {
-        rows.supersede(seen.supersedes());
+        rows.supersede(unit, seen.supersedes());
       }
       if (seen.selected() != null) {
         rows.add(seen.selected().marked(status, false), seen.branches());

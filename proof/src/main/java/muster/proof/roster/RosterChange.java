@@ -16,6 +16,9 @@ public sealed interface RosterChange {
   /** The kind of every roster record. The change is the record's blob. */
   String KIND = "roster";
 
+  /** The value of a revocation's record. Those of the first rule have {@code null}. */
+  String SECOND_CUT_OFF_RULE = "2";
+
   /** A hub to enrol. It gets the next id. */
   record NewHub(String name, String region, VerifyingKey key, String host, int port) {}
 
@@ -67,6 +70,10 @@ public sealed interface RosterChange {
     return Decoder.whole(record.blob(), RosterChange::read);
   }
 
+  static boolean namesSecondCutOffRule(FieldRecord record) {
+    return SECOND_CUT_OFF_RULE.equals(new String(record.value(), StandardCharsets.UTF_8));
+  }
+
   static RosterChange read(Decoder in) {
     return ChangeFormat.read(in);
   }
@@ -79,7 +86,8 @@ public sealed interface RosterChange {
   default FieldRecord toRecord(long timeMillis) {
     Encoder blob = new Encoder();
     write(blob);
-    byte[] value = "null".getBytes(StandardCharsets.UTF_8);
+    byte[] value =
+        (this instanceof Revoke ? SECOND_CUT_OFF_RULE : "null").getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(KIND, "", Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
   }
 }

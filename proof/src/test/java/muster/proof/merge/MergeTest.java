@@ -150,9 +150,40 @@ class MergeTest {
   }
 
   @Test
-  void whileNoEntryReachesTheCutOffOnlyShorterEntriesCount() {
+  void whileNoEntryIncludesTheCutOffAllBelowItsLastPositionCounts() {
     TestLog honest = log(U0, add("a", "1", ""), add("a", "10", ""));
     roster = roster.apply(new RosterChange.Revoke(honest.entry()).toRecord(0));
+
+    assertThat(statuses(honest.prefix(1))).containsExactly(COUNTED);
+    assertThat(statuses(log(honest.prefix(1), add("a", "7", ""), add("a", "8", ""))))
+        .containsExactly(COUNTED, EXCLUDED, EXCLUDED);
+  }
+
+  @Test
+  void aLastWordIsOverruledOnlyByAnotherUnit() {
+    TestLog closed = log(U0, set("closed", 1));
+    TestLog open = log(U1, set("open", 2));
+    FieldRecord elsewhere = record("other", Op.LOG, "1", 3, "", lastId(closed), lastId(open));
+
+    Answer answer =
+        merge(
+            new Query.Overruled(Keys.all("k"), Page.FIRST),
+            closed,
+            log(open, elsewhere, add("a", "1", "")));
+
+    assertThat(answer.results()).hasSize(1);
+    assertThat(((Result.Latest) answer.results().getFirst()).candidates())
+        .extracting(Candidate::id)
+        .containsExactly(lastId(closed));
+  }
+
+  @Test
+  void underTheFirstRuleOnlyEntriesShorterThanAnAbsentCutOffCount() {
+    TestLog honest = log(U0, add("a", "1", ""), add("a", "10", ""));
+    byte[] blob = new RosterChange.Revoke(honest.entry()).toRecord(0).blob();
+    roster =
+        roster.apply(
+            FieldRecord.of("roster", "", Op.LOG, 0, "", List.of(), "null".getBytes(UTF_8), blob));
 
     assertThat(statuses(honest.prefix(1))).containsExactly(COUNTED);
     assertThat(statuses(log(honest.prefix(1), add("a", "7", ""))))

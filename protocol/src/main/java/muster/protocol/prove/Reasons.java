@@ -36,6 +36,8 @@ public record Reasons(
     ROSTER_FORKED,
     /** It lacks records that a forced change of hubs expects. */
     RESTORING,
+    /** It lacks a cut-off of the first rule, which then hides records below it. */
+    CUT_OFF_HIDES,
     /** Other hubs have listed records for longer than the maximum age, and this one lacks them. */
     LONG_BEHIND
   }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Revocation;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
@@ -48,7 +49,18 @@ final class Shortfall {
     if (listing > held.roster().quorum().liars()) {
       faults.add(Fault.LONG_BEHIND);
     }
+    if (held.roster().units().stream().anyMatch(this::isHiddenByCutOff)) {
+      faults.add(Fault.CUT_OFF_HIDES);
+    }
     return faults;
+  }
+
+  private boolean isHiddenByCutOff(UnitInfo unit) {
+    Entry cutOff = unit.cutOff();
+    return cutOff != null
+        && !held.holds(cutOff)
+        && held.branches(unit.id()).stream().anyMatch(branch -> branch.size() >= cutOff.size())
+        && new Revocation(cutOff, held.roster()).followsFirstRule();
   }
 
   /** Each hub's newest inventory that is older than {@code max_age}, if it has one. */
