@@ -2,7 +2,6 @@
 import assert from 'node:assert/strict';
 import { execFile } from 'node:child_process';
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
-import { createServer } from 'node:net';
 import { availableParallelism, tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
@@ -10,6 +9,7 @@ import { check } from '../check.mjs';
 import { hex, join } from '../codec.mjs';
 import { CASES, CHALLENGE, goodProof } from './cases.mjs';
 import { GENESIS, forge } from './forge.mjs';
+import { freePorts } from './ports.mjs';
 
 const MUSTER = fileURLToPath(new URL('../../muster', import.meta.url));
 const VERIFY = fileURLToPath(new URL('../verify.mjs', import.meta.url));
@@ -59,17 +59,6 @@ test('made-up proofs', IN_PARALLEL, async (t) => {
   })));
 });
 
-/** The first of three free ports in a row, below the range that the system hands out. */
-async function freePorts() {
-  const isFree = (port) => new Promise((done) => {
-    const server = createServer().on('error', () => done(false));
-    server.listen(port, '127.0.0.1', () => server.close(() => done(true)));
-  });
-  for (let base = 15_900; ; base += 3) {
-    if ((await Promise.all([base, base + 1, base + 2].map(isFree))).every(Boolean)) return base;
-  }
-}
-
 async function proofsOfRealHubs(cluster) {
   const hub = `${cluster}/hubs/h0`;
   const [complete, historical] = [`${folder}/complete`, `${folder}/historical`];
@@ -94,7 +83,7 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const cluster = `${folder}/cluster`;
   const trust = `${cluster}/trust.json`;
   const shape = ['--hubs', '3', '--units', '2', '--crashes', '1', '--liars', '0'];
-  await muster('init', cluster, ...shape, '--base-port', `${await freePorts()}`);
+  await muster('init', cluster, ...shape, '--base-port', `${await freePorts(15_900)}`);
   const [complete, historical, challenged] = await muster('up', cluster)
     .then(() => proofsOfRealHubs(cluster))
     .finally(() => muster('down', cluster));

@@ -234,13 +234,6 @@ class ReadCommandsTest {
         .contains("\nmuster_complete 1.0\n", "muster_peer_in_reach{peer=\"h1\"}");
   }
 
-  @Test
-  void theConsoleShowsTheLabelAndKeepsMarkupAsText() throws Exception {
-    assertThat(Browser.consolePage(hub, "&kind=note", temp))
-        .contains(">Copy complete</h2>", "&lt;i&gt;k", "&lt;img src=x&gt;", "square heard")
-        .doesNotContain("<img src=\"x\"");
-  }
-
   private static void assertMatches(ObjectNode spec, String name, String body) throws IOException {
     ObjectNode schema =
         ApiJson.MAPPER.createObjectNode().put("$ref", "#/components/schemas/" + name);

@@ -53,13 +53,6 @@ class SampleTest {
   }
 
   @Test
-  void theConsoleShowsTheVerdictAndEachStripe(@TempDir Path temp) throws Exception {
-    assertThat(Browser.consolePage(hub, "&sample=u0", temp))
-        .contains(
-            "1 of 1 stripes sampled", "1 time in 1,048,576", "Available</span> u0, records 0");
-  }
-
-  @Test
   void aUnitThatHasWrittenNothingHasNothingToSample() {
     assertThat(muster("sample", hub, "--unit=u1").exitedWith(0).out())
         .contains("Nothing to sample");

@@ -23,6 +23,12 @@ final class StaticRoutes {
         consoleFile("plots.js", SCRIPT),
         consoleFile("search.js", SCRIPT),
         consoleFile("sample.js", SCRIPT),
+        consoleFile("clock.js", SCRIPT),
+        consoleFile("label.js", SCRIPT),
+        consoleFile("proof.js", SCRIPT),
+        consoleFile("results.js", SCRIPT),
+        consoleFile("roll-call.js", SCRIPT),
+        consoleFile("value.js", SCRIPT),
         file("/v1/openapi.json", Role.READ, "openapi.json", Reply.JSON));
   }
 

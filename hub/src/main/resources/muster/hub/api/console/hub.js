@@ -1,6 +1,21 @@
 // Requests to the hub that served this page. The token lasts as long as the tab.
 
-export class NotSignedIn extends Error {}
+/** A request that failed, in words for a dispatcher. `status` is 0 if the hub did not answer. */
+export class Refusal extends Error {
+  constructor(status, detail) {
+    super(WORDS[status] ?? (status < 500 ? detail : WORDS[500]));
+    this.status = status;
+  }
+}
+
+const WORDS = {
+  0: "This hub is not answering. Check your connection, or open another hub.",
+  401: "That token is wrong, has run out or was withdrawn. Ask whoever runs this hub for a new one.",
+  403: "Your token does not allow this. Ask whoever runs this hub for one that does.",
+  410: "The hub moved on while this was being read. Try again.",
+  500: "This hub could not answer. Open another hub, and tell whoever runs this one.",
+  503: "This hub is busy or still starting. Wait a moment, or open another hub.",
+};
 
 export function signIn(token) {
   sessionStorage.setItem("token", token);
@@ -22,12 +37,25 @@ export function followLink() {
   return fields;
 }
 
-export async function get(path, parameters, timeoutMillis) {
-  const reply = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` },
-    signal: AbortSignal.timeout(timeoutMillis),
-  });
-  if (reply.ok) return reply;
-  const { error } = await reply.json();
-  throw reply.status === 401 ? new NotSignedIn(error) : new Error(error);
+/** Keeps a value's numbers as they were written, since a sum can pass 2^53. */
+export function exactNumbers(name, value, context) {
+  const rounded = typeof value === "number" && context?.source && String(value) !== context.source;
+  return rounded ? JSON.rawJSON(context.source) : value;
 }
+
+async function get(path, parameters, timeoutMillis, read) {
+  try {
+    const reply = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
+      headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` },
+      signal: AbortSignal.timeout(timeoutMillis),
+    });
+    if (reply.ok) return await read(reply);
+    throw new Refusal(reply.status, (await reply.json()).error);
+  } catch (problem) {
+    throw problem instanceof Refusal ? problem : new Refusal(0);
+  }
+}
+
+export const getJson = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.json());
+export const getText = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.text());
+export const getFile = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.blob());

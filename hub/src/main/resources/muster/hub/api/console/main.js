@@ -1,77 +1,74 @@
 // Signs in, polls the hub's status, and hands it to each part of the page.
 
-import { NotSignedIn, followLink, get, hasToken, signIn } from "./hub.js";
+import { now, repaint, sleep } from "./clock.js";
+import { followLink, getJson, hasToken, signIn } from "./hub.js";
+import { hubAnswered, hubFailed } from "./label.js";
 import { plot } from "./plots.js";
+import "./proof.js";
+import { showRollCall } from "./roll-call.js";
 import { sampleUnit } from "./sample.js";
-import { searchFor } from "./search.js";
-import { showNoAnswer, showRollCall, showStatus } from "./status.js";
-import { byId, element } from "./text.js";
+import { clearSearch, searchFor } from "./search.js";
+import { showStatus } from "./status.js";
+import { byId } from "./text.js";
 
 const POLL_MILLIS = 1000;
 const PATIENCE_MILLIS = 5000;
 const POLLS_PER_ROLL_CALL = 5;
 
+/** A link's fields wait here until the hub has taken a token. */
+let link = followLink();
+
 function showSignIn(needed) {
   byId("sign-in").hidden = !needed;
+  byId("badge").hidden = needed;
   document.querySelector("main").hidden = needed;
+}
+
+function openLink() {
+  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.has("history"));
+  if (link?.has("sample")) sampleUnit(link.get("sample"));
+  link = null;
 }
 
 /** Returns whether the hub answered. */
 async function poll(withUnits) {
+  const asked = now();
   try {
-    const status = await (await get("status", { units: withUnits }, PATIENCE_MILLIS)).json();
+    const status = await getJson("status", { units: withUnits }, PATIENCE_MILLIS);
+    hubAnswered(status, asked);
     showSignIn(false);
     showStatus(status);
     plot(status);
-    if (withUnits) showRollCall(status.units);
+    if (withUnits) showRollCall(status.units, asked);
+    openLink();
     return true;
   } catch (problem) {
-    showSignIn(problem instanceof NotSignedIn);
-    if (problem instanceof NotSignedIn) {
+    hubFailed(problem);
+    showSignIn(problem.status === 401);
+    if (problem.status === 401) {
       byId("sign-in-why").textContent = problem.message;
-    } else {
-      showNoAnswer(problem.message);
+      clearSearch();
+      link = followLink();
     }
     return false;
+  } finally {
+    repaint();
   }
 }
 
-async function downloadProof() {
-  const note = byId("download-note");
-  note.textContent = "Proving…";
-  try {
-    const reply = await get("prove", { format: "file", fresh_ms: 5000 }, 60_000);
-    const link = element("a", "");
-    link.href = URL.createObjectURL(await reply.blob());
-    link.download = "muster.proof";
-    link.click();
-    URL.revokeObjectURL(link.href);
-    note.textContent = "Check it with: muster verify muster.proof --trust trust.json";
-  } catch (problem) {
-    note.textContent = problem.message;
-  }
-}
-
-function openLink() {
-  const fields = followLink();
-  if (fields.has("kind")) searchFor(fields.get("kind"), fields.get("key") ?? "");
-  if (fields.has("sample")) sampleUnit(fields.get("sample"));
-}
-
-byId("download").addEventListener("click", downloadProof);
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   signIn(byId("token").value.trim());
+  byId("token").value = "";
 });
-addEventListener("hashchange", openLink);
-// A phone that wakes must not show the label that it fell asleep with.
-document.addEventListener("visibilitychange", () => showNoAnswer("Asking again…"));
+addEventListener("hashchange", () => {
+  clearSearch();
+  link = followLink();
+});
 
-openLink();
 showSignIn(!hasToken());
-for (let answered = 0; ; ) {
+for (let answered = 0; ; await sleep(POLL_MILLIS)) {
   if (hasToken() && !document.hidden) {
     answered = (await poll(answered % POLLS_PER_ROLL_CALL === 0)) ? answered + 1 : 0;
   }
-  await new Promise((resume) => setTimeout(resume, POLL_MILLIS));
 }

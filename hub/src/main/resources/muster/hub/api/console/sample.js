@@ -1,7 +1,7 @@
 // Availability. Sampling makes the hub send messages, so it runs only when someone asks.
 
-import { get } from "./hub.js";
-import { byId, count, element } from "./text.js";
+import { getJson } from "./hub.js";
+import { byId, count, element, say } from "./text.js";
 
 const PATIENCE_MILLIS = 120_000;
 const VERDICTS = {
@@ -10,10 +10,7 @@ const VERDICTS = {
   unavailable: { tone: "bad", word: "Unavailable", advice: "A rebuild failed. Restore links or hubs." },
 };
 
-function label(tone, text) {
-  byId("sample-verdict").className = tone;
-  byId("sample-verdict").textContent = text;
-}
+const label = (tone, text) => say(byId("sample-verdict"), tone, text);
 
 function row(stripe) {
   const { tone, word } = VERDICTS[stripe.verdict];
@@ -49,7 +46,7 @@ byId("sample").addEventListener("submit", async (event) => {
   label("quiet", "Sampling…");
   const unit = byId("sample-unit").value.trim();
   try {
-    show(await (await get("sample", unit ? { unit } : {}, PATIENCE_MILLIS)).json());
+    show(await getJson("sample", unit ? { unit } : {}, PATIENCE_MILLIS));
   } catch (problem) {
     label("bad", problem.message);
   } finally {

@@ -1,74 +1,97 @@
-// Key search: one page at a time, each with the label of its own read.
+// Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
-import { get } from "./hub.js";
-import { ago, byId, element } from "./text.js";
+import { keepPainting, now, repaint, sleep } from "./clock.js";
+import { exactNumbers, getText } from "./hub.js";
+import { answerLabel } from "./label.js";
+import { showResults } from "./results.js";
+import { byId, count, say, showLines, some } from "./text.js";
 
-let next = null;
-let latestSearch = 0;
+const FRESH_MILLIS = 5000;
+const PATIENCE_MILLIS = 30_000;
+const PAGE_ROWS = 1000;
+const MAX_PAGES = 10;
 
-/** Keeps a value's numbers as they were written, since a sum can pass 2^53. */
-function exactNumbers(name, value, context) {
-  const rounded = typeof value === "number" && context?.source && String(value) !== context.source;
-  return rounded ? JSON.rawJSON(context.source) : value;
+/** For each page, so that a long list costs the hub no more than a short one. */
+const REFRESH_MILLIS = 1000;
+
+/** The search on the page: its question, its last answer, and why the last read failed if it did. */
+let shown = null;
+
+async function read(question) {
+  const asked = now();
+  const page = async (which) =>
+    JSON.parse(await getText("query", { ...question, limit: PAGE_ROWS, ...which }, PATIENCE_MILLIS), exactNumbers);
+  const pages = [await page({ fresh_ms: FRESH_MILLIS })];
+  while (pages.at(-1).cursor && pages.length < MAX_PAGES) pages.push(await page({ cursor: pages.at(-1).cursor }));
+  const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
+  return { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons };
 }
 
-function report(item) {
-  const elapsed = Date.now() - Date.parse(item.time);
-  const marks = [item.superseded && "superseded", item.state !== "counted" && item.state].filter(Boolean);
+/** What a dispatcher should know even of a complete answer. */
+function cautions(pages) {
+  const [{ silent, unoffered }] = pages;
   return [
-    element("code", "", JSON.stringify(item.value)),
-    element("span", "quiet", `from ${item.unit}, ${elapsed >= 0 ? ago(elapsed) : `dated ${item.time}`}`),
-    element("span", "wait", marks.join(", ")),
-  ];
+    pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
+    silent.length && `Silent, and may know more: ${some(silent)}.`,
+    unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
+  ].filter(Boolean);
 }
 
-const reports = (items) => element("ul", "", ...items.map((item) => element("li", "", ...report(item))));
-
-function row(result) {
-  const key = element("strong", "", result.key);
-  if (result.contested) return element("li", "", key, element("span", "bad", "CONTESTED"), reports(result.candidates));
-  if (result.op === "log" && !result.state) return element("li", "", key, reports(result.value));
-  if (result.parts?.length > 1) {
-    const [total, latest] = report(result);
-    latest.prepend(`sum over ${result.parts.length} units; last `);
-    return element("li", "", key, total, latest);
-  }
-  return element("li", "", key, ...report(result));
+function show({ pages }) {
+  const keys = showResults(pages.flatMap((page) => page.results));
+  byId("search-count").textContent = keys ? `${count(keys)} found.` : "Nothing found.";
+  showLines(byId("search-cautions"), cautions(pages));
 }
 
-function label(tone, text) {
-  byId("search-label").className = tone;
-  byId("search-label").textContent = text;
-}
-
-async function search(parameters) {
-  const thisSearch = ++latestSearch;
-  byId("more").hidden = true;
-  try {
-    const reading = JSON.parse(await (await get("query", parameters, 30_000)).text(), exactNumbers);
-    if (thisSearch !== latestSearch) return;
-    byId("results").append(...reading.results.map(row));
-    const found = byId("results").childElementCount ? "" : "Nothing found. ";
-    const readAt = `Read at ${new Date().toLocaleTimeString()}`;
-    if (reading.status === "complete") label("good", `${found}${readAt}: copy complete, checked ${ago(reading.age_ms)}.`);
-    else label("wait", `${found}${readAt}: PROVISIONAL. ${reading.reasons.join(" ")}`);
-    next = { ...parameters, cursor: reading.cursor };
-    byId("more").hidden = !reading.cursor;
-  } catch (problem) {
-    if (thisSearch === latestSearch) label("bad", problem.message);
+async function follow(search) {
+  while (shown === search) {
+    if (!document.hidden) {
+      const outcome = await read(search.question).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
+      if (shown !== search) return;
+      Object.assign(search, outcome);
+      if (outcome.answer) show(outcome.answer);
+      else if ([400, 403].includes(outcome.problem.status)) return refuse(outcome.problem);
+      repaint();
+    }
+    await sleep(REFRESH_MILLIS * (search.answer?.pages.length ?? 1));
   }
 }
 
-export function searchFor(kind, key) {
+/** Asking again would not help. */
+function refuse(problem) {
+  clearSearch();
+  say(byId("search-label"), "bad", problem.message);
+}
+
+keepPainting(() => {
+  if (!shown) return;
+  const { answer, problem } = shown;
+  const waiting = { tone: problem ? "bad" : "quiet", text: problem?.message ?? "Searching…", reasons: [] };
+  const { tone, text, reasons } = answer ? answerLabel(answer, problem) : waiting;
+  say(byId("search-label"), tone, text);
+  showLines(byId("search-reasons"), reasons);
+  byId("results").className = `label-${tone}`;
+});
+
+export function clearSearch() {
+  shown = null;
+  showResults([]);
+  for (const id of ["search-label", "search-count", "search-reasons", "search-cautions"]) byId(id).replaceChildren();
+}
+
+export function searchFor(kind, key, history) {
   byId("kind").value = kind;
   byId("key").value = key;
+  byId("history").checked = history;
   byId("search").requestSubmit();
 }
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  byId("results").replaceChildren();
-  label("quiet", "Searching…");
-  search({ kind: byId("kind").value.trim(), prefix: byId("key").value, history: byId("history").checked, limit: 50 });
+  const [kind, key, withHistory] = [byId("kind").value.trim(), byId("key").value, byId("history").checked];
+  history.replaceState(null, "", `#${new URLSearchParams({ kind, key, ...(withHistory && { history: true }) })}`);
+  clearSearch();
+  shown = { question: { kind, prefix: key, history: withHistory }, answer: null, problem: null };
+  repaint();
+  follow(shown);
 });
-byId("more").addEventListener("click", () => search(next));

@@ -1,30 +1,22 @@
-// Draws the hub's status: the verdict, catch-up, the roll call, the peers and the facts.
+// Draws the hub's status: the verdict, catch-up, the peers and the facts.
 
-import { ago, byId, bytes, count, duration, element } from "./text.js";
+import { keepPainting } from "./clock.js";
+import { hubLabel } from "./label.js";
+import { ago, byId, bytes, count, duration, element, say, setText, showLines, userText } from "./text.js";
 
-const UNIT_STATES = ["heard", "silent", "unaccounted", "forked", "revoked"];
-
-function showVerdict(tone, headline, meaning, reasons) {
+keepPainting(() => {
+  const { tone, headline, meaning, reasons } = hubLabel();
   byId("verdict").className = `card wide ${tone}`;
-  if (byId("headline").textContent !== headline) byId("headline").textContent = headline;
-  byId("meaning").textContent = meaning;
-  byId("reasons").replaceChildren(...reasons.map((reason) => element("li", "", reason)));
+  setText(byId("headline"), headline);
+  setText(byId("meaning"), meaning);
+  showLines(byId("reasons"), reasons);
+  say(byId("badge"), tone, headline);
   document.querySelector("main").classList.toggle("stale", tone === "bad");
-  document.title = `${headline} · Muster`;
-}
-
-export function showNoAnswer(cause) {
-  showVerdict("bad", "No answer from this hub", "Do not dispatch from this page. Check the link, or open another hub.", [cause]);
-}
+  document.title = byId("badge").hidden ? "Muster" : `${headline} · Muster`;
+});
 
 export function showStatus(status) {
-  byId("hub").textContent = [status.hub, status.region].filter(Boolean).join(" · ");
-  byId("cluster").textContent = `cluster ${status.cluster.slice(0, 12)} · version ${status.version}`;
-  if (status.status === "complete") {
-    showVerdict("good", "Copy complete", `It holds every record that was saved anywhere up to ${ago(status.age_ms)}.`, []);
-  } else {
-    showVerdict("wait", "Provisional", "Records may be missing from this copy. Do not dispatch from it until this clears.", status.reasons);
-  }
+  byId("hub").replaceChildren(userText(status.hub), " ", element("span", "quiet", userText(status.region)));
   showCatchUp(status);
   showPeers(status);
   showFacts(status);
@@ -54,7 +46,7 @@ function showPeers({ peers, budget }) {
   const rows = peers.toSorted((a, b) => peerState(a)[2] - peerState(b)[2]).map((peer) => {
     const [state, tone] = peerState(peer);
     return element("tr", "",
-      element("td", "", peer.name, " ", element("span", "quiet", peer.region)),
+      element("td", "", userText(peer.name), " ", element("span", "quiet", userText(peer.region))),
       element("td", tone, state),
       element("td", "", ago(peer.heard_ms)),
       element("td", "number", count(peer.lag_records)));
@@ -62,39 +54,15 @@ function showPeers({ peers, budget }) {
   byId("peers").replaceChildren(...rows);
 }
 
-function showFacts({ records, root, disk, counters, stop_advice: stopAdvice }) {
+function showFacts({ cluster, version, records, root, disk, counters, stop_advice: stopAdvice }) {
   const facts = {
     Records: count(records),
     "State root": `${root.slice(0, 16)}…`,
     Disk: `${bytes(disk.used_bytes)} used, ${bytes(disk.free_bytes)} free${disk.writable ? "" : "; REFUSING WRITES"}`,
     Process: `up ${duration(counters.uptime_ms)}, ${bytes(counters.rss_bytes)} of memory`,
     "Stopping it": stopAdvice,
+    Cluster: `${cluster.slice(0, 12)}…, version ${version}`,
   };
   byId("facts").replaceChildren(...Object.entries(facts).map(([name, value]) =>
     element("div", "", element("dt", "", name), element("dd", "", value))));
-}
-
-function unitState(unit) {
-  if (unit.forked) return "forked";
-  if (!unit.accounted) return "unaccounted";
-  if (unit.revoked) return "revoked";
-  return unit.silent ? "silent" : "heard";
-}
-
-function square(unit) {
-  const made = element("span", `square ${unitState(unit)}`);
-  made.title = `${unit.name}: ${unitState(unit)}, ${count(unit.records)} records, last heard ${ago(unit.heard_ms)}`;
-  made.onclick = () => (byId("unit").textContent = made.title);
-  return made;
-}
-
-export function showRollCall(units) {
-  const byState = Map.groupBy(units, unitState);
-  byId("legend").replaceChildren(...UNIT_STATES.filter((state) => byState.has(state)).map((state) =>
-    element("span", "", element("span", `square ${state}`), `${count(byState.get(state).length)} ${state}`)));
-  const regions = [...Map.groupBy(units, (unit) => unit.region)].sort(([a], [b]) => a.localeCompare(b, "en", { numeric: true }));
-  byId("regions").replaceChildren(...regions.map(([region, members]) =>
-    element("div", "",
-      element("h3", "", `${region || "No region"}: ${members.filter((unit) => !unit.silent).length} of ${members.length}`),
-      element("div", "squares", ...members.map(square)))));
 }

@@ -9,6 +9,39 @@ export function element(tag, className, ...children) {
   return made;
 }
 
+const RIGHT_TO_LEFT = /[\p{sc=Arabic}\p{sc=Hebrew}\p{sc=Syriac}\p{sc=Thaana}\p{sc=Nko}\p{sc=Adlam}]/u;
+
+/**
+ * What a user wrote, set apart from the text around it. Most of its words give its direction: the
+ * browser would go by the first letter, which is wrong for Arabic that starts with a road's number.
+ */
+export function userText(text) {
+  const words = text.match(/\p{L}[\p{L}\p{M}]*/gu) ?? [];
+  const rightToLeft = words.filter((word) => RIGHT_TO_LEFT.test(word)).length;
+  const made = element("bdi", "", text);
+  made.dir = rightToLeft > 0 && 2 * rightToLeft >= words.length ? "rtl" : "ltr";
+  return made;
+}
+
+/** Leaves equal text alone, which keeps a selection and spares a screen reader. */
+export function setText(target, text) {
+  if (target.textContent !== text) target.textContent = text;
+}
+
+export function say(target, tone, text) {
+  target.className = tone;
+  setText(target, text);
+}
+
+export function showLines(list, lines) {
+  if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => element("li", "", line)));
+}
+
+const MAX_NAMES = 10;
+
+export const some = (names) =>
+  names.slice(0, MAX_NAMES).join(", ") + (names.length > MAX_NAMES ? ` and ${count(names.length - MAX_NAMES)} more` : "");
+
 export const count = (number) => Math.round(number).toLocaleString("en");
 
 export function duration(millis) {
@@ -19,7 +52,7 @@ export function duration(millis) {
   return `${Math.round(millis / 86_400_000)} days`;
 }
 
-export const ago = (millis) => (millis === undefined ? "never" : `${duration(millis)} ago`);
+export const ago = (millis) => (millis === undefined ? "never" : `${millis < 1000 ? "under 1 s" : duration(millis)} ago`);
 
 export function bytes(amount) {
   const step = Math.min(4, Math.floor(Math.log10(Math.max(1, amount)) / 3));

@@ -1,0 +1,49 @@
+// The one place that decides whether the page may say "complete", of the hub or of a search.
+
+import { millisSince } from "./clock.js";
+import { ago } from "./text.js";
+
+/** A status that was asked for longer ago than this says nothing about the hub now. */
+const STATUS_LIFE_MILLIS = 8000;
+
+let hub = { problem: null, status: null, asked: null };
+
+export function hubAnswered(status, asked) {
+  hub = { problem: null, status, asked };
+}
+
+export function hubFailed(problem) {
+  hub = { ...hub, problem };
+}
+
+export function hubLabel() {
+  const { problem, status, asked } = hub;
+  if (problem) {
+    return { tone: "bad", headline: "No answer from this hub", meaning: "Do not dispatch from this page.", reasons: [problem.message] };
+  }
+  if (status?.status === "provisional" && millisSince(asked) <= STATUS_LIFE_MILLIS) {
+    const meaning = "Records may be missing from this copy. Do not dispatch from it until this clears.";
+    return { tone: "wait", headline: "Provisional", meaning, reasons: status.reasons };
+  }
+  const ageMillis = status && status.age_ms + millisSince(asked);
+  if (status?.status === "complete" && millisSince(asked) <= STATUS_LIFE_MILLIS && ageMillis <= status.budget.max_age_ms) {
+    const meaning = `It holds every record that was saved anywhere up to ${ago(ageMillis)}.`;
+    return { tone: "good", headline: "Copy complete", meaning, reasons: [] };
+  }
+  return { tone: "wait", headline: "Checking…", meaning: "Do not dispatch until the hub has answered.", reasons: [] };
+}
+
+/**
+ * An answer is complete only while it is young, its last refresh worked and the hub is complete.
+ * It was read fresh, so it holds all that was saved before it was asked for.
+ */
+export function answerLabel({ complete, reasons, asked }, problem) {
+  const read = ago(millisSince(asked));
+  const outOfDate = (tone, why) => ({ tone, text: `OUT OF DATE: read ${read}. Do not dispatch from this.`, reasons: why });
+  const provisional = (why) => ({ tone: "wait", text: `PROVISIONAL: read ${read}. Reports may be missing.`, reasons: why });
+  if (hub.problem ?? problem) return outOfDate("bad", [(hub.problem ?? problem).message]);
+  if (!complete) return provisional(reasons);
+  if (hub.status?.status === "provisional") return provisional(hub.status.reasons);
+  if (hubLabel().tone !== "good" || millisSince(asked) > hub.status.budget.max_age_ms) return outOfDate("wait", []);
+  return { tone: "good", text: `Copy complete, checked ${read}.`, reasons: [] };
+}

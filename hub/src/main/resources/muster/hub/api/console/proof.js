@@ -1,0 +1,44 @@
+// Downloads a proof. One that is provisional needs a second click, and says so in its name.
+
+import { getFile, getJson } from "./hub.js";
+import { byId, element, say } from "./text.js";
+
+const FRESH_MILLIS = 5000;
+const PATIENCE_MILLIS = 60_000;
+
+function save(file, name) {
+  const link = element("a", "");
+  link.href = URL.createObjectURL(file);
+  link.download = name;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/** The hub labels a file as it serves it, so the proof's label is asked for before and after. */
+async function prove() {
+  const before = await getJson("prove", { fresh_ms: FRESH_MILLIS }, PATIENCE_MILLIS);
+  if (!before.evidence) throw new Error(`This hub has no proof to give. ${before.reasons.join(" ")}`);
+  const proof = before.evidence.proof_hash;
+  const file = await getFile("prove", { proof, format: "file" }, PATIENCE_MILLIS);
+  const after = await getJson("prove", { proof }, PATIENCE_MILLIS);
+  return { file, complete: before.status === "complete" && after.status === "complete" };
+}
+
+byId("download").addEventListener("click", async () => {
+  const [note, anyway] = [byId("download-note"), byId("download-anyway")];
+  anyway.hidden = true;
+  say(note, "quiet", "Proving…");
+  try {
+    const { file, complete } = await prove();
+    if (complete) {
+      save(file, "muster.proof");
+      say(note, "quiet", "Check it with: muster verify muster.proof --trust trust.json");
+    } else {
+      say(note, "wait", "This proof is PROVISIONAL. It does not show that the copy is complete now.");
+      anyway.hidden = false;
+      anyway.onclick = () => save(file, "muster-provisional.proof");
+    }
+  } catch (problem) {
+    say(note, "bad", problem.message);
+  }
+});

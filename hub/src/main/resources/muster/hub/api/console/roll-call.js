@@ -1,0 +1,70 @@
+// The roll call: how many units each region hears, and each unit by name with trouble first.
+
+import { keepPainting, millisSince } from "./clock.js";
+import { ago, byId, count, element, setText, userText } from "./text.js";
+
+const MAX_ROWS = 1000;
+
+/** Worst first. A unit can be in several, so that none hides another. */
+const STATES = [
+  ["forked", "bad", (unit) => unit.forked],
+  ["silent", "wait", (unit) => unit.silent],
+  ["unaccounted", "wait", (unit) => !unit.accounted],
+  ["heard", "good", (unit) => isHeard(unit)],
+  ["revoked", "quiet", (unit) => unit.revoked],
+];
+const BY_NAME = new Intl.Collator("en", { numeric: true });
+
+let roll = { units: [], asked: null };
+let heardCells = [];
+
+const isHeard = (unit) => !unit.silent && !unit.revoked;
+const statesOf = (unit) => STATES.filter(([, , applies]) => applies(unit));
+const rank = (unit) => STATES.findIndex(([, , applies]) => applies(unit));
+const regionOf = (unit) => unit.region || "No region";
+
+function paintHeard() {
+  for (const [cell, unit] of heardCells) {
+    setText(cell, ago(unit.heard_ms === undefined ? undefined : unit.heard_ms + millisSince(roll.asked)));
+  }
+}
+
+function row(unit) {
+  const heard = element("td", "");
+  heardCells.push([heard, unit]);
+  return element("tr", "",
+    element("td", "", userText(unit.name), " ", element("span", "quiet", userText(unit.region))),
+    element("td", statesOf(unit)[0][1], statesOf(unit).map(([word]) => word).join(", ")),
+    heard,
+    element("td", "number", count(unit.records)));
+}
+
+function showUnits() {
+  const wanted = byId("unit-filter").value.trim().toLowerCase();
+  const found = roll.units.filter((unit) =>
+    [unit.name, regionOf(unit), ...statesOf(unit).map(([word]) => word)].some((text) => text.toLowerCase().startsWith(wanted)));
+  heardCells = [];
+  byId("units").replaceChildren(...found.slice(0, MAX_ROWS).map(row));
+  const more = found.length > MAX_ROWS ? `${count(found.length - MAX_ROWS)} more. Type a name to find one.` : "";
+  byId("units-note").textContent = found.length ? more : "No unit matches.";
+  paintHeard();
+}
+
+function region([name, members]) {
+  const serving = members.filter((unit) => !unit.revoked).length;
+  const heard = members.filter(isHeard).length;
+  const meter = Object.assign(element("meter", ""), { max: serving, value: heard });
+  return element("label", "quiet", element("span", "", userText(name), `: ${heard} of ${serving}`), meter);
+}
+
+export function showRollCall(units, asked) {
+  roll = { units: units.toSorted((a, b) => rank(a) - rank(b) || BY_NAME.compare(a.name, b.name)), asked };
+  const totals = STATES.map(([word, tone, applies]) => [word, tone, units.filter(applies).length]);
+  byId("legend").replaceChildren(...totals.filter(([, , total]) => total).map(([word, tone, total]) =>
+    element("b", tone, `${count(total)} ${word}`)));
+  byId("regions").replaceChildren(...[...Map.groupBy(units, regionOf)].sort(([a], [b]) => BY_NAME.compare(a, b)).map(region));
+  showUnits();
+}
+
+keepPainting(paintHeard);
+byId("unit-filter").addEventListener("input", showUnits);

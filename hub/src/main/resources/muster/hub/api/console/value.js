@@ -1,0 +1,40 @@
+// Draws a record's value as named fields, and folds what is long.
+
+import { count, element, userText } from "./text.js";
+
+const UNFOLDED_CHARACTERS = 240;
+const UNFOLDED_FIELDS = 12;
+
+/** `contents` is called when the fold is first opened, since a value can be a megabyte. */
+export function fold(summary, contents) {
+  const details = element("details", "", element("summary", "", summary));
+  details.addEventListener("toggle", () => details.append(...contents()), { once: true });
+  return details;
+}
+
+function textView(text) {
+  if (text === "") return element("i", "quiet", "empty");
+  if (text.length <= UNFOLDED_CHARACTERS) return userText(text);
+  const start = userText(`${text.slice(0, UNFOLDED_CHARACTERS / 2).toWellFormed()}…`);
+  return element("div", "", start, fold(`All ${count(text.length)} characters`, () => [userText(text)]));
+}
+
+const isPlain = (value) => value === null || typeof value !== "object" || JSON.isRawJSON?.(value);
+
+function fieldsView(value, nested) {
+  const entries = Array.isArray(value) ? value.map((item, index) => [`${index + 1}.`, item]) : Object.entries(value);
+  if (!entries.length) return element("i", "quiet", "empty");
+  const list = (part) => element("dl", "value", ...part.map(([name, field]) =>
+    element("div", "", element("dt", "", textView(name)), element("dd", "", valueView(field, true)))));
+  const noun = Array.isArray(value) ? "item" : "field";
+  const amount = (number) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
+  if (nested && JSON.stringify(value).length > UNFOLDED_CHARACTERS) return fold(amount(entries.length), () => [fieldsView(value, false)]);
+  if (entries.length <= UNFOLDED_FIELDS) return list(entries);
+  const rest = entries.slice(UNFOLDED_FIELDS);
+  return element("div", "", list(entries.slice(0, UNFOLDED_FIELDS)), fold(`${amount(rest.length)} more`, () => [list(rest)]));
+}
+
+export function valueView(value, nested = false) {
+  if (typeof value === "string") return textView(value);
+  return isPlain(value) ? textView(JSON.stringify(value)) : fieldsView(value, nested);
+}

@@ -1,0 +1,65 @@
+// Three real hubs, any two of which save and prove, and a browser to look at the first.
+import { execFile, execFileSync } from 'node:child_process';
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { fileURLToPath } from 'node:url';
+import { promisify } from 'node:util';
+import { chromium } from 'playwright-core';
+import { freePorts } from '../../../../checker/test/ports.mjs';
+
+const MUSTER = process.env.MUSTER ?? fileURLToPath(new URL('../../../../muster', import.meta.url));
+const PATIENCE_MILLIS = Number(process.env.PATIENCE_MILLIS ?? 120_000);
+
+export const muster = async (...args) => (await promisify(execFile)(MUSTER, args)).stdout;
+
+export async function startCluster() {
+  const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
+  const path = `${folder}/cluster`;
+  const shape = ['--hubs', '3', '--units', '4', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
+  await muster('init', path, ...shape, '--base-port', `${await freePorts(16_900)}`);
+  const browser = await chromium.launch({
+    executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
+    args: ['--disable-gpu', '--disable-quic'],
+  });
+  await muster('up', path);
+  const hub = `${path}/hubs/h0`;
+  const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
+  let files = 0;
+
+  return {
+    path,
+    hub,
+    token,
+
+    async save(unit, ...records) {
+      const file = `${folder}/${files++}.jsonl`;
+      writeFileSync(file, records.map((record) => (typeof record === 'string' ? record : JSON.stringify(record))).join('\n'));
+      await muster('append', `${path}/units/${unit}`, file, '--wait', '2m');
+    },
+
+    signal(signal, ...hubs) {
+      for (const name of hubs) process.kill(parseInt(readFileSync(`${path}/hubs/${name}/pid`, 'utf8')), signal);
+    },
+
+    /** A page whose clock the test can stop and move. It closes with the test `t`. */
+    async open(t, link, options = {}) {
+      const page = await browser.newPage({ timezoneId: 'UTC', ...options });
+      const errors = [];
+      page.on('pageerror', (error) => errors.push(error));
+      t.after(async () => {
+        await page.close();
+        if (errors.length) throw errors[0];
+      });
+      page.setDefaultTimeout(PATIENCE_MILLIS);
+      await page.clock.install();
+      await page.goto(`${url}/#${new URLSearchParams(link)}`);
+      return page;
+    },
+
+    async stop() {
+      await browser.close();
+      await muster('down', path);
+      rmSync(folder, { recursive: true });
+    },
+  };
+}

@@ -1,0 +1,223 @@
+// The console in Chromium, on real hubs. Ages are tested by moving the page's clock.
+import assert from 'node:assert/strict';
+import { after, before, describe, test } from 'node:test';
+import { muster, startCluster } from './cluster.mjs';
+
+const PHONE = { viewport: { width: 360, height: 640 }, isMobile: true };
+const HOUR_MILLIS = 3_600_000;
+const set = (kind, key, value, more) => ({ kind, key, op: 'set', value, ...more });
+const numbered = (length, make) => Array.from({ length }, (_, index) => make(index));
+
+let cluster;
+const open = (t, link, options) => cluster.open(t, { token: cluster.token, ...link }, options);
+const shows = (page, selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+const textOf = (page, selector) => page.locator(selector).textContent();
+
+async function search(t, link, options) {
+  const page = await open(t, link, options);
+  await shows(page, '#search-label', /copy complete/i);
+  return page;
+}
+
+/** From here on no request gets an answer, and the page's time stands still. */
+async function freeze(page) {
+  await page.route('**/v1/**', () => {});
+  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + HOUR_MILLIS);
+}
+
+/** Alters what the hub says, for a state that real hubs are in only by chance. */
+const alter = (page, path, change) =>
+  page.route(`**/v1/${path}?*`, async (route) => {
+    try {
+      const json = await (await route.fetch()).json();
+      change(json);
+      await route.fulfill({ json });
+    } catch (problem) {
+      if (!page.isClosed()) await route.abort();
+    }
+  });
+
+before(async () => {
+  cluster = await startCluster();
+  await cluster.save('u0',
+    set('road', 'R12', { state: 'open' }),
+    set('bridge', 'B1', { state: 'open' }),
+    set('arabic', 'a', { note: 'الطريق R12 مغلق' }),
+    set('arabic', 'b', { note: 'R12 مغلق بسبب الفيضان' }),
+    set('arabic', 'c', { note: 'Road to حلب is closed' }),
+    set('note', '<i>k', { '<b>': '<img src=x>' }),
+    set('casualty', 'c1', { name: 'Amal', history: `${'long '.repeat(200)}END`, where: { lat: -1.5 } },
+      { blob: Buffer.alloc(34_000).toString('base64'), time: '2024-03-05T09:14:00Z' }),
+    '{"kind": "supply", "key": "water", "op": "add", "value": 9007199254740993}',
+    ...numbered(2950, (index) => set('shelter', `s${index}`, { beds: index })),
+    ...numbered(1200, (index) => ({ kind: 'radio', key: 'net', op: 'log', value: `call ${2 * index}`, time: 1.7e12 + 2000 * index })));
+  await cluster.save('u1',
+    set('bridge', 'B1', { state: 'down' }),
+    { kind: 'radio', key: 'net', op: 'log', value: 'call 2397', time: 1.7e12 + 2_397_000 });
+});
+after(() => cluster.stop());
+
+describe('with all hubs up', { concurrency: 3 }, () => {
+  test('a result follows the road as it closes, and every search is fresh', async (t) => {
+    const page = await search(t, { kind: 'road', key: 'R12' });
+    await shows(page, '#results', 'open');
+    const asked = page.waitForRequest(/v1\/query/);
+    await cluster.save('u0', set('road', 'R12', { state: 'closed' }));
+    await shows(page, '#results', 'closed');
+    assert.match((await asked).url(), /fresh_ms=/);
+    assert.doesNotMatch(await textOf(page, '#results'), /open/);
+  });
+
+  test('a page that wakes from sleep calls nothing complete', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await freeze(page);
+    await shows(page, '#search-label', /OUT OF DATE: read 6\d min ago/);
+    assert.doesNotMatch(await page.locator('body').innerText(), /copy complete/i);
+    await page.clock.fastForward(2 * HOUR_MILLIS);
+    await shows(page, '#search-label', 'read 3 h ago');
+    await shows(page, '#units tr:has-text("u0")', '3 h ago');
+  });
+
+  test('a result that cannot be read again expires, though the hub is complete', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.route('**/v1/query?*', () => {});
+    await page.clock.fastForward(9000);
+    await shows(page, 'main:has(#headline:text("Copy complete")) #search-label', 'OUT OF DATE');
+    await page.unrouteAll();
+    await page.clock.fastForward(30_000);
+    await shows(page, '#search-label', 'Copy complete');
+  });
+
+  test('a list is only as complete as its weakest page', async (t) => {
+    const page = await search(t, { kind: 'shelter' });
+    await alter(page, 'query', (reading) => reading.cursor || Object.assign(reading, { status: 'provisional', reasons: ['The last page.'] }));
+    await shows(page, '#look-up:has(#search-reasons:has-text("The last page."))', 'PROVISIONAL');
+  });
+
+  test('a long list comes whole, and on a phone both labels stay in view', async (t) => {
+    const page = await search(t, { kind: 'shelter' }, PHONE);
+    assert.equal(await page.locator('#results > li').count(), 2950);
+    await page.locator('#results > li').last().evaluate((row) => row.scrollIntoView({ block: 'center' }));
+    for (const label of ['#search-label', '#badge']) {
+      const onTop = await page.locator(label).evaluate((shown) => {
+        const { x, y, width, height } = shown.getBoundingClientRect();
+        return document.elementFromPoint(x + width / 2, y + height / 2) === shown;
+      });
+      assert.ok(onTop, label);
+    }
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
+  });
+
+  test('words stand in reading order, in Arabic with Latin in it and the other way round', async (t) => {
+    const page = await search(t, { kind: 'arabic' });
+    const leftToRight = (sentence) => page.getByText(sentence).evaluate((shown, text) => {
+      const left = (word) => {
+        const range = new Range();
+        range.setStart(shown.firstChild, shown.textContent.indexOf(word));
+        range.setEnd(shown.firstChild, shown.textContent.indexOf(word) + word.length);
+        return range.getBoundingClientRect().left;
+      };
+      return text.split(' ').sort((a, b) => left(a) - left(b));
+    }, sentence);
+    for (const arabic of ['الطريق R12 مغلق', 'R12 مغلق بسبب الفيضان']) {
+      assert.deepEqual(await leftToRight(arabic), arabic.split(' ').reverse());
+    }
+    assert.deepEqual(await leftToRight('Road to حلب is closed'), 'Road to حلب is closed'.split(' '));
+  });
+
+  test('markup stays text, sums stay exact, and a contested key shows both reports', async (t) => {
+    const page = await search(t, { kind: 'note' });
+    assert.match(await textOf(page, '#results'), /<i>k<b><img src=x>/);
+    assert.equal(await page.locator('#results :is(i, img)').count(), 0);
+    for (const [kind, expected] of [['supply', '9007199254740993'], ['bridge', /CONTESTED.*down.*u1.*open.*u0/]]) {
+      await page.fill('#kind', kind);
+      await page.press('#kind', 'Enter');
+      await shows(page, '#results', expected);
+    }
+  });
+
+  test('a value is fields with a date and its attachment, and a fold stays open over a refresh', async (t) => {
+    const page = await search(t, { kind: 'casualty' });
+    assert.deepEqual(await page.locator('#results dt').allTextContents(), ['history', 'name', 'where', 'lat']);
+    const folded = await textOf(page, '#results');
+    assert.match(folded, /5 Mar 2024, 09:14 UTC \([\d,]+ days ago\) · attachment, 34.0 kB/);
+    assert.doesNotMatch(folded, /END|[{"]/);
+    await page.press('#results summary', 'Enter');
+    await shows(page, '#results', 'END');
+    await cluster.save('u1', set('casualty', 'c0', { name: 'Basma' }));
+    await shows(page, '#results', /Basma.*END/);
+  });
+
+  test('a log over several pages and units is one row, newest first', async (t) => {
+    const page = await search(t, { kind: 'radio' });
+    assert.equal(await page.locator('#results > li').count(), 1);
+    assert.deepEqual((await page.locator('.report > bdi').allTextContents()).slice(0, 3), ['call 2398', 'call 2397', 'call 2396']);
+    await page.getByText('1,181 older').click();
+    await shows(page, '.report:last-child', /^call 0from/);
+  });
+
+  test('a link works after signing in, and a wrong token is explained', async (t) => {
+    const page = await cluster.open(t, { kind: 'bridge', key: 'B1' });
+    await page.fill('#token', 'wrong');
+    await page.press('#token', 'Enter');
+    await shows(page, '#sign-in-why', 'Ask whoever runs this hub for a new one');
+    await page.fill('#token', cluster.token);
+    await page.press('#token', 'Enter');
+    await shows(page, '#results', 'CONTESTED');
+  });
+
+  test('the roll call names units, and can be searched by keyboard', async (t) => {
+    const page = await open(t, {});
+    await shows(page, '#units', 'u3');
+    await page.focus('#sample-unit');
+    for (let stop = 0; stop < 3; stop++) await page.keyboard.press('Shift+Tab');
+    await page.keyboard.type('U1');
+    assert.match((await page.locator('#units tr').allTextContents()).join('|'), /^u1[^|]*ago[^|]*$/);
+  });
+
+  test('a complete proof downloads, and verifies', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);
+    assert.equal(download.suggestedFilename(), 'muster.proof');
+    await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`);
+  });
+
+  test('sampling shows its verdict and each stripe', async (t) => {
+    const page = await open(t, { sample: 'u1' });
+    await shows(page, '#sample-verdict', /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
+    await shows(page, '#stripes', 'Available u1, records 0');
+  });
+});
+
+test('a hub that is cut off, and then dies', async (t) => {
+  const page = await search(t, { kind: 'bridge' });
+  cluster.signal('SIGKILL', 'h1', 'h2');
+
+  await t.test('turns the result provisional', async () => {
+    await shows(page, '#headline', 'Provisional');
+    await shows(page, '#search-label', 'PROVISIONAL');
+    await shows(page, '#results', 'CONTESTED');
+  });
+
+  await t.test('warns before it gives a proof', async () => {
+    const names = [];
+    page.on('download', (download) => names.push(download.suggestedFilename()));
+    await page.click('#download');
+    await shows(page, '#download-note', 'PROVISIONAL');
+    const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download-anyway')]);
+    assert.deepEqual(names, ['muster-provisional.proof']);
+    await assert.rejects(muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), { code: 3 });
+  });
+
+  await t.test('still lists a unit that has never written as silent', async () => {
+    await shows(page, '#legend', /\d silent4 unaccounted/);
+    await shows(page, '#units tr', /u3.*silent, unaccounted/);
+  });
+
+  await t.test('marks the result out of date once it is dead', async () => {
+    cluster.signal('SIGKILL', 'h0');
+    await shows(page, '#headline', 'No answer from this hub');
+    await shows(page, '#search-label', 'OUT OF DATE');
+    await shows(page, '#search-reasons', 'This hub is not answering. Check your connection, or open another hub.');
+  });
+});
