@@ -18,7 +18,7 @@ final class BuildPace {
   private int next;
   private volatile long costNanos;
   private long unrestedBuilds;
-  private long restedAtNanos = System.nanoTime();
+  private long restedAtNanos = Long.MIN_VALUE;
 
   /**
    * Goes by the quickest recent build: a slow one was cold code or a pause, not the proof's cost.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param size its frontier must hold this many records of {@code unit}
  * @param challenge its witnesses must follow this nonce
  */
-record Need(Moment since, long unit, long size, @Nullable Hash challenge) {
+public record Need(Moment since, long unit, long size, @Nullable Hash challenge) {
   boolean heldIn(Holdings holdings) {
     int ordinal = holdings.ordinalOf(unit);
     return ordinal >= 0 && holdings.sizeAt(ordinal) >= size;

@@ -10,9 +10,9 @@ import muster.protocol.prove.Claim;
  *
  * @param era the {@link Published#era} that it was built in
  */
-record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) {
+public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) {
   /** Why the proof is of this frontier. */
-  enum Choice {
+  public enum Choice {
     /** It was the hub's newest. */
     NEWEST,
     /** A caller named it. */

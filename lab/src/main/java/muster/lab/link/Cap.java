@@ -1,11 +1,11 @@
 package muster.lab.link;
 
 /** One direction of a node's link. All its connections take turns on it. Thread-safe. */
-final class Cap {
+public final class Cap {
   private volatile double mbit = Double.POSITIVE_INFINITY;
   private long freeAtNanos = Long.MIN_VALUE;
 
-  void set(double newMbit) {
+  public void set(double newMbit) {
     mbit = newMbit;
   }
 
@@ -13,12 +13,12 @@ final class Cap {
     return mbit / 8000;
   }
 
-  synchronized boolean isBookedPast(long nanos) {
+  public synchronized boolean isBookedPast(long nanos) {
     return freeAtNanos > nanos;
   }
 
   /** Books the next free turn, and returns the time at which its last byte has passed. */
-  long book(long nowNanos, long bytes) {
+  public long book(long nowNanos, long bytes) {
     double bytesPerNano = bytesPerNano();
     if (Double.isInfinite(bytesPerNano)) {
       return nowNanos;

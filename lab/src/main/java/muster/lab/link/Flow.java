@@ -9,9 +9,9 @@ import muster.lab.scenario.Link;
  * travel for the sender's delay, and arrive in order, so a lost packet holds up all behind it until
  * it has been sent again. The sender does not slow down on loss, as BBR does not.
  */
-final class Flow {
+public final class Flow {
   /** No time is due: the flow is idle, or its route is closed. */
-  static final long NEVER = Long.MAX_VALUE;
+  public static final long NEVER = Long.MAX_VALUE;
 
   /** A 1,500-byte packet, less the IP and TCP headers with timestamps. */
   private static final int PACKET_PAYLOAD_BYTES = 1448;
@@ -52,13 +52,13 @@ final class Flow {
   private long flyingBytes;
   private long bookedUntilNanos = Long.MIN_VALUE / 2;
 
-  Flow(Route route, RandomGenerator random) {
+  public Flow(Route route, RandomGenerator random) {
     this.route = route;
     this.random = random;
   }
 
   /** The bytes on the wire, headers included, for this many bytes sent at once. */
-  static long wireBytes(int bytes) {
+  public static long wireBytes(int bytes) {
     return bytes + (long) packets(bytes) * PACKET_HEADER_BYTES;
   }
 
@@ -66,7 +66,7 @@ final class Flow {
     return Math.ceilDiv(bytes, PACKET_PAYLOAD_BYTES);
   }
 
-  void use(Route newRoute) {
+  public void use(Route newRoute) {
     route = newRoute;
   }
 
@@ -79,16 +79,16 @@ final class Flow {
     return waitingBytes == 0 && flyingBytes == 0 && route.perfect();
   }
 
-  long waitingBytes() {
+  public long waitingBytes() {
     return waitingBytes;
   }
 
-  void offer(int bytes) {
+  public void offer(int bytes) {
     waitingBytes += bytes;
   }
 
   /** Sends what the caps and the window allow, and returns how many bytes that was. */
-  int depart(long nowNanos) {
+  public int depart(long nowNanos) {
     int departed = 0;
     while (maySend() && bookedUntilNanos < nowNanos + BOOK_AHEAD_NANOS) {
       long turnPackets = (long) (route.bytesPerNano() * TURN_NANOS / PACKET_PAYLOAD_BYTES);
@@ -158,7 +158,7 @@ final class Flow {
   }
 
   /** Returns how many more bytes have arrived by now. */
-  int arrive(long nowNanos) {
+  public int arrive(long nowNanos) {
     int arrived = 0;
     while (route.open() && !flights.isEmpty() && flights.getFirst().arrivesNanos <= nowNanos) {
       arrived += flights.removeFirst().bytes;
@@ -168,7 +168,7 @@ final class Flow {
   }
 
   /** When {@link #depart} or {@link #arrive} next has something to do. */
-  long dueNanos() {
+  public long dueNanos() {
     long departsNanos = maySend() ? bookedUntilNanos - BOOK_AHEAD_NANOS / 2 : NEVER;
     long arrivesNanos =
         route.open() && !flights.isEmpty() ? flights.getFirst().arrivesNanos : NEVER;

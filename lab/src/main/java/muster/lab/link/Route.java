@@ -9,7 +9,7 @@ import muster.lab.scenario.Link;
  * @param open false while nothing gets through
  * @param sender gives the delay, the jitter and the loss
  */
-record Route(boolean open, Link sender, long roundTripNanos, List<Cap> caps) {
+public record Route(boolean open, Link sender, long roundTripNanos, List<Cap> caps) {
   double bytesPerNano() {
     double slowest = Double.POSITIVE_INFINITY;
     for (Cap cap : caps) {

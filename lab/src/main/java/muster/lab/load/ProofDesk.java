@@ -1,7 +1,6 @@
 package muster.lab.load;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -15,9 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
-import muster.lab.history.Mark;
 import muster.lab.history.Observation.Proved;
-import muster.lab.history.Observation.Tip;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -25,9 +22,6 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
-import muster.proof.log.Entry;
-import muster.proof.log.Frontier;
-import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,35 +99,16 @@ final class ProofDesk implements AutoCloseable {
       ProofFile file = new ProofFile(Proof.fromBytes(bytes), List.of(read));
       Verdict.Valid verdict = valid(checker.check(file, challenge));
       int micros = (int) ((System.nanoTime() - startNanos) / 1_000);
-      Proved proved = describe(verdict.frontier(), bytes.length, micros);
+      Proved proved =
+          script.describe(
+              recorder.nowMillis(),
+              nextId.getAndIncrement(),
+              verdict.frontier(),
+              bytes.length,
+              micros);
       recorder.add(proved);
       return new Checked(proved.id(), file, verdict);
     });
-  }
-
-  private Proved describe(Frontier frontier, int proofBytes, int checkMicros) {
-    List<Long> unitIds = script.cluster().unitIds();
-    int[] sizes = new int[unitIds.size()];
-    List<Tip> named = new ArrayList<>();
-    for (int unit = 0; unit < sizes.length; unit++) {
-      List<Entry> entries = frontier.entriesOf(unitIds.get(unit));
-      if (entries.size() == 1 && !script.mayFork().contains(unit)) {
-        sizes[unit] = (int) entries.getFirst().size();
-        continue;
-      }
-      for (Entry entry : entries) {
-        named.add(new Tip(unit, (int) entry.size(), Mark.of(entry.root())));
-      }
-    }
-    return new Proved(
-        recorder.nowMillis(),
-        nextId.getAndIncrement(),
-        frontier.entriesOf(UnitId.ROSTER),
-        sizes,
-        named,
-        Mark.of(frontier.root()),
-        proofBytes,
-        checkMicros);
   }
 
   static Verdict.Valid valid(Verdict verdict) {

@@ -11,14 +11,14 @@ import muster.lab.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
 /** The reads of a scenario that fall to one machine's hubs. */
-final class ReadPlan {
+public final class ReadPlan {
   /**
    * One read.
    *
    * @param otherHub for a compare: a second hub on this machine, or the same if there is no other
    * @param ageMillis for a compare: how long before it is due its frontier is proved
    */
-  record Planned(
+  public record Planned(
       Read.Purpose purpose,
       int hub,
       Read.Subject subject,
@@ -26,7 +26,7 @@ final class ReadPlan {
       int otherHub,
       long ageMillis) {
 
-    long startMillis() {
+    public long startMillis() {
       return Math.max(0, dueMillis - ageMillis);
     }
   }
@@ -42,7 +42,7 @@ final class ReadPlan {
   }
 
   /** In the order in which they start. When and where each falls does not depend on the machine. */
-  static List<Planned> of(Scenario scenario, Workload workload, List<Integer> localHubs) {
+  public static List<Planned> of(Scenario scenario, Workload workload, List<Integer> localHubs) {
     ReadPlan plan = new ReadPlan(scenario, workload, localHubs);
     List<Planned> reads = new ArrayList<>();
     for (int stream = 0; stream < scenario.reads().size(); stream++) {

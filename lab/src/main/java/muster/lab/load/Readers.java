@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
-import muster.lab.history.Conditions;
 import muster.lab.history.Read;
 import muster.lab.load.HubReader.Attempt;
 import muster.lab.load.ProofDesk.Checked;
@@ -19,12 +18,12 @@ import muster.proof.log.Frontier;
 import muster.proof.merge.Report;
 
 /** Makes each planned read when it is due, on a thread of its own, however slow the last one is. */
-final class Readers {
+public final class Readers {
   /** After this long without a proof, a cover read counts as infinite. */
-  private static final long COVER_LIMIT_MILLIS = 30_000;
+  public static final long COVER_LIMIT_MILLIS = 30_000;
 
-  private static final long LONGEST_WAIT_MILLIS = 10_000;
-  private static final long RETRY_MILLIS = 20;
+  public static final long LONGEST_WAIT_MILLIS = 10_000;
+  public static final long RETRY_MILLIS = 20;
   private static final int MAX_READS_UNDER_WAY = 8_192;
   private static final int AUTHOR_RECORDS = 100;
 
@@ -46,7 +45,7 @@ final class Readers {
   void play(List<Planned> plan) throws InterruptedException {
     for (Planned read : plan) {
       clock.sleepUntil(read.startMillis());
-      if (isPointless(read)) {
+      if (script.isPointless(read)) {
         notSent(read, new Read.Skipped());
       } else if (crew.size() >= MAX_READS_UNDER_WAY + script.scenario().units()) {
         notSent(
@@ -55,14 +54,6 @@ final class Readers {
         crew.start(() -> make(read));
       }
     }
-  }
-
-  /** It would be set aside whatever came back. Reads at cut-off and lying hubs do get made. */
-  private boolean isPointless(Planned read) {
-    Conditions conditions = script.conditions();
-    return conditions.hubs().get(read.hub()).down().around(read.dueMillis()) != null
-        || (read.subject() instanceof Read.Covering(int unit, int _)
-            && conditions.units().get(unit).unserved().around(read.dueMillis()) != null);
   }
 
   private void notSent(Planned read, Read.Reply reply) {
@@ -83,7 +74,7 @@ final class Readers {
   private void cover(Planned read, Read.Covering record) throws InterruptedException {
     HubReader hub = hub(read.hub());
     long byMillis = Math.min(read.dueMillis() + COVER_LIMIT_MILLIS, script.scenario().endMillis());
-    boolean placed = isAtItsSerial(record.unit(), read.dueMillis());
+    boolean placed = script.isAtItsSerial(record.unit(), read.dueMillis());
     while (true) {
       long waitMillis = Math.clamp(byMillis - clock.nowMillis(), 1, LONGEST_WAIT_MILLIS);
       ReadOptions fresh = ReadOptions.RECENT.withFresh(Duration.ofMillis(waitMillis));
@@ -100,12 +91,6 @@ final class Readers {
       }
       Thread.sleep(RETRY_MILLIS);
     }
-  }
-
-  /** Until a unit restarts or fills its disk, each record's position is its serial. */
-  private boolean isAtItsSerial(int unit, long dueMillis) {
-    return script.timeline().at(dueMillis).unit(unit).starts() == 0
-        && !script.conditions().units().get(unit).diskFull().touches(0, dueMillis);
   }
 
   /** Whether any branch of the frontier ends with this record or a later one. */

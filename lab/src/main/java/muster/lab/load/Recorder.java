@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes observations from any thread without blocking, and syncs them to the history each second.
  */
-final class Recorder {
+final class Recorder implements Notebook {
   private static final long SYNC_EVERY_MILLIS = 1_000;
 
   /** Holds about a second's worth, since it is emptied that often. */
@@ -28,13 +28,14 @@ final class Recorder {
     clock = started;
   }
 
-  /** The time of the run, or -1 until it starts. */
-  long nowMillis() {
+  @Override
+  public long nowMillis() {
     RunClock known = clock;
     return known == null ? -1 : Math.max(-1, known.nowMillis());
   }
 
-  void add(Observation observation) {
+  @Override
+  public void add(Observation observation) {
     waiting.add(observation);
     if (observation instanceof Observation.Began) {
       // Without it, a power cut would leave hubs with records that the ledger cannot place.

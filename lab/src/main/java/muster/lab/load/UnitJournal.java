@@ -10,10 +10,10 @@ import muster.proof.log.RecordId;
 import muster.protocol.unit.Progress;
 
 /** Notes what one unit does from one start to the next, as briefly as the checker allows. */
-final class UnitJournal {
+public final class UnitJournal {
   private final int unit;
   private final Script script;
-  private final Recorder recorder;
+  private final Notebook notebook;
   private boolean open;
   private int nextSerial = -1;
   private long nextPosition = -1;
@@ -21,16 +21,16 @@ final class UnitJournal {
   private long accepted;
   private long saved;
 
-  UnitJournal(int unit, Script script, Recorder recorder) {
+  public UnitJournal(int unit, Script script, Notebook notebook) {
     this.unit = unit;
     this.script = script;
-    this.recorder = recorder;
+    this.notebook = notebook;
   }
 
-  synchronized void opened(Entry log, Progress progress, boolean restored) {
-    recorder.add(
+  public synchronized void opened(Entry log, Progress progress, boolean restored) {
+    notebook.add(
         new Observation.Opened(
-            recorder.nowMillis(), unit, (int) log.size(), Mark.of(log.root()), restored));
+            notebook.nowMillis(), unit, (int) log.size(), Mark.of(log.root()), restored));
     open = true;
     queued = log.size();
     // An outbox calls its preload saved, though too few hubs may have been given it.
@@ -38,35 +38,35 @@ final class UnitJournal {
     progressed(progress);
   }
 
-  synchronized void made(int serial, RecordId id, long atMillis) {
+  public synchronized void made(int serial, RecordId id, long atMillis) {
     int position = (int) id.position();
     if (serial != nextSerial || position != nextPosition) {
       endRun();
-      recorder.add(new Observation.Began(atMillis, unit, serial, position, Mark.of(id.root())));
+      notebook.add(new Observation.Began(atMillis, unit, serial, position, Mark.of(id.root())));
     }
     nextSerial = serial + 1;
     nextPosition = position + 1L;
     if (Sampling.isTimed(position)) {
-      recorder.add(new Reached(atMillis, unit, Stage.MADE, position + 1, Mark.NONE));
+      notebook.add(new Reached(atMillis, unit, Stage.MADE, position + 1, Mark.NONE));
     }
   }
 
-  synchronized void progressed(Progress progress) {
+  public synchronized void progressed(Progress progress) {
     if (!open) {
       return;
     }
-    long now = recorder.nowMillis();
+    long now = notebook.nowMillis();
     if (Sampling.anyTimed(queued, progress.queued())) {
-      recorder.add(new Reached(now, unit, Stage.QUEUED, (int) progress.queued(), Mark.NONE));
+      notebook.add(new Reached(now, unit, Stage.QUEUED, (int) progress.queued(), Mark.NONE));
     }
     if (Sampling.anyTimed(accepted, progress.accepted())
         || (progress.accepted() > accepted
             && script.conditions().partitions().around(now) != null)) {
-      recorder.add(new Reached(now, unit, Stage.ACCEPTED, (int) progress.accepted(), Mark.NONE));
+      notebook.add(new Reached(now, unit, Stage.ACCEPTED, (int) progress.accepted(), Mark.NONE));
     }
     if (progress.saved() > saved) {
       long mark = script.mayFork().contains(unit) ? Mark.of(progress.savedRoot()) : Mark.NONE;
-      recorder.add(new Reached(now, unit, Stage.SAVED, (int) progress.saved(), mark));
+      notebook.add(new Reached(now, unit, Stage.SAVED, (int) progress.saved(), mark));
     }
     queued = Math.max(queued, progress.queued());
     accepted = Math.max(accepted, progress.accepted());
@@ -74,19 +74,19 @@ final class UnitJournal {
   }
 
   /** Whether the history shows a log of this size as saved. */
-  synchronized boolean isSaved(long size) {
+  public synchronized boolean isSaved(long size) {
     return saved >= size;
   }
 
   /** Whatever the unit says after this is not recorded. */
-  synchronized void close() {
+  public synchronized void close() {
     endRun();
     open = false;
   }
 
   private void endRun() {
     if (nextSerial >= 0) {
-      recorder.add(new Observation.Ended(recorder.nowMillis(), unit, nextSerial));
+      notebook.add(new Observation.Ended(notebook.nowMillis(), unit, nextSerial));
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -99,6 +100,23 @@ public final class Workload implements RecordSource {
   /** The size of the unit's log after this many steps of the preload. */
   public long preloaded(int steps, int unit) {
     return preloaded[steps][unit];
+  }
+
+  /** By hub and unit, how many records the hub holds once every step of the preload is done. */
+  public long[][] heldAfterPreload() {
+    long[][] held = new long[scenario.hubs()][scenario.units()];
+    for (int step = 0; step < scenario.preloads().size(); step++) {
+      Scenario.Preload preload = scenario.preloads().get(step);
+      long[] shared = new long[scenario.units()];
+      for (int hub : preload.hubs()) {
+        Arrays.setAll(shared, unit -> Math.max(shared[unit], held[hub][unit]));
+      }
+      for (int unit : preload.units()) {
+        shared[unit] = preloaded(step + 1, unit);
+      }
+      preload.hubs().forEach(hub -> held[hub] = shared);
+    }
+    return held;
   }
 
   /** The serial of the unit's first record after the preload. */

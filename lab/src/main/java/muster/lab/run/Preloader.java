@@ -65,25 +65,8 @@ final class Preloader {
     }
   }
 
-  /** By hub and unit, how many records the hub holds once every step is done. */
-  static long[][] held(Scenario scenario, Workload workload) {
-    long[][] held = new long[scenario.hubs()][scenario.units()];
-    for (int step = 0; step < scenario.preloads().size(); step++) {
-      Scenario.Preload preload = scenario.preloads().get(step);
-      long[] shared = new long[scenario.units()];
-      for (int hub : preload.hubs()) {
-        Arrays.setAll(shared, unit -> Math.max(shared[unit], held[hub][unit]));
-      }
-      for (int unit : preload.units()) {
-        shared[unit] = workload.preloaded(step + 1, unit);
-      }
-      preload.hubs().forEach(hub -> held[hub] = shared);
-    }
-    return held;
-  }
-
   private void write() throws IOException {
-    long[][] held = held(scenario, workload);
+    long[][] held = workload.heldAfterPreload();
     Map<Integer, Store> stores = new HashMap<>();
     try {
       for (int hub : plan.localHubs()) {

@@ -5,9 +5,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For a simulation, where signer and verifiers share a thread: a signature that this thread has
- * just made is known to be good for that very key and message. Anything else is verified as usual,
- * so no verdict changes. Hubs, units and the checker never use it.
+ * For a simulation, where signer and verifiers share a process: a signature that has just been made
+ * is known to be good for that very key and message. Anything else is verified as usual, so no
+ * verdict changes. Hubs, units and the checker never use it.
  */
 public final class SignatureMemo {
   private static final int SLOTS = 1 << 15;
@@ -25,30 +25,65 @@ public final class SignatureMemo {
     }
   }
 
-  private final @Nullable Made[] slots = new Made[SLOTS];
+  /** Is told of the work that is asked for, whether or not the memo spares it. */
+  public interface Observer {
+    default void signing() {}
 
-  private SignatureMemo() {}
+    default void checking(Signature signature) {}
+  }
+
+  /** Threads share it with no lock: entries are immutable, and a race can only forget one. */
+  private final @Nullable Made[] slots;
+
+  private final Observer observer;
+
+  /** Remembers up to about this many signatures. */
+  public SignatureMemo(int slots) {
+    this(new Made[Integer.highestOneBit(slots)], new Observer() {});
+  }
+
+  private SignatureMemo(@Nullable Made[] slots, Observer observer) {
+    this.slots = slots;
+    this.observer = observer;
+  }
+
+  /** The same memory, with another observer. */
+  public SignatureMemo observedBy(Observer other) {
+    return new SignatureMemo(slots, other);
+  }
+
+  /** Does some work with this memo. */
+  public void run(Runnable work) {
+    ScopedValue.where(CURRENT, this).run(work);
+  }
 
   /** Does some work, with a memo that lasts as long as it does. */
   public static <T> T during(Supplier<T> work) {
-    return ScopedValue.where(CURRENT, new SignatureMemo()).call(work::get);
+    return ScopedValue.where(CURRENT, new SignatureMemo(SLOTS)).call(work::get);
   }
 
   static void note(SigningKey key, byte[] message, Signature signature) {
     if (CURRENT.isBound()) {
-      CURRENT.get().slots[slotOf(signature)] = new Made(key.verifyingKey(), message, signature);
+      SignatureMemo memo = CURRENT.get();
+      memo.observer.signing();
+      memo.slots[memo.slotOf(signature)] = new Made(key.verifyingKey(), message, signature);
     }
   }
 
   static boolean knows(VerifyingKey key, byte[] message, Signature signature) {
-    Made made = CURRENT.isBound() ? CURRENT.get().slots[slotOf(signature)] : null;
+    if (!CURRENT.isBound()) {
+      return false;
+    }
+    SignatureMemo memo = CURRENT.get();
+    memo.observer.checking(signature);
+    Made made = memo.slots[memo.slotOf(signature)];
     return made != null
         && made.signature.equals(signature)
         && made.key.equals(key)
         && Arrays.equals(made.message, message);
   }
 
-  private static int slotOf(Signature signature) {
-    return signature.hashCode() & (SLOTS - 1);
+  private int slotOf(Signature signature) {
+    return signature.hashCode() & (slots.length - 1);
   }
 }

@@ -45,8 +45,10 @@ public final class VerifyingKey {
 
   public boolean verifies(byte[] message, Signature signature) {
     Signature.Passed passed = signature.passed;
-    if ((passed != null && passed.key().equals(this) && Arrays.equals(passed.message(), message))
-        || SignatureMemo.knows(this, message, signature)) {
+    if (SignatureMemo.knows(this, message, signature)
+        || (passed != null
+            && passed.key().equals(this)
+            && Arrays.equals(passed.message(), message))) {
       return true;
     }
     boolean valid = verifier().verifies(message, signature.bytes);

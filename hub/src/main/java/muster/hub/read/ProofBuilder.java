@@ -1,0 +1,205 @@
+package muster.hub.read;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Proof;
+import muster.protocol.Moment;
+import muster.protocol.prove.Claim;
+import muster.protocol.prove.Prover;
+import muster.protocol.view.HubView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a proof is built, and for whom. It has no thread and reads no clock but the one it
+ * is given, so the simulator runs it too. One thread publishes, one takes turns, and any may ask.
+ */
+public final class ProofBuilder {
+  /** Views come a thousand times a second, and most change nothing for those who wait. */
+  private static final long REST_NANOS = 2_000_000;
+
+  private static final long QUIET_MILLIS = 2 * BuildPace.MAX_MILLIS;
+
+  private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
+
+  private final Supplier<Moment> clock;
+  private final Runnable bell;
+  private final Consumer<Proof> built;
+  private final BuildPace pace = new BuildPace();
+  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private final AtomicReference<@Nullable CompletableFuture<SharedProof>> order =
+      new AtomicReference<>();
+  private volatile @Nullable Published published;
+  private volatile @Nullable SharedProof latest;
+
+  /** Unlike {@link #latest}, it may have been for one reader's challenge. */
+  private @Nullable SharedProof lastBuilt;
+
+  /**
+   * @param bell asks for a {@link #turn}, once the last one's rest is over
+   * @param built is told of each proof, as the last step of its build
+   */
+  public ProofBuilder(Supplier<Moment> clock, Runnable bell, Consumer<Proof> built) {
+    this.clock = clock;
+    this.bell = bell;
+    this.built = built;
+  }
+
+  /** Called from one thread. Never blocks. */
+  public void publish(HubView view) {
+    Published before = published;
+    published = before == null ? new Published(view, 0) : before.then(view);
+    if (!waiters.isEmpty()) {
+      bell.run();
+    }
+  }
+
+  /** Null until the first view. No other method may be used before that. */
+  @Nullable Published published() {
+    return published;
+  }
+
+  /** How long ordinary reads share one proof. */
+  long intervalMillis() {
+    return pace.intervalMillis();
+  }
+
+  /** The last proof if it {@link #isNew}, and otherwise the next. */
+  public CompletableFuture<SharedProof> newest() {
+    SharedProof last = latestIfNew();
+    if (last != null) {
+      return CompletableFuture.completedFuture(last);
+    }
+    CompletableFuture<SharedProof> next =
+        Objects.requireNonNull(order.updateAndGet(o -> o == null ? new CompletableFuture<>() : o));
+    bell.run();
+    return next;
+  }
+
+  /** The first proof that meets the need. A reader who gives up must cancel it. */
+  public CompletableFuture<SharedProof> meeting(Need need) {
+    Waiter waiter = new Waiter(need, new CompletableFuture<>());
+    waiters.add(waiter);
+    var _ = waiter.proof.whenComplete((_, _) -> waiters.remove(waiter));
+    bell.run();
+    return waiter.proof;
+  }
+
+  /** Whether the proof has been withdrawn, or was complete and no longer is. */
+  boolean isSpent(SharedProof proof, Moment now) {
+    Published state = Objects.requireNonNull(published);
+    return proof.era() != state.era()
+        || (proof.claim().asOf() != null
+            && !proof.claim().completeAt(now, Long.MAX_VALUE, state.view()));
+  }
+
+  /** Whether another proof is not yet worth its cost, unless this one {@link #isSpent}. */
+  boolean isNew(SharedProof proof, Moment now) {
+    long ageMillis = now.millisSince(proof.builtAt());
+    return ageMillis < pace.intervalMillis()
+        || (proof.claim().asOf() != null
+            && ageMillis < BuildPace.MAX_MILLIS
+            && proof.claim().mark() == Objects.requireNonNull(published).view().holdings().mark());
+  }
+
+  private @Nullable SharedProof latestIfNew() {
+    SharedProof last = latest;
+    Moment now = clock.get();
+    return last != null && !isSpent(last, now) && isNew(last, now) ? last : null;
+  }
+
+  /** Builds what readers wait for, if it can. Returns how many nanoseconds to rest afterwards. */
+  public long turn() {
+    // Taken before the view, so that the proof is no older than any read that waits for it.
+    CompletableFuture<SharedProof> ordered = order.getAndSet(null);
+    try {
+      serveWaiters();
+      if (ordered != null) {
+        SharedProof last = latestIfNew();
+        ordered.complete(last != null ? last : build(null));
+      }
+    } catch (RuntimeException e) {
+      waiters.forEach(waiter -> waiter.proof.completeExceptionally(e));
+      if (ordered != null) {
+        ordered.completeExceptionally(e);
+      }
+    }
+    return Math.max(REST_NANOS, pace.takeRestNanos(clock.get().monotonicNanos()));
+  }
+
+  private void serveWaiters() {
+    Published state = published;
+    if (state == null) {
+      return;
+    }
+    HubView view = state.view();
+    Waiter first = waiters.peek();
+    if (first != null) {
+      Prover.prepare(view, first.need.since());
+    }
+    Need easiest = null;
+    for (Waiter waiter : waiters) {
+      Need need = waiter.need;
+      if (waiter.proof.isDone() || !need.heldIn(view.holdings())) {
+        continue;
+      }
+      if (need.challenge() != null) {
+        if (Prover.seemsToAnswer(view, need.challenge())) {
+          offer(waiter, build(need.challenge()));
+        }
+      } else if (easiest == null
+          || need.since().monotonicNanos() - easiest.since().monotonicNanos() < 0) {
+        easiest = need;
+      }
+    }
+    // A view that is not current for the earliest moment is current for no later one.
+    if (easiest != null && Prover.seemsCurrentSince(view, easiest.since())) {
+      SharedProof proof = build(null);
+      for (Waiter waiter : waiters) {
+        if (waiter.need.challenge() == null) {
+          offer(waiter, proof);
+        }
+      }
+    }
+  }
+
+  private static void offer(Waiter waiter, SharedProof proof) {
+    if (waiter.need.metBy(proof)) {
+      waiter.proof.complete(proof);
+    }
+  }
+
+  private SharedProof build(@Nullable Hash challenge) {
+    Published state = Objects.requireNonNull(published);
+    HubView view = state.view();
+    Moment start = clock.get();
+    long maxAgeMillis = view.roster().maxAgeMillis();
+    Claim claim =
+        challenge == null
+            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
+            : Prover.prove(view, start, maxAgeMillis, challenge);
+    SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
+    built.accept(claim.proof());
+    pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
+    lastBuilt = proof;
+    if (challenge == null) {
+      latest = proof;
+    }
+    return proof;
+  }
+
+  /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
+  private long[] floor(HubView view, Moment now) {
+    SharedProof last = lastBuilt;
+    List<Need> needs = waiters.stream().map(Waiter::need).toList();
+    return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)
+        ? view.holdings().sizes()
+        : Floor.of(view, now, last.frontier(), needs);
+  }
+}
