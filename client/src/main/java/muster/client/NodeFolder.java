@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
+import muster.client.disk.BoundedFile;
 import muster.client.disk.Disk;
 import muster.client.disk.FolderDisk;
 import muster.proof.codec.MalformedException;
@@ -58,6 +59,16 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
     return enrol(path, key, cluster, rosterRun);
   }
 
+  /**
+   * Durably writes another node's folder, whose roster is a hard link to this one's. A node only
+   * ever replaces that file whole, so neither changes the other's.
+   */
+  public void createSibling(Path other, SigningKey otherKey) throws IOException {
+    writeKey(other, otherKey);
+    Files.createLink(other.resolve(RosterFile.NAME), path.resolve(RosterFile.NAME));
+    FolderDisk.at(other).replace(TrustFile.NAME, TrustFile.encode(cluster));
+  }
+
   /** Durably writes, or replaces, the cluster id and the roster beside a key. */
   public static NodeFolder enrol(Path path, SigningKey key, Hash cluster, Run rosterRun)
       throws IOException {
@@ -102,7 +113,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
   /** Reads the key in a folder. */
   public static SigningKey readKey(Path folder) throws IOException {
     Path file = folder.resolve(KEY);
-    String text = new String(Files.readAllBytes(file), US_ASCII).strip();
+    String text = new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), US_ASCII).strip();
     if (!text.matches(KEY_PREFIX + "[0-9a-f]{64}")) {
       throw damaged(file, "is not a Muster key");
     }
@@ -131,7 +142,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
   private static Run readRoster(Path folder) throws IOException {
     Path file = folder.resolve(RosterFile.NAME);
     try {
-      return RosterFile.decode(Files.readAllBytes(file));
+      return RosterFile.decode(BoundedFile.read(file, RosterFile.MAX_BYTES));
     } catch (MalformedException e) {
       throw damaged(file, "is damaged (" + e.getMessage() + ")");
     }

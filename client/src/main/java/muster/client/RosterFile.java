@@ -9,6 +9,10 @@ import muster.proof.log.Run;
 /** {@code roster}: a version byte, then the roster log as one run from its first record. */
 public final class RosterFile {
   public static final String NAME = "roster";
+
+  /** Several times the roster of the most units, with the longest names, all revoked. */
+  static final int MAX_BYTES = 256 << 20;
+
   private static final int VERSION = 1;
 
   private RosterFile() {}

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.client.BadFolderException;
 import muster.client.NodeFolder;
@@ -23,6 +26,9 @@ import muster.proof.roster.Roster;
  * units/}.
  */
 public record ClusterFolder(Path path) {
+  /** More units than this share copies, or the disk would grow with the square of their number. */
+  private static final int MAX_ROSTER_COPIES = 64;
+
   /** A folder that {@link #create} has finished. */
   public static ClusterFolder open(Path path) throws BadFolderException {
     ClusterFolder cluster = new ClusterFolder(path);
@@ -95,14 +101,30 @@ public record ClusterFolder(Path path) {
   /** {@code trust.json} comes last, so that a folder which was cut short is not taken for whole. */
   private void write(Map<String, Path> nodes, ClusterPlan plan, Run roster) throws IOException {
     var clusterId = Roster.of(roster.records()).cluster();
+    List<String> units = new ArrayList<>();
+    List<List<String>> groups = new ArrayList<>();
+    nodes.forEach((name, folder) -> {
+      if (folder.startsWith(path.resolve("units"))) {
+        units.add(name);
+      } else {
+        groups.add(List.of(name));
+      }
+    });
+    int groupSize = Math.max(1, Math.ceilDiv(units.size(), MAX_ROSTER_COPIES));
+    units.stream().gather(Gatherers.windowFixed(groupSize)).forEach(groups::add);
     // In parallel, because each folder waits for several syncs.
-    nodes.entrySet().parallelStream()
-        .forEach(node -> {
+    groups.parallelStream()
+        .forEach(group -> {
           try {
-            NodeFolder folder =
-                NodeFolder.create(node.getValue(), plan.keyOf(node.getKey()), clusterId, roster);
-            if (folder.path().startsWith(hubs())) {
-              HubFolder.markFirstStart(folder);
+            String name = group.getFirst();
+            NodeFolder first =
+                NodeFolder.create(
+                    Objects.requireNonNull(nodes.get(name)), plan.keyOf(name), clusterId, roster);
+            if (first.path().startsWith(hubs())) {
+              HubFolder.markFirstStart(first);
+            }
+            for (String other : group.subList(1, group.size())) {
+              first.createSibling(Objects.requireNonNull(nodes.get(other)), plan.keyOf(other));
             }
           } catch (IOException e) {
             throw new UncheckedIOException(e);

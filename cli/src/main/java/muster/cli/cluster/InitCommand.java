@@ -3,7 +3,6 @@ package muster.cli.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.cluster.ClusterPlan.Address;
 import muster.client.TrustFile;
+import muster.client.disk.BoundedFile;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,6 @@ public final class InitCommand implements Callable<Integer> {
 
   /** A host name, or an IPv4 or IPv6 address. */
   public static final String HOST = "[A-Za-z0-9._-]{1,253}|(?=.*:.*:)[0-9A-Fa-f:.]{2,45}";
-
-  private static final int MAX_HOSTS_BYTES = 1 << 20;
 
   @Parameters(paramLabel = "DIR", description = "A new or empty folder.")
   private Path dir;
@@ -125,10 +123,8 @@ public final class InitCommand implements Callable<Integer> {
 
   private static List<String> readHosts(Path file) throws IOException {
     String wayOut = "Write one host name or IP address on each line, with no port.";
-    if (Files.isDirectory(file) || Files.size(file) > MAX_HOSTS_BYTES) {
-      throw CommandFailure.badInput(file + " is not a list of hosts.", wayOut);
-    }
-    List<String> lines = Files.readAllLines(file, ISO_8859_1);
+    List<String> lines =
+        new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), ISO_8859_1).lines().toList();
     List<String> names = new ArrayList<>();
     for (int i = 0; i < lines.size(); i++) {
       String name = lines.get(i).strip();

@@ -18,6 +18,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -47,6 +48,12 @@ public final class QueryCommand implements Callable<Integer> {
 
   @Option(names = "--history", description = "List the records behind the values.")
   private boolean history;
+
+  @Option(
+      names = "--candidate",
+      paramLabel = "ID",
+      description = "With --key: only this candidate of a set value.")
+  private @Nullable String candidate;
 
   @Option(names = "--unit", paramLabel = "NAME", description = "List one unit's records in order.")
   private @Nullable String unit;
@@ -96,6 +103,7 @@ public final class QueryCommand implements Callable<Integer> {
         listing.add(Objects.requireNonNull(page.evidence()));
       }
       for (JsonNode result : page.results()) {
+        OmittedCandidates.fill(result, page, client, question.blobs());
         printer.print(result);
       }
       if (page.cursor() == null) {
@@ -143,6 +151,24 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private Question.Subject subject() {
+    if (candidate != null) {
+      if (kind == null
+          || key == null
+          || prefix != null
+          || history
+          || unit != null
+          || from != null
+          || file != null) {
+        throw CommandFailure.badInput(
+            "--candidate goes with --kind and --key alone.",
+            "For a proof of the record, use --history.");
+      }
+      try {
+        return new Question.OneCandidate(kind, key, RecordId.parse(candidate));
+      } catch (MalformedException e) {
+        throw CommandFailure.badInput("Bad --candidate: " + e.getMessage() + ".", "");
+      }
+    }
     if (kind != null && unit == null && from == null && (key == null || prefix == null)) {
       String text = key != null ? key : Objects.requireNonNullElse(prefix, "");
       return new Question.Keyed(kind, text, key != null, history);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Gatherers;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
@@ -59,9 +60,14 @@ public final class ResolveCommand implements Callable<Integer> {
     Reading reading =
         Hubs.use(hub, c -> c.query(Question.ofKey(kind, key), ReadOptions.RECENT.withFresh(fresh)));
     List<RecordId> candidates = candidates(reading);
-    FieldRecord record = record(json, candidates);
+    // The last of these becomes the unit's word, and each supersedes its share of the others.
+    List<FieldRecord> records =
+        candidates.stream()
+            .gather(Gatherers.windowFixed(FieldRecord.MAX_SUPERSEDES))
+            .map(share -> record(json, share))
+            .toList();
     output.progress("Superseding " + Words.count(candidates.size(), "candidate") + ".");
-    int saving = delivery.deliver(unit, List.of(record), output).print(output);
+    int saving = delivery.deliver(unit, records, output).print(output);
     if (reading.complete()) {
       return saving;
     }

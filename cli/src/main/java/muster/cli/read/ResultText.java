@@ -37,6 +37,10 @@ final class ResultText {
   }
 
   private String report(JsonNode record) {
+    if (record.has("omitted")) {
+      return "too large to show with the others, from %s; read it with --candidate %s"
+          .formatted(source(record), record.path("record_id").asText());
+    }
     String state = record.path("state").asText("counted");
     return value(record.path("value"))
         + ", from "

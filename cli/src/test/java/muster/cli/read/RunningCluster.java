@@ -51,8 +51,12 @@ public final class RunningCluster implements AutoCloseable {
   private final Hub[] hubs = new Hub[3];
 
   public RunningCluster(Path path) throws IOException {
+    this(path, 4);
+  }
+
+  public RunningCluster(Path path, int units) throws IOException {
     var addresses = ClusterPlan.loopback(hubs.length, FreePorts.consecutive(hubs.length));
-    folder = ClusterFolder.create(path.resolve("c"), ClusterPlan.of(addresses, 4, 1, 0));
+    folder = ClusterFolder.create(path.resolve("c"), ClusterPlan.of(addresses, units, 1, 0));
     for (int i = 0; i < hubs.length; i++) {
       start(i, UnaryOperator.identity());
     }

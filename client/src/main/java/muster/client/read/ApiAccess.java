@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import muster.client.disk.BoundedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public record ApiAccess(String url, String token, @Nullable String certificate) 
     Path file = Files.isDirectory(hub) ? hub.resolve(FILE_NAME) : hub;
     JsonNode json;
     try {
-      json = ApiJson.MAPPER.readTree(Files.readAllBytes(file));
+      json = ApiJson.MAPPER.readTree(BoundedFile.read(file, BoundedFile.SMALL_BYTES));
     } catch (NoSuchFileException e) {
       throw new IOException(
           file

@@ -1,6 +1,7 @@
 package muster.client.read;
 
 import java.util.Map;
+import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ public record Question(
 
   /** The latest reports on one key that another unit has superseded. */
   public record OverruledOn(String kind, String key) implements Subject {}
+
+  /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
+  public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
 
   /** A unit's records from a position on. */
   public record UnitFrom(String unit, long from) implements Subject {}
@@ -85,6 +89,11 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("overruled", "true");
+      }
+      case OneCandidate(String kind, String key, RecordId id) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("candidate", id.text());
       }
       case UnitFrom(String unit, long from) -> {
         parameters.put("unit", unit);

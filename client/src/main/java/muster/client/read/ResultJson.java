@@ -10,10 +10,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
 import muster.proof.merge.Part;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
@@ -83,7 +86,27 @@ public final class ResultJson {
   private void putLatest(JsonGenerator json, Result.Latest latest) throws IOException {
     putCandidate(json, latest.winner());
     json.writeBooleanField("contested", latest.contested());
-    putEach(json, "candidates", latest.candidates(), this::putCandidate);
+    Map<RecordId, Candidate> shown =
+        latest.candidates().stream()
+            .collect(Collectors.toMap(Candidate::id, c -> c, (first, _) -> first));
+    putEach(
+        json,
+        "candidates",
+        latest.mentions(),
+        (to, mention) -> {
+          Candidate candidate = shown.get(mention.id());
+          if (candidate != null) {
+            putCandidate(to, candidate);
+          } else {
+            putOmitted(to, mention);
+          }
+        });
+  }
+
+  private void putOmitted(JsonGenerator json, Mention mention) throws IOException {
+    json.writeBooleanField("omitted", true);
+    putAuthor(json, mention.id().unit(), mention.id().position(), mention.timeMillis());
+    json.writeStringField("record_id", mention.id().text());
   }
 
   private void putCandidate(JsonGenerator json, Candidate candidate) throws IOException {

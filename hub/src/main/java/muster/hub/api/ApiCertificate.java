@@ -3,15 +3,15 @@ package muster.hub.api;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import muster.client.disk.BoundedFile;
 
 /**
  * The API's TLS identity, and what clients need to know of it.
@@ -24,10 +24,16 @@ record ApiCertificate(SslContext context, String host, String pem) {
   private static final int IP_ADDRESS = 7;
 
   static ApiCertificate load(ApiListener.Tls files) throws IOException {
-    try (InputStream in = Files.newInputStream(files.certificate())) {
-      var leaf = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    byte[] chain = BoundedFile.read(files.certificate(), BoundedFile.SMALL_BYTES);
+    byte[] key = BoundedFile.read(files.key(), BoundedFile.SMALL_BYTES);
+    try {
+      var leaf =
+          (X509Certificate)
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(chain));
       SslContext context =
-          SslContextBuilder.forServer(files.certificate().toFile(), files.key().toFile())
+          SslContextBuilder.forServer(
+                  new ByteArrayInputStream(chain), new ByteArrayInputStream(key))
               .sslProvider(SslProvider.JDK)
               .protocols("TLSv1.3")
               .build();

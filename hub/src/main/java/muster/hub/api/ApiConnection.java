@@ -1,7 +1,6 @@
 package muster.hub.api;
 
 import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,6 +11,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import muster.hub.read.Caller;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's connection: answers its requests one at a time, in order, off the event loop. */
@@ -20,17 +20,27 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Call(
-      String method, String uri, @Nullable String authorization, byte[] body, boolean keepAlive) {}
+      String method,
+      String uri,
+      @Nullable String authorization,
+      byte[] body,
+      ApiMemory.Lease bodyLease,
+      boolean keepAlive) {}
 
   private final Router router;
   private final Executor workers;
+  private final ApiMemory memory;
+  private final BodyLeases bodies;
+  private final Caller caller = new Caller();
 
   /** The first is being answered. Touched only on the event loop. */
   private final Queue<Call> calls = new ArrayDeque<>();
 
-  ApiConnection(Router router, Executor workers) {
+  ApiConnection(Router router, Executor workers, ApiMemory memory, BodyLeases bodies) {
     this.router = router;
     this.workers = workers;
+    this.memory = memory;
+    this.bodies = bodies;
   }
 
   @Override
@@ -45,6 +55,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
             request.uri(),
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
             ByteBufUtil.getBytes(request.content()),
+            bodies.take(),
             HttpUtil.isKeepAlive(request)));
     if (calls.size() == 1) {
       answerFirst(context);
@@ -53,15 +64,28 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private void answerFirst(ChannelHandlerContext context) {
     Call call = calls.element();
-    workers.execute(() -> {
-      Reply reply = router.answer(call.method, call.uri, call.authorization, call.body);
-      ChannelFuture sent = Responses.send(context, reply, call.keepAlive);
-      sent.addListener(done -> finish(context, done.isSuccess() && call.keepAlive));
-    });
+    workers.execute(() -> caller.serve(() -> answer(context, call)));
+  }
+
+  private void answer(ChannelHandlerContext context, Call call) {
+    Reply reply = router.answer(call.method, call.uri, call.authorization, call.body);
+    ApiMemory.Lease lease = memory.lease(call.authorization, reply.heldBytes());
+    if (lease == null) {
+      reply.discard();
+      reply = ApiMemory.refusal();
+    }
+    Responses.send(context, reply, call.keepAlive)
+        .addListener(done -> {
+          call.bodyLease.close();
+          if (lease != null) {
+            lease.close();
+          }
+          finish(context, done.isSuccess() && call.keepAlive);
+        });
   }
 
   private void finish(ChannelHandlerContext context, boolean goOn) {
-    if (!goOn) {
+    if (!goOn || !context.channel().isActive()) {
       hangUp(context);
       return;
     }
@@ -69,6 +93,13 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (!calls.isEmpty()) {
       answerFirst(context);
     }
+  }
+
+  /** The request in progress frees its own memory, as soon as its reply fails to go out. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    caller.hangUp();
+    calls.stream().skip(1).forEach(call -> call.bodyLease.close());
   }
 
   @Override

@@ -26,14 +26,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
-import muster.client.read.Ingested;
 import muster.hub.read.Reads;
+import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the API on threads of its own, and says where in the hub folder's {@code api.json}. */
 public final class ApiServer implements AutoCloseable {
-  /** Room for a frontier of 40,000 logs, or for runs to ingest. */
-  static final int MAX_BODY_BYTES = Ingested.MAX_REQUEST_BYTES;
+  /** Room for the largest frontier, whose entries take at most 50 bytes each. */
+  static final int MAX_BODY_BYTES = 50 * Frontier.MAX_ENTRIES;
 
   /** Each has at most one request in progress, so this bounds waiting readers too. */
   private static final int MAX_CONNECTIONS = 4096;
@@ -48,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
   private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
   private final ChannelGroup connections = new DefaultChannelGroup(loop.next(), true);
+  private final ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
   private final Router router;
   private final @Nullable ApiCertificate certificate;
   private final ApiAccess access;
@@ -91,6 +92,11 @@ public final class ApiServer implements AutoCloseable {
 
   public ApiAccess access() {
     return access;
+  }
+
+  /** The bytes that requests and unsent replies now hold. */
+  long heldBytes() {
+    return memory.heldBytes();
   }
 
   private static @Nullable ApiAccess lastAccess(Path hubFolder) {
@@ -146,6 +152,7 @@ public final class ApiServer implements AutoCloseable {
     if (certificate != null) {
       channel.pipeline().addLast(certificate.context().newHandler(channel.alloc()));
     }
+    BodyLeases bodies = new BodyLeases(memory);
     channel
         .pipeline()
         .addLast(
@@ -154,9 +161,10 @@ public final class ApiServer implements AutoCloseable {
                     .setMaxInitialLineLength(MAX_HEAD_BYTES)
                     .setMaxHeaderSize(MAX_HEAD_BYTES)),
             new Doorkeeper(router, open > MAX_CONNECTIONS),
+            bodies,
             new HttpObjectAggregator(MAX_BODY_BYTES),
             new IdleStateHandler(true, 0, 0, IDLE_SECONDS / 2, TimeUnit.SECONDS),
-            new ApiConnection(router, workers));
+            new ApiConnection(router, workers, memory, bodies));
   }
 
   /** Returns once no request is running, so that what they read may be closed next. */

@@ -8,14 +8,17 @@ import java.util.stream.Collectors;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a question and its options from a URL. */
 final class ReadParameters {
   private static final String QUESTION =
-      "kind key prefix history overruled unit from last limit blobs canonical_only cursor include_proof";
+      "kind key prefix history overruled candidate unit from last limit blobs canonical_only"
+          + " cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -61,11 +64,20 @@ final class ReadParameters {
     Long last = request.number("last", Long.MAX_VALUE);
     boolean aboutKeys = kind != null || key != null || prefix != null || history;
     boolean aboutUnit = unit != null || from != null || last != null;
-    if (request.flag("overruled")) {
-      if (kind == null || key == null || prefix != null || history || aboutUnit) {
-        throw ApiException.badRequest("overruled goes with kind and key alone.");
+    boolean overruled = request.flag("overruled");
+    String candidate = request.text("candidate");
+    if (overruled || candidate != null) {
+      if (kind == null
+          || key == null
+          || prefix != null
+          || history
+          || aboutUnit
+          || (overruled && candidate != null)) {
+        throw ApiException.badRequest("overruled, or candidate, goes with kind and key alone.");
       }
-      return new Question.OverruledOn(kind, key);
+      return candidate == null
+          ? new Question.OverruledOn(kind, key)
+          : new Question.OneCandidate(kind, key, recordId(candidate));
     }
     if (kind != null && !aboutUnit && (key == null || prefix == null)) {
       String text = key != null ? key : Objects.requireNonNullElse(prefix, "");
@@ -79,6 +91,14 @@ final class ReadParameters {
     throw ApiException.badRequest(
         "Give either kind, perhaps with history and one of key and prefix; or unit, perhaps with"
             + " one of from and last.");
+  }
+
+  private static RecordId recordId(String text) throws ApiException {
+    try {
+      return RecordId.parse(text);
+    } catch (MalformedException e) {
+      throw ApiException.badRequest("Bad candidate: " + e.getMessage() + ".");
+    }
   }
 
   private static ReadOptions.@Nullable Covers covers(@Nullable String text) throws ApiException {

@@ -2,6 +2,7 @@ package muster.hub.api;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,12 +40,8 @@ final class ReadRoutes {
         Route.get("/v1/prove", Role.READ, ReadParameters.PROVE, inTurn(r -> prove(r, null))),
         Route.post(
             "/v1/prove", Role.READ, ReadParameters.PROVE_AT, inTurn(r -> prove(r, frontier(r)))),
-        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), this::proof),
-        Route.get(
-            "/v1/status",
-            Role.READ,
-            Set.of("units"),
-            r -> Reply.json(reads.status(r.flag("units")))),
+        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof)),
+        Route.get("/v1/status", Role.READ, Set.of("units"), this::status),
         Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false))),
         Route.get("/health", Role.ANYONE, Set.of(), _ -> health()));
   }
@@ -69,6 +66,13 @@ final class ReadRoutes {
       throws ApiException, InterruptedException {
     Format format = format(request);
     return reply(reads.prove(ReadParameters.options(request, at)), format);
+  }
+
+  /** The roll call has a line for each unit, so it costs as much as a page does. */
+  private Reply status(Request request) throws IOException, InterruptedException {
+    return request.flag("units")
+        ? turns.take(() -> Reply.json(reads.status(true)))
+        : Reply.json(reads.status(false));
   }
 
   private Reply proof(Request request) throws ApiException {

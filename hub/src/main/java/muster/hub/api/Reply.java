@@ -16,12 +16,35 @@ public sealed interface Reply {
     Whole(int status, String type, byte[] body) {
       this(status, type, Unpooled.wrappedBuffer(body));
     }
+
+    /** A refusal is short, and must get through when there is no room for anything else. */
+    @Override
+    public long heldBytes() {
+      return status == 200 ? body.readableBytes() : 0;
+    }
+
+    @Override
+    public void discard() {
+      body.release();
+    }
   }
 
   /**
    * A binary reply of any length. A failure part-way drops the connection, so it never looks whole.
    */
-  record Streamed(Writer writer) implements Reply {}
+  record Streamed(Writer writer) implements Reply {
+    /** A run that ends with the largest record, as objects, as bytes and on its way out. */
+    @Override
+    public long heldBytes() {
+      return 4 << 20;
+    }
+  }
+
+  /** About how much memory it holds until its reader has taken it all. */
+  long heldBytes();
+
+  /** Frees a reply that will not be sent. */
+  default void discard() {}
 
   /** Writes a streamed reply. The stream blocks while the reader is slow. */
   interface Writer {

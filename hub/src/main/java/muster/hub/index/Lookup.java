@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Candidate;
 import muster.proof.merge.Keys;
 import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Part;
@@ -95,13 +94,16 @@ final class Lookup {
       }
       return;
     }
-    List<Candidate> candidates = value.latest(query.page().blobs());
-    if (!candidates.isEmpty()) {
-      candidates.removeIf(candidate ->
-          query instanceof Query.Overruled
-              ? !source.marks().overruled(candidate.id())
-              : source.marks().superseded(candidate.id()));
-      page.add(new Result.Latest(series, candidates));
+    Result.Latest latest =
+        value.latest(
+            series,
+            query.page(),
+            id ->
+                query instanceof Query.Overruled
+                    ? source.marks().overruled(id)
+                    : !source.marks().superseded(id));
+    if (latest != null) {
+      page.add(latest);
     }
   }
 }

@@ -4,14 +4,21 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Page;
 import muster.proof.merge.Part;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.SetRow;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * that has not forked; a forked one may need more, at other ends.
  */
 final class ValueReader {
+  /** The latest counted record of one branch. */
+  private record Tip(int strand, long position, Postings.Assigned set) {}
+
   private final Source source;
   private final byte[] series;
   private final SeriesReader reader;
@@ -44,26 +54,37 @@ final class ValueReader {
     return parts;
   }
 
-  /** The latest counted record of each branch, superseded or not, in id order. */
-  List<Candidate> latest(boolean blobs) {
-    List<Candidate> latest = new ArrayList<>(fold.tallies().size());
+  /** The row of the wanted ones among the branches' latest records; null if no record counts. */
+  Result.@Nullable Latest latest(Series named, Page page, Predicate<RecordId> wanted) {
+    Map<Mention, Tip> tips = new HashMap<>();
     long lastUnit = UnitId.ROSTER;
     for (int strand : strandsInUnitOrder()) {
       UnitScope unit = source.scope().ownerOf(strand);
-      if (unit.unit() == lastUnit) {
-        continue;
-      }
-      lastUnit = unit.unit();
-      int first = latest.size();
-      for (List<Span> branch : unit.branches()) {
-        Candidate found = latestOn(unit.unit(), branch, blobs);
-        if (found != null && !latest.subList(first, latest.size()).contains(found)) {
-          latest.add(found);
+      if (unit.unit() != lastUnit) {
+        lastUnit = unit.unit();
+        for (List<Span> branch : unit.branches()) {
+          Tip tip = latestOn(branch);
+          if (tip != null) {
+            tips.put(
+                new Mention(
+                    new RecordId(lastUnit, tip.position(), tip.set().root()),
+                    tip.set().timeMillis()),
+                tip);
+          }
         }
       }
     }
-    latest.sort(Comparator.comparing(Candidate::id));
-    return latest;
+    if (tips.isEmpty()) {
+      return null;
+    }
+    List<Mention> standing = new ArrayList<>(tips.keySet());
+    standing.sort(Comparator.comparing(Mention::id));
+    standing.removeIf(mention -> !wanted.test(mention.id()));
+    return SetRow.of(
+        named,
+        standing,
+        mention -> contentOf(Objects.requireNonNull(tips.get(mention)), page.blobs()),
+        page);
   }
 
   private int[] strandsInUnitOrder() {
@@ -97,20 +118,22 @@ final class ValueReader {
         unit, sum, added.count() - outranked.size(), last.position(), added.timeMillis());
   }
 
-  private @Nullable Candidate latestOn(long unit, List<Span> branch, boolean blobs) {
+  private @Nullable Tip latestOn(List<Span> branch) {
     for (Span span : branch) {
       Tally last = lastCounted(span.strand(), span.end());
       if (last != null) {
-        Postings.Assigned set = last.assigned();
-        Content content = set.content();
-        if (content == null || blobs) {
-          content = Content.of(source.read(unit, span.strand(), last.position()), blobs);
-        }
-        return new Candidate(
-            new RecordId(unit, last.position(), set.root()), set.timeMillis(), content);
+        return new Tip(span.strand(), last.position(), last.assigned());
       }
     }
     return null;
+  }
+
+  private Content contentOf(Tip tip, boolean blobs) {
+    Content indexed = tip.set().content();
+    return indexed != null && !blobs
+        ? indexed
+        : Content.of(
+            source.read(source.scope().unitOf(tip.strand()), tip.strand(), tip.position()), blobs);
   }
 
   /** The strand's tally as of its last counted record below {@code end}. */

@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
+import muster.client.read.ApiException;
 import muster.client.read.ResultJson;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.log.RecordId;
 import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +34,10 @@ record Answered(
     @Nullable Place next,
     long heldBytes) {
 
-  static Answered of(Query asked, Answer answer, SharedProof proof, boolean rendered) {
+  static Answered of(
+      Query asked, Answer answer, byte[] canonical, SharedProof proof, boolean rendered) {
     byte[] query = asked.encode();
-    byte[] canonical = answer.encode();
+
     ResultJson render = new ResultJson(proof.claim().roster(), true);
     List<JsonNode> results = new ArrayList<>();
     long heldBytes = (long) query.length + canonical.length;
@@ -50,6 +54,15 @@ record Answered(
         results,
         answer.next(),
         heldBytes);
+  }
+
+  /** This page of one row as a whole answer, if that row is the record. */
+  Answered only(RecordId id) throws ApiException {
+    if (Answer.decode(answer).results().stream()
+        .noneMatch(row -> row instanceof Report report && report.id().equals(id))) {
+      throw new ApiException(404, "That key has no such candidate at this frontier.");
+    }
+    return new Answered(query, answer, answerHash, unitProof, results, null, heldBytes);
   }
 
   private static byte @Nullable [] unitProof(Query asked, SharedProof proof) {

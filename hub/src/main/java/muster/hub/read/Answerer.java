@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import muster.client.read.ApiException;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
@@ -11,6 +12,7 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Result;
 import muster.protocol.replica.DamagedException;
 
 /**
@@ -20,6 +22,9 @@ import muster.protocol.replica.DamagedException;
 final class Answerer {
   /** A smaller answer is made again, since that costs less than keeping it. */
   private static final int MIN_KEPT_BYTES = 8 << 10;
+
+  /** Of answers being turned into JSON at once, which can take thirty times their size. */
+  private static final int MAX_RENDERING_BYTES = 4 << 20;
 
   private static final Duration INDEX_WAIT = Duration.ofSeconds(5);
 
@@ -31,6 +36,7 @@ final class Answerer {
 
   private final BoundedCache<Hash, Answered> kept =
       new BoundedCache<>(12 << 20, Answered::heldBytes);
+  private final Semaphore rendering = new Semaphore(MAX_RENDERING_BYTES, true);
   private final QueryIndex index;
 
   Answerer(QueryIndex index) {
@@ -46,7 +52,11 @@ final class Answerer {
       return known;
     }
     try {
-      Answered made = Answered.of(query, ask(query, proof), proof, rendered);
+      Query abridging = query.with(query.page().abridging());
+      Answer answer = ask(abridging, proof);
+      // With nothing left out, this is also the answer to the query as it was asked.
+      boolean abridged = answer.results().stream().anyMatch(Result::abridged);
+      Answered made = render(abridged ? abridging : query, answer, proof, rendered);
       if (made.heldBytes() >= MIN_KEPT_BYTES) {
         kept.put(name, made);
       }
@@ -54,6 +64,17 @@ final class Answerer {
     } catch (DamagedException e) {
       throw new ApiException(
           503, "This hub found damage on its disk, and is repairing it. Ask another hub.");
+    }
+  }
+
+  private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
+    byte[] canonical = answer.encode();
+    int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
+    rendering.acquireUninterruptibly(bytes);
+    try {
+      return Answered.of(query, answer, canonical, proof, rendered);
+    } finally {
+      rendering.release(bytes);
     }
   }
 

@@ -1,11 +1,17 @@
 package muster.hub.read;
 
+import java.math.BigInteger;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.read.Question;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a reader's question into the canonical query at a proof's frontier. */
@@ -25,6 +31,11 @@ final class Queries {
         }
         case Question.OverruledOn(String kind, String key) ->
             new Query.Overruled(Keys.one(kind, key), page);
+        case Question.OneCandidate(String kind, String key, RecordId id) ->
+            new Query.History(
+                Keys.one(kind, key),
+                new Page(
+                    1, question.blobs(), new Place(new Series(kind, key, Op.SET), justBefore(id))));
         case Question.UnitFrom(String unit, long from) ->
             new Query.Unit(names.idOf(unit), from, page);
         case Question.UnitTail(String unit, long last) -> {
@@ -35,5 +46,12 @@ final class Queries {
     } catch (IllegalArgumentException e) {
       throw ApiException.badRequest("Bad query: " + e.getMessage() + ".");
     }
+  }
+
+  /** A page starts after a place, so one that starts with a record needs the id before its own. */
+  private static RecordId justBefore(RecordId id) {
+    BigInteger root =
+        new BigInteger(1, id.root().toArray()).subtract(BigInteger.ONE).max(BigInteger.ZERO);
+    return new RecordId(id.unit(), id.position(), Hash.fromHex("%064x".formatted(root)));
   }
 }

@@ -147,6 +147,9 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException {
     Query query = Queries.of(question, cursor, basis.proof());
     Answered page = answerer.answer(query, question.rendered(), basis.proof());
+    if (question.subject() instanceof Question.OneCandidate one) {
+      page = page.only(one.id());
+    }
     return finish(basis, page, options.includeProof());
   }
 

@@ -15,6 +15,9 @@ public final class Turns {
   private static final System.Logger LOG = System.getLogger(Turns.class.getName());
   private static final int MAX_IN_LINE = 256;
 
+  /** The heap does not grow with the cores, and the largest page takes about 20 MB to make. */
+  private static final int MAX_AT_ONCE = 8;
+
   /** Set while this thread has a turn, so that a wait deep in a read can lend it out. */
   private static final ThreadLocal<Semaphore> HELD = new ThreadLocal<>();
 
@@ -39,9 +42,10 @@ public final class Turns {
     this.maxInLine = maxInLine;
   }
 
-  /** Gives reads half of the cores. */
+  /** Gives reads half of the cores, up to a limit. */
   public static Turns ofThisMachine() {
-    return new Turns(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), MAX_IN_LINE);
+    return new Turns(
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE), MAX_IN_LINE);
   }
 
   /** Runs a read when its turn comes, unless the line is full. */
@@ -50,7 +54,10 @@ public final class Turns {
       if (inLine.incrementAndGet() > maxInLine) {
         throw refusal();
       }
-      free.acquire();
+      Caller.await(() -> {
+        free.acquire();
+        return free;
+      });
     } finally {
       inLine.decrementAndGet();
     }

@@ -1,5 +1,7 @@
 package muster.hub.transfer;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +15,7 @@ import muster.hub.api.Reply;
 import muster.hub.api.Request;
 import muster.hub.api.Role;
 import muster.hub.api.Route;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -50,9 +53,11 @@ public final class TransferRoutes {
         Route.post("/v1/ingest", Role.ADMIN, Set.of(), this::ingest));
   }
 
-  private Reply roster() throws ApiException {
-    Holdings held = view().holdings();
-    return new Reply.Streamed(out -> new Exporter(held, out).finish());
+  /** Whole, so that it is charged its own size and works while slow exports fill their share. */
+  private Reply roster() throws IOException {
+    var out = new ByteArrayOutputStream();
+    new Exporter(view().holdings(), out).finish();
+    return Reply.binary(out.toByteArray());
   }
 
   private Reply copies(Request request) throws ApiException {
@@ -75,7 +80,13 @@ public final class TransferRoutes {
 
   private Reply ingest(Request request) throws ApiException {
     List<Run> runs =
-        request.body("a list of runs", in -> in.list(Ingested.MAX_REQUEST_RUNS, Run::read));
+        request.body(
+            "a list of runs",
+            in -> {
+              MalformedException.require(
+                  in.remaining() <= Ingested.MAX_REQUEST_BYTES, "it is over 2 MiB");
+              return in.list(Ingested.MAX_REQUEST_RUNS, Run::read);
+            });
     Holdings before = view().holdings();
     List<CompletableFuture<@Nullable String>> outcomes = new ArrayList<>();
     for (Run run : runs) {

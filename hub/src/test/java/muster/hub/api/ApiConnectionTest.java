@@ -15,7 +15,10 @@ class ApiConnectionTest {
   void onlyAnIdleEventThatHasLookedAtTheOutputEndsAConnection(@TempDir Path hub)
       throws IOException {
     Router router = new Router(List.of(), new Tokens(hub));
-    EmbeddedChannel channel = new EmbeddedChannel(new ApiConnection(router, Runnable::run));
+    ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            new ApiConnection(router, Runnable::run, memory, new BodyLeases(memory)));
 
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
     assertThat(channel.isOpen()).isTrue();

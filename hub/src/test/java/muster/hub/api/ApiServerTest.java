@@ -151,7 +151,7 @@ class ApiServerTest {
   @Test
   void anOversizedRequestIsRefusedBeforeItsBodyIsSent() throws IOException {
     String token = server.access().token();
-    assertThat(send("POST /v1/prove", token, "Content-Length: 3000000\r\n"))
+    assertThat(send("POST /v1/prove", token, "Content-Length: 14000000\r\n"))
         .startsWith("HTTP/1.1 413");
     assertThat(send("POST /v1/prove", "", "Content-Length: 1000\r\n")).startsWith("HTTP/1.1 401");
     assertThat(get("/v1/query?kind=" + "k".repeat(17_000))).contains(" 400 ", "16 KiB");

@@ -6,6 +6,10 @@ import muster.proof.log.RecordId;
 
 /** A branch's latest word on a {@code set} value, which no counted record supersedes. */
 public record Candidate(RecordId id, long timeMillis, Content content) {
+  public Mention mention() {
+    return new Mention(id, timeMillis);
+  }
+
   void write(Encoder out) {
     id.write(out);
     content.write(out.i64(timeMillis));

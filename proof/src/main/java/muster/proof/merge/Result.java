@@ -5,13 +5,20 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Op;
 
 /** One item of an answer: a merged value, or a single record. */
 public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Report {
   Series series();
+
+  /** Whether this is a {@code set} value that leaves out the contents of some candidates. */
+  default boolean abridged() {
+    return this instanceof Latest latest && !latest.omitted().isEmpty();
+  }
 
   /** An {@code add} value. There is a part for each unit that wrote it, in unit order. */
   record Sum(Series series, List<Part> parts) implements Result {
@@ -24,16 +31,33 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
     }
   }
 
-  /** A {@code set} value. There is at least one candidate, and they are in id order. */
-  record Latest(Series series, List<Candidate> candidates) implements Result {
+  /**
+   * A {@code set} value. There is at least one candidate, and both lists are in id order.
+   *
+   * @param omitted the other candidates of an abridged row; none changes the winner or {@link
+   *     #contested}
+   */
+  record Latest(Series series, List<Candidate> candidates, List<Mention> omitted)
+      implements Result {
     public Latest {
       candidates = List.copyOf(candidates);
+      omitted = List.copyOf(omitted);
+    }
+
+    public Latest(Series series, List<Candidate> candidates) {
+      this(series, candidates, List.of());
     }
 
     /** The candidate with the highest time, and then the highest id. */
     public Candidate winner() {
-      return Collections.max(
-          candidates, Comparator.comparingLong(Candidate::timeMillis).thenComparing(Candidate::id));
+      return Collections.max(candidates, Comparator.comparing(Candidate::mention, Mention.RANK));
+    }
+
+    /** Every candidate, omitted or not, in id order. */
+    public List<Mention> mentions() {
+      return Stream.concat(candidates.stream().map(Candidate::mention), omitted.stream())
+          .sorted(Comparator.comparing(Mention::id))
+          .toList();
     }
 
     /** Whether any two candidates differ in the bytes of their values or blobs. */
@@ -51,9 +75,11 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
   }
 
   default void write(Encoder out) {
-    series().write(out.bool(this instanceof Report));
+    series().write(out.u8(abridged() ? 2 : this instanceof Report ? 1 : 0));
     switch (this) {
       case Sum sum -> out.list(sum.parts(), Part::write);
+      case Latest latest when abridged() ->
+          out.list(latest.candidates(), Candidate::write).list(latest.omitted(), Mention::write);
       case Latest latest -> out.list(latest.candidates(), Candidate::write);
       case Log log -> out.list(log.reports(), Report::writeWithoutSeries);
       case Report report -> report.writeWithoutSeries(out);
@@ -61,11 +87,15 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
   }
 
   static Result read(Decoder in) {
-    boolean single = in.bool();
+    int form = in.u8();
     Series series = Series.read(in);
-    if (single) {
+    if (form == 1) {
       return Report.read(series, in);
     }
+    if (form == 2 && series.op() == Op.SET) {
+      return new Latest(series, readSome(in, Candidate::read), readSome(in, Mention::read));
+    }
+    MalformedException.require(form == 0, "unknown form of a result");
     return switch (series.op()) {
       case ADD -> new Sum(series, readSome(in, Part::read));
       case SET -> new Latest(series, readSome(in, Candidate::read));

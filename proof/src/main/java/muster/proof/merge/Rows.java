@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import muster.proof.log.FieldRecord;
@@ -89,7 +90,7 @@ final class Rows {
             page.add(report.marked(report.status(), superseded.contains(report.id())));
         case Parts parts ->
             page.add(new Result.Sum(parts.series(), List.copyOf(parts.byUnit().values())));
-        case Tips tips -> page.add(new Result.Latest(tips.series(), candidates(tips)));
+        case Tips tips -> page.add(latest(tips));
       }
     }
     return page.build();
@@ -101,14 +102,21 @@ final class Rows {
         : new Tips(series, new HashMap<>());
   }
 
-  private List<Candidate> candidates(Tips tips) {
-    return tips.byBranch().values().stream()
-        .distinct()
-        .filter(candidate ->
-            query instanceof Query.Overruled
-                ? overruled.contains(candidate.id())
-                : !superseded.contains(candidate.id()))
-        .sorted(Comparator.comparing(Candidate::id))
-        .toList();
+  private Result.Latest latest(Tips tips) {
+    Map<Mention, Content> contents = new HashMap<>();
+    tips.byBranch().values().forEach(tip -> contents.put(tip.mention(), tip.content()));
+    List<Mention> standing =
+        contents.keySet().stream()
+            .filter(mention ->
+                query instanceof Query.Overruled
+                    ? overruled.contains(mention.id())
+                    : !superseded.contains(mention.id()))
+            .sorted(Comparator.comparing(Mention::id))
+            .toList();
+    return SetRow.of(
+        tips.series(),
+        standing,
+        mention -> Objects.requireNonNull(contents.get(mention)),
+        query.page());
   }
 }

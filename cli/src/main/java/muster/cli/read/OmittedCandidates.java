@@ -1,0 +1,50 @@
+package muster.cli.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import muster.client.read.Evidence;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.crypto.Hash;
+import muster.proof.log.RecordId;
+
+/** Fetches the candidates that a hub has omitted from a very large {@code set} value. */
+final class OmittedCandidates {
+  /** A row is held in memory to be printed, so any past this stay omitted. */
+  private static final long MAX_ROW_BYTES = 16 << 20;
+
+  private static final List<String> FIELDS = List.of("value", "blob_bytes", "blob_sha256", "blob");
+
+  private OmittedCandidates() {}
+
+  /** Fills in a result of a page, from the same proof. */
+  static void fill(JsonNode result, Reading page, HubClient hub, boolean blobs) throws IOException {
+    long bytes = 0;
+    for (JsonNode candidate : result.path("candidates")) {
+      if (candidate.has("omitted")
+          && candidate instanceof ObjectNode gap
+          && bytes < MAX_ROW_BYTES) {
+        var subject =
+            new Question.OneCandidate(
+                result.path("kind").asText(),
+                result.path("key").asText(),
+                RecordId.parse(gap.path("record_id").asText()));
+        Hash proof = Hash.fromHex(Objects.requireNonNull(page.evidence()).proofHash());
+        Reading found =
+            hub.query(
+                new Question(subject, 0, blobs, true, null), ReadOptions.RECENT.citing(proof));
+        for (JsonNode record : found.results()) {
+          gap.remove("omitted");
+          gap.setAll(((ObjectNode) record).retain(FIELDS));
+        }
+        Evidence signed = found.evidence();
+        bytes += signed == null || signed.answer() == null ? 0 : signed.answer().length;
+      }
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package muster.proof.merge;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/** Makes the row of a {@code set} value, and loads no more contents than the page will carry. */
+public final class SetRow {
+  private SetRow() {}
+
+  /**
+   * The whole row, or else an abridged one, which has the content of the winner and of the first
+   * candidate that differs from it.
+   *
+   * @param mentions every candidate, in id order
+   */
+  public static Result.Latest of(
+      Series series, List<Mention> mentions, Function<Mention, Content> contentOf, Page page) {
+    List<Candidate> whole = new ArrayList<>(mentions.size());
+    long bytes = 0;
+    for (Mention mention : mentions) {
+      Content content = contentOf.apply(mention);
+      bytes += content.value().length() + (page.blobs() ? content.blobLength() : 0);
+      if (page.abridged() && bytes > Page.WHOLE_ROW_BYTES) {
+        return abridged(series, mentions, contentOf);
+      }
+      whole.add(new Candidate(mention.id(), mention.timeMillis(), content));
+    }
+    return new Result.Latest(series, whole);
+  }
+
+  private static Result.Latest abridged(
+      Series series, List<Mention> mentions, Function<Mention, Content> contentOf) {
+    Mention winner = Collections.max(mentions, Mention.RANK);
+    Content winning = contentOf.apply(winner);
+    List<Candidate> shown = new ArrayList<>(2);
+    List<Mention> omitted = new ArrayList<>();
+    boolean contested = false;
+    for (Mention mention : mentions) {
+      Content content = contested || mention.equals(winner) ? winning : contentOf.apply(mention);
+      boolean differs = !content.equals(winning);
+      contested |= differs;
+      if (differs || mention.equals(winner)) {
+        shown.add(new Candidate(mention.id(), mention.timeMillis(), content));
+      } else {
+        omitted.add(mention);
+      }
+    }
+    return new Result.Latest(series, shown, omitted);
+  }
+}
