@@ -1,5 +1,7 @@
 package muster.lab.sim;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,9 +12,12 @@ import java.util.stream.LongStream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.lab.timed.PlayOptions;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code muster sim}. */
 @Command(name = "sim", description = "Simulate clusters under faults. A seed always replays.")
@@ -26,10 +31,17 @@ public final class SimCommand implements Callable<Integer> {
 
   @Option(
       names = "--seeds",
-      required = true,
       paramLabel = "A..B",
       description = "One seed, or a range that includes both ends.")
-  private String seeds;
+  private String seeds = "";
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "A scenario to play in virtual time; see docs/timed-simulator.md.")
+  private @Nullable Path file;
+
+  @Mixin private PlayOptions play;
 
   @Option(names = "--trace", description = "Prints each fault, and what the hubs log.")
   private boolean trace;
@@ -40,7 +52,15 @@ public final class SimCommand implements Callable<Integer> {
   @Mixin private Output output;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
+    if ((file == null) == seeds.isEmpty()) {
+      throw CommandFailure.badInput(
+          "Give either a scenario file or --seeds.", "For example: muster sim --seeds 1..500");
+    }
+    return file != null ? play.play(file, output) : runSeeds();
+  }
+
+  private int runSeeds() {
     Matcher range = RANGE.matcher(seeds);
     long first = range.matches() ? Long.parseLong(range.group(1)) : 1;
     long last =

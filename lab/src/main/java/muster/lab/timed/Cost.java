@@ -1,0 +1,32 @@
+package muster.lab.timed;
+
+/** A hub's CPU time for each step. journal/timed-simulator.md says where each figure is from. */
+enum Cost {
+  /** A thread that was asleep starts to run. */
+  WAKE(10_000),
+  SIGN(12_000),
+  VERIFY(43_000),
+  PACKET_OUT(7_000),
+  PACKET_IN(4_000),
+  /** The protocol takes one event. */
+  EVENT(10_000),
+  /** The protocol adds one run to the replica, apart from its records. */
+  RUN(8_000),
+  RECORD_APPENDED(2_000),
+  /** Parsing a record, and hashing it. */
+  RECORD_HASHED(1_500),
+  RECORD_READ(2_000),
+  COMMIT(400_000),
+  RECORD_COMMITTED(3_000),
+  /** The index, sampling and the garbage collector, which no write or proof waits for. */
+  RECORD_UPKEEP(18_000),
+  PROOF_BYTE(30),
+  /** Taking a request, and signing the reply. */
+  READ(400_000);
+
+  final long nanos;
+
+  Cost(long nanos) {
+    this.nanos = nanos;
+  }
+}

@@ -1,0 +1,126 @@
+package muster.lab.timed;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.crypto.Signature;
+import muster.proof.crypto.SignatureMemo;
+
+/** A computer's cores. Threads that are busy at once share them evenly. */
+final class Processor implements SignatureMemo.Observer {
+  /** Tasks that wait together run at one instant, up to this much work. */
+  private static final long SLICE_NANOS = 200_000;
+
+  /** A hub remembers that a signature has passed for as long as it keeps the message. */
+  private static final int RECENT_CHECKS = 1 << 15;
+
+  /** A thread of the running program. It does its tasks in order, each for what it is charged. */
+  final class Worker {
+    private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final Runnable work = this::work;
+    private long freeNanos = Long.MIN_VALUE;
+    private boolean scheduled;
+
+    void run(Runnable task) {
+      tasks.add(task);
+      if (!scheduled) {
+        scheduled = true;
+        computer.later(freeNanos, work);
+      }
+    }
+
+    /** For the running task: what follows once it has taken its time, ahead of other tasks. */
+    void then(Runnable task) {
+      tasks.addFirst(task);
+    }
+
+    private void work() {
+      working = true;
+      if (freeNanos < computer.nanos()) {
+        charge(Cost.WAKE, 1);
+      }
+      do {
+        tasks.remove().run();
+      } while (!tasks.isEmpty() && taskNanos < SLICE_NANOS);
+      freeNanos = computer.nanos() + taskNanos * Math.max(cores, 1 + busyWorkers()) / cores;
+      taskNanos = 0;
+      working = false;
+      scheduled = !tasks.isEmpty();
+      if (scheduled) {
+        computer.later(freeNanos, work);
+      }
+    }
+
+    private int busyWorkers() {
+      int busy = 0;
+      for (Worker other : workers) {
+        if (!other.equals(this) && (other.scheduled || other.freeNanos > computer.nanos())) {
+          busy++;
+        }
+      }
+      return busy;
+    }
+  }
+
+  private final Computer computer;
+  private final int cores;
+  private final double factor;
+  private final List<Worker> workers = new ArrayList<>();
+  private final int[] recentChecks;
+  private boolean working;
+  private long taskNanos;
+  private long usedNanos;
+
+  Processor(Computer computer, int cores, double factor) {
+    this.computer = computer;
+    this.cores = cores;
+    this.factor = factor;
+    this.recentChecks = new int[factor == 0 ? 1 : RECENT_CHECKS];
+  }
+
+  int cores() {
+    return cores;
+  }
+
+  Worker newWorker() {
+    workers.add(new Worker());
+    return workers.getLast();
+  }
+
+  void reset() {
+    workers.clear();
+  }
+
+  /** Charges the running task. What is done outside any task is the simulator's own, and free. */
+  void charge(Cost cost, long times) {
+    if (working) {
+      long nanos = (long) ((double) (cost.nanos * times) * factor);
+      taskNanos += nanos;
+      usedNanos += nanos;
+    }
+  }
+
+  /** How long the running task has taken so far. */
+  long taskNanos() {
+    return taskNanos;
+  }
+
+  long usedNanos() {
+    return usedNanos;
+  }
+
+  @Override
+  public void signing() {
+    charge(Cost.SIGN, 1);
+  }
+
+  @Override
+  public void checking(Signature signature) {
+    int hash = signature.hashCode();
+    int slot = hash & (recentChecks.length - 1);
+    if (working && recentChecks[slot] != hash) {
+      recentChecks[slot] = hash;
+      charge(Cost.VERIFY, 1);
+    }
+  }
+}

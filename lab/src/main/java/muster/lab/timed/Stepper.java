@@ -1,0 +1,72 @@
+package muster.lab.timed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+
+/**
+ * Advances all computers together, in steps too short for a packet to arrive in the step that sent
+ * it. Within a step they are independent, so threads share them out, and each runs with a warm
+ * cache.
+ */
+final class Stepper implements AutoCloseable {
+  /** Shorter steps hold too little work to be worth waking threads for. */
+  private static final long MIN_SHARED_STEP_NANOS = Computer.MILLI;
+
+  private final List<Computer> computers;
+  private final int helpers;
+  private final ExecutorService pool =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("sim-", 0).daemon().factory());
+
+  Stepper(List<Computer> computers, int threads) {
+    this.computers = computers;
+    this.helpers = threads - 1;
+  }
+
+  /** Does all that is due before this time. */
+  void advance(long untilNanos, long stepNanos) {
+    List<Computer> due = new ArrayList<>();
+    for (long fromNanos = firstNanos(); fromNanos < untilNanos; fromNanos = firstNanos()) {
+      long toNanos = Math.min(untilNanos, fromNanos + stepNanos);
+      due.clear();
+      for (Computer computer : computers) {
+        if (computer.nextNanos() < toNanos) {
+          due.add(computer);
+        }
+      }
+      step(due, toNanos, stepNanos < MIN_SHARED_STEP_NANOS ? 0 : Math.min(helpers, due.size() - 1));
+      due.forEach(computer -> computer.card.flush());
+    }
+  }
+
+  private void step(List<Computer> due, long toNanos, int helping) {
+    AtomicInteger taken = new AtomicInteger();
+    Runnable share =
+        () -> {
+          for (int i = taken.getAndIncrement(); i < due.size(); i = taken.getAndIncrement()) {
+            due.get(i).advance(toNanos);
+          }
+        };
+    List<CompletableFuture<Void>> others =
+        Stream.generate(() -> CompletableFuture.runAsync(share, pool)).limit(helping).toList();
+    share.run();
+    others.forEach(CompletableFuture::join);
+  }
+
+  private long firstNanos() {
+    long first = EventQueue.NEVER;
+    for (Computer computer : computers) {
+      first = Math.min(first, computer.nextNanos());
+    }
+    return first;
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,162 @@
+package muster.lab.timed;
+
+import java.util.List;
+import muster.lab.load.UnitJournal;
+import muster.lab.load.Workload;
+import muster.lab.scenario.NodeState;
+import muster.proof.log.Entry;
+import muster.protocol.unit.UnitEffect;
+import muster.protocol.unit.UnitEvent;
+import muster.protocol.unit.UnitNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unit that writes its part of the workload, as {@code lab.load.UnitDriver} has a real one do.
+ */
+final class UnitSite extends Site<VirtualOutbox> {
+  private static final long SYNC_NANOS = Computer.MILLI;
+  private static final long TIMER_LATE_NANOS = 100_000;
+
+  /** How long a restored unit waits to hear from a hub before it writes, and so perhaps forks. */
+  private static final long RESTORED_WAIT_NANOS = 5 * Computer.SECOND;
+
+  private static final UnitEvent TICK = new UnitEvent.Tick();
+
+  private final int index;
+  private final long unit;
+  private final Workload workload;
+  private VirtualOutbox outbox;
+  private @Nullable Program program;
+  private int nextSerial;
+
+  UnitSite(Computer computer, Setting setting, List<Computer> hubs) {
+    super(computer, setting, hubs);
+    this.index = computer.id.index();
+    this.unit = setting.unitId(index);
+    this.workload = setting.script().workload();
+    this.nextSerial = workload.firstSerial(index);
+    this.outbox = new VirtualOutbox(setting.logs(), unit, nextSerial);
+  }
+
+  /** Whether it has nothing left that the cluster is bound to save. */
+  boolean settled() {
+    return program == null
+        || program.journal.isSaved(outbox.appended())
+        || !setting.script().conditions().units().get(index).mustSave();
+  }
+
+  @Override
+  VirtualOutbox copyDisk() {
+    return outbox.afterPowerCut();
+  }
+
+  @Override
+  VirtualOutbox emptyDisk() {
+    return new VirtualOutbox(setting.logs(), unit, 0);
+  }
+
+  @Override
+  void start(VirtualOutbox disk, boolean restored) {
+    outbox = disk.afterPowerCut();
+    nextSerial = Math.max(nextSerial, workload.firstDueFrom(index, computer.nowMillis()));
+    program = new Program(restored);
+    program.useHubs();
+    program.write();
+  }
+
+  @Override
+  void stop() {
+    if (program != null) {
+      program.journal.close();
+      program.links.close();
+      program = null;
+    }
+  }
+
+  @Override
+  void follow(NodeState before) {
+    NodeState state = computer.state();
+    if (before.diskFull() && !state.diskFull()) {
+      // After a full disk, an app opens its unit again.
+      restart(outbox, false);
+    } else if (program != null && !hubsOf(before).equals(hubsOf(state))) {
+      computer.later(computer.nanos(), program::useHubs);
+    }
+  }
+
+  private static List<Integer> hubsOf(NodeState state) {
+    return state.silent() ? List.of() : state.homes();
+  }
+
+  /** The unit from one start to the next. */
+  private final class Program {
+    final UnitJournal journal = new UnitJournal(index, setting.script(), computer);
+    final UnitLinks links = new UnitLinks(computer, setting, hubs, this::handle);
+    private final Alarm timer = new Alarm(computer, () -> handle(TICK));
+    private final Alarm syncer = new Alarm(computer, this::sync);
+    private final UnitNode node =
+        new UnitNode(setting.keyOf(computer.id), setting.roster(), outbox, setting.unitChecks());
+    private long askHubsUntilNanos;
+
+    Program(boolean restored) {
+      askHubsUntilNanos = computer.nanos() + (restored ? RESTORED_WAIT_NANOS : 0);
+      journal.opened(Entry.of(unit, outbox.queued()), node.progress(), restored);
+    }
+
+    void useHubs() {
+      handle(new UnitEvent.UseHubs(hubsOf(computer.state())));
+    }
+
+    /** Makes the records that are due. A full disk refuses them, and they are never made again. */
+    void write() {
+      if (computer.nanos() < askHubsUntilNanos && (!node.hasAskedHubs() || node.isBehind())) {
+        computer.later(computer.nanos() + 10 * Computer.MILLI, this::write);
+        return;
+      }
+      askHubsUntilNanos = Long.MIN_VALUE;
+      int planned = workload.planned(index);
+      for (; nextSerial < planned && dueNanos() <= computer.nanos(); nextSerial++) {
+        if (!computer.state().diskFull()) {
+          journal.made(nextSerial, outbox.append(nextSerial), computer.nowMillis());
+        }
+      }
+      long unsynced = outbox.appended() - outbox.queued().size();
+      if (unsynced > 0) {
+        long slackMillis =
+            unsynced >= UnitNode.AMPLE_RECORDS ? 0 : node.syncSlackMillis(computer.now());
+        syncer.setBy(computer.nanos() + Math.max(0, slackMillis) * Computer.MILLI);
+      }
+      if (nextSerial < planned) {
+        computer.later(dueNanos(), this::write);
+      }
+    }
+
+    private long dueNanos() {
+      return workload.dueMillis(index, nextSerial) * Computer.MILLI;
+    }
+
+    private void sync() {
+      long size = outbox.appended();
+      computer.later(
+          computer.nanos() + SYNC_NANOS,
+          () -> {
+            outbox.synced(size);
+            handle(TICK);
+          });
+    }
+
+    private void handle(UnitEvent event) {
+      for (UnitEffect effect : node.handle(event, computer.now())) {
+        switch (effect) {
+          case UnitEffect.Report report -> journal.progressed(report.progress());
+          case UnitEffect.WakeAt(long millis) -> {
+            long nanos = Math.min(millis, Long.MAX_VALUE / Computer.MILLI) * Computer.MILLI;
+            timer.set(Math.max(computer.trueNanos(nanos), computer.nanos()) + TIMER_LATE_NANOS);
+          }
+          case UnitEffect.StoreRoster _ -> {} // No scenario changes the roster.
+          default -> links.carryOut(effect);
+        }
+      }
+    }
+  }
+}
