@@ -13,10 +13,12 @@ import muster.client.read.Reading;
 import org.jspecify.annotations.Nullable;
 
 /** Prints an answer page by page, so that one of any length takes little memory. */
-sealed interface AnswerPrinter {
-  /** All pages share the first one's frontier, so its label is the label of the whole. */
-  static AnswerPrinter start(Reading first, Output output) throws IOException {
-    return output.json() ? new AsJson(first, output) : new AsText(first, output);
+interface AnswerPrinter {
+  static JsonGenerator jsonTo(Output output) throws IOException {
+    return ApiJson.MAPPER
+        .copy()
+        .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+        .createGenerator(output.out());
   }
 
   void print(JsonNode result) throws IOException;
@@ -29,7 +31,7 @@ sealed interface AnswerPrinter {
     private final Reading first;
     private final Output output;
 
-    private AsText(Reading first, Output output) {
+    AsText(Reading first, Output output) {
       this.first = first;
       this.output = output;
     }
@@ -53,12 +55,8 @@ sealed interface AnswerPrinter {
     private final JsonGenerator json;
     private @Nullable List<JsonNode> openLog;
 
-    private AsJson(Reading first, Output output) throws IOException {
-      json =
-          ApiJson.MAPPER
-              .copy()
-              .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-              .createGenerator(output.out());
+    AsJson(Reading first, Output output) throws IOException {
+      json = jsonTo(output);
       json.writeStartObject();
       for (Map.Entry<String, JsonNode> field : ReadingText.json(first).properties()) {
         json.writeObjectField(field.getKey(), field.getValue());

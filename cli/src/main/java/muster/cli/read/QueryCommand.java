@@ -71,6 +71,7 @@ public final class QueryCommand implements Callable<Integer> {
   private @Nullable Path file;
 
   @Mixin private CurrencyOptions currency;
+  @Mixin private FormatOptions format;
   @Mixin private Output output;
 
   private final List<Evidence> evidence = new ArrayList<>();
@@ -83,20 +84,24 @@ public final class QueryCommand implements Callable<Integer> {
     boolean withBlobs = blobs || (file != null && Decision.KIND.equals(kind));
     Question question = new Question(subject(), Page.MAX_LIMIT, withBlobs, true, null);
     ReadOptions options = currency.toReadOptions();
+    FormatOptions.Start printing = format.printer(output);
     try {
       return Hubs.use(
-          hub, client -> read(client, question, file == null ? options : options.withProof()));
+          hub,
+          client -> read(client, question, file == null ? options : options.withProof(), printing));
     } catch (MalformedException e) {
       throw CommandFailure.failed(
           "The hub's answer is wrong: " + e.getMessage() + ".", "Ask another hub.");
     }
   }
 
-  private int read(HubClient client, Question question, ReadOptions options) throws IOException {
+  private int read(
+      HubClient client, Question question, ReadOptions options, FormatOptions.Start printing)
+      throws IOException {
     Reading first = client.query(question, options);
     UnitListing listing =
         unit == null || first.evidence() == null ? null : new UnitListing(first.evidence());
-    AnswerPrinter printer = AnswerPrinter.start(first, output);
+    AnswerPrinter printer = printing.with(first);
     for (Reading page = first; ; ) {
       keepEvidence(first, page);
       if (listing != null) {

@@ -28,7 +28,7 @@ final class ReadingText {
               "historical: complete at root " + reading.root() + ", which may not be current";
           default -> "PROVISIONAL: the copy at " + reading.hub() + " may lack saved records";
         });
-    lines.addAll(reading.reasons());
+    lines.addAll(warnings(reading));
     if (!reading.silent().isEmpty()) {
       lines.add(
           "%s silent, and may have news: %s"
@@ -41,6 +41,11 @@ final class ReadingText {
               + Words.some(reading.unoffered().stream().map(Reading.Range::text).toList()));
     }
     return lines;
+  }
+
+  /** What must stay with the answer's rows wherever they go. */
+  static List<String> warnings(Reading reading) {
+    return reading.reasons();
   }
 
   /** Every field but the results, with the proof's hash in place of the bulky evidence. */

@@ -1,0 +1,83 @@
+package muster.cli.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.read.ApiJson;
+import muster.client.read.Reading;
+
+/**
+ * An answer as flat rows, for a spreadsheet or a map. Each row has the label, since those programs
+ * keep nothing but rows.
+ */
+final class AnswerRows {
+  static final String VALUE = "value";
+  static final List<String> SERIES = List.of("kind", "key", "op");
+  static final List<String> REPORT =
+      List.of(
+          "contested",
+          "superseded",
+          "state",
+          "omitted",
+          "unit",
+          "seq",
+          "time",
+          "record_id",
+          "blob_bytes",
+          "blob");
+  static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
+
+  private final ObjectNode label = ApiJson.MAPPER.createObjectNode();
+
+  /** {@code asked} is a moment before the hub measured the answer's age. */
+  AnswerRows(Reading first, Instant asked) {
+    label.put("status", first.status()).put("hub", first.hub()).put("root", first.root());
+    if (first.complete() && first.ageMillis() != null) {
+      label.put(
+          "as_of", asked.minusMillis(first.ageMillis()).truncatedTo(ChronoUnit.SECONDS).toString());
+    }
+    List<String> warnings = ReadingText.warnings(first);
+    if (!warnings.isEmpty()) {
+      label.put("warning", String.join(" ", warnings));
+    }
+  }
+
+  /** A row with the label and nothing else. */
+  ObjectNode label() {
+    return label.deepCopy();
+  }
+
+  /** One row for a sum or a settled value, and one for each record or contesting candidate. */
+  List<ObjectNode> of(JsonNode result) {
+    List<ObjectNode> rows = new ArrayList<>();
+    for (JsonNode report : reportsIn(result)) {
+      ObjectNode row = ApiJson.MAPPER.createObjectNode();
+      copy(SERIES, result, row);
+      copy(List.of(VALUE), report, row);
+      copy(List.of("contested"), result, row);
+      copy(REPORT, report, row);
+      rows.add(row.setAll(label));
+    }
+    return rows;
+  }
+
+  /** The column of one field of a value. The prefix keeps it from posing as the label. */
+  static String columnOf(String field) {
+    return VALUE + "." + field;
+  }
+
+  private static Iterable<JsonNode> reportsIn(JsonNode result) {
+    if (result.path("contested").asBoolean()) {
+      return result.path("candidates");
+    }
+    boolean isLog = result.path("op").asText().equals("log") && !result.has("state");
+    return isLog ? result.path(VALUE) : List.of(result);
+  }
+
+  private static void copy(List<String> names, JsonNode from, ObjectNode to) {
+    names.stream().filter(from::has).forEach(name -> to.set(name, from.get(name)));
+  }
+}

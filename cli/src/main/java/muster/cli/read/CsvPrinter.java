@@ -1,0 +1,141 @@
+package muster.cli.read;
+
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.SequenceWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import muster.cli.Output;
+import muster.client.read.ApiJson;
+import muster.client.read.Reading;
+
+/**
+ * An answer as CSV, with a column for each field of its values. The header is known only after the
+ * last page, so rows wait in a temporary file that has no name.
+ */
+final class CsvPrinter implements AnswerPrinter {
+  /** With the other columns, under the 1,024 that older spreadsheets hold. */
+  static final int MAX_FIELD_COLUMNS = 1000;
+
+  /** Without it Excel reads UTF-8 as a local code page. */
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  private static final String SIGN = "[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20]";
+
+  /** A cell's start, and where a program that expects semicolons or tabs would start another. */
+  private static final Pattern FORMULA =
+      Pattern.compile("^(?=[\\s\\h\"]*+" + SIGN + ")|(?<=[;\\t\\r\\n])(?=\"*+" + SIGN + ")");
+
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9]+(\\.[0-9]+)?");
+  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
+
+  private final SortedSet<String> fields = new TreeSet<>();
+  private final Reading first;
+  private final AnswerRows rows;
+  private final Output output;
+  private final FileChannel spool;
+  private final SequenceWriter spooled;
+
+  CsvPrinter(Reading first, AnswerRows rows, Output output) throws IOException {
+    this.first = first;
+    this.rows = rows;
+    this.output = output;
+    spool =
+        FileChannel.open(Files.createTempFile("muster-", ".rows"), READ, WRITE, DELETE_ON_CLOSE);
+    spooled =
+        ApiJson.MAPPER
+            .writer()
+            .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
+            .writeValues(Channels.newOutputStream(spool));
+  }
+
+  @Override
+  public void print(JsonNode result) throws IOException {
+    for (ObjectNode row : rows.of(result)) {
+      spooled.write(withFieldsSpread(row));
+    }
+  }
+
+  /** Fields that come after the columns have run out stay together in {@code value}. */
+  private ObjectNode withFieldsSpread(ObjectNode row) {
+    if (row.get(AnswerRows.VALUE) instanceof ObjectNode value && !value.isEmpty()) {
+      ObjectNode rest = row.objectNode();
+      for (Map.Entry<String, JsonNode> field : value.properties()) {
+        String column = AnswerRows.columnOf(field.getKey());
+        if (fields.size() < MAX_FIELD_COLUMNS || fields.contains(column)) {
+          fields.add(column);
+          row.set(column, field.getValue());
+        } else {
+          rest.set(field.getKey(), field.getValue());
+        }
+      }
+      row.set(AnswerRows.VALUE, rest.isEmpty() ? null : rest);
+    }
+    return row;
+  }
+
+  @Override
+  public void finish() throws IOException {
+    spooled.flush();
+    if (spool.size() == 0 && !ReadingText.warnings(first).isEmpty()) {
+      // An empty table would read as "there are none".
+      spooled.write(rows.label()).flush();
+    }
+    List<String> columns = new ArrayList<>(AnswerRows.SERIES);
+    columns.add(AnswerRows.VALUE);
+    columns.addAll(fields);
+    columns.addAll(AnswerRows.REPORT);
+    columns.addAll(AnswerRows.LABEL);
+
+    output.out().print(BYTE_ORDER_MARK);
+    CsvWriter csv =
+        CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(output.out());
+    csv.writeRecord(columns.stream().map(CsvPrinter::asText).toList());
+    try (MappingIterator<JsonNode> all =
+        ApiJson.MAPPER
+            .readerFor(JsonNode.class)
+            .readValues(Channels.newInputStream(spool.position(0)))) {
+      while (all.hasNextValue()) {
+        JsonNode row = all.nextValue();
+        csv.writeRecord(columns.stream().map(column -> cell(row.path(column))).toList());
+      }
+    }
+    csv.flush();
+    ReadingText.lines(first).forEach(output::progress);
+  }
+
+  private static String cell(JsonNode value) {
+    if (value.isMissingNode() || value.isNull()) {
+      return "";
+    }
+    return value.isNumber()
+        ? value.asText()
+        : asText(value.isTextual() ? value.asText() : value.toString());
+  }
+
+  /** Puts an apostrophe before whatever a spreadsheet would run. An imported -40 is a number. */
+  static String asText(String text) {
+    String printable =
+        CONTROL
+            .matcher(text)
+            .replaceAll(found -> Matcher.quoteReplacement(Output.plain(found.group())));
+    return NUMBER.matcher(text).matches() ? text : FORMULA.matcher(printable).replaceAll("'");
+  }
+}

@@ -1,0 +1,60 @@
+package muster.cli.read;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Objects;
+import muster.cli.CommandFailure;
+import muster.cli.Output;
+import muster.client.read.Reading;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say how {@code query} prints its answer. */
+final class FormatOptions {
+  /** Starts printing once the first page has come. */
+  interface Start {
+    AnswerPrinter with(Reading first) throws IOException;
+  }
+
+  @Option(
+      names = "--format",
+      paramLabel = "F",
+      description = "text (the default), json, csv or geojson.")
+  private @Nullable String format;
+
+  @Option(names = "--lat", paramLabel = "FIELD", description = "For geojson: the latitude's field.")
+  private @Nullable String latitude;
+
+  @Option(
+      names = "--lon",
+      paramLabel = "FIELD",
+      description = "For geojson: the longitude's field.")
+  private @Nullable String longitude;
+
+  /** Call it before asking the hub. All pages share the first one's frontier, and so its label. */
+  Start printer(Output output) {
+    String chosen = Objects.requireNonNullElse(format, output.json() ? "json" : "text");
+    if (output.json() && !chosen.equals("json")) {
+      throw CommandFailure.badInput("--json is --format json.", "Give one format.");
+    }
+    if ((latitude == null) != (longitude == null)
+        || (latitude != null && !chosen.equals("geojson"))) {
+      throw CommandFailure.badInput("--lat and --lon go together, with --format geojson.", "");
+    }
+    GeometryFinder geometries =
+        latitude == null || longitude == null
+            ? GeometryFinder.USUAL
+            : GeometryFinder.ofFields(latitude, longitude);
+    Instant asked = Instant.now();
+    return switch (chosen) {
+      case "text" -> first -> new AnswerPrinter.AsText(first, output);
+      case "json" -> first -> new AnswerPrinter.AsJson(first, output);
+      case "csv" -> first -> new CsvPrinter(first, new AnswerRows(first, asked), output);
+      case "geojson" ->
+          first -> new GeoJsonPrinter(first, new AnswerRows(first, asked), geometries, output);
+      default ->
+          throw CommandFailure.badInput(
+              "There is no format " + chosen + ".", "Choose text, json, csv or geojson.");
+    };
+  }
+}

@@ -1,0 +1,68 @@
+package muster.cli.read;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import muster.cli.Output;
+import muster.client.read.Reading;
+import muster.client.read.Words;
+
+/** An answer as an RFC 7946 feature collection. A row with no place keeps a null geometry. */
+final class GeoJsonPrinter implements AnswerPrinter {
+  private final Reading first;
+  private final AnswerRows rows;
+  private final GeometryFinder geometries;
+  private final Output output;
+  private final JsonGenerator json;
+  private long unplaced;
+
+  GeoJsonPrinter(Reading first, AnswerRows rows, GeometryFinder geometries, Output output)
+      throws IOException {
+    this.first = first;
+    this.rows = rows;
+    this.geometries = geometries;
+    this.output = output;
+    json = AnswerPrinter.jsonTo(output);
+    json.writeStartObject();
+    json.writeStringField("type", "FeatureCollection");
+    json.writeObjectField("label", ReadingText.json(first));
+    json.writeArrayFieldStart("features");
+  }
+
+  @Override
+  public void print(JsonNode result) throws IOException {
+    for (ObjectNode row : rows.of(result)) {
+      JsonNode geometry = geometries.in(row.path(AnswerRows.VALUE));
+      if (geometry == null) {
+        unplaced++;
+      }
+      if (row.get(AnswerRows.VALUE) instanceof ObjectNode value && !value.isEmpty()) {
+        row.remove(AnswerRows.VALUE);
+        value
+            .propertyStream()
+            .filter(field -> !field.getValue().equals(geometry))
+            .forEach(field -> row.set(AnswerRows.columnOf(field.getKey()), field.getValue()));
+      }
+      json.writeStartObject();
+      json.writeStringField("type", "Feature");
+      json.writeObjectField("geometry", geometry);
+      json.writeObjectField("properties", row);
+      json.writeEndObject();
+    }
+  }
+
+  @Override
+  public void finish() throws IOException {
+    json.writeEndArray();
+    json.writeEndObject();
+    json.writeRaw('\n');
+    json.flush();
+    if (unplaced > 0) {
+      output.progress(
+          "warning: A map will not show %s with no geometry, or no latitude and longitude in degrees. Name other fields with --lat and --lon."
+              .formatted(Words.count(unplaced, "row")));
+    }
+    ReadingText.lines(first).forEach(output::progress);
+  }
+}

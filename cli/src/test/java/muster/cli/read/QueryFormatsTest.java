@@ -1,0 +1,175 @@
+package muster.cli.read;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueryFormatsTest {
+  @TempDir static Path temp;
+  private static RunningCluster cluster;
+  private static Path hub;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new RunningCluster(temp);
+    hub = cluster.folder.hub(0);
+    String wide =
+        IntStream.range(0, CsvPrinter.MAX_FIELD_COLUMNS + 1)
+            .mapToObj("'f%04d':1"::formatted)
+            .collect(Collectors.joining(","));
+    cluster.save(
+        0,
+        set(
+            "road",
+            "=R1",
+            "{'status':'=1+1','note':'مغلق, \\'now\\'\\nR1','depth':'-4.5','via':['a']}"),
+        set("road", "R2", "{'state':'open'}"),
+        set("wide", "w", "{" + wide + "}"),
+        "{'kind':'supply','key':'water','op':'add','value':-9007199254740993}",
+        set(
+            "site",
+            "a",
+            "{'name':'camp','geometry':{'type':'LineString','coordinates':[[1,2],[3,4]]}}"),
+        set("site", "b", "{'Latitude':'27.70','LON':85.3,'x':1,'y':2}"),
+        set("site", "c", "{'lat':95,'lon':0}"),
+        set("site", "d", "{'geometry':{'type':'Polygon','coordinates':[[1,2]]}}"),
+        set("site", "e", "'somewhere'"));
+    cluster.save(1, set("road", "R2", "{'state':'closed'}"));
+    cluster.save(
+        2,
+        IntStream.rangeClosed(0, 10_000)
+            .mapToObj(i ->
+                "{'kind':'radio','key':'net','op':'log','value':{'%s':%d}}"
+                    .formatted(i < 10_000 ? "early" : "late", i))
+            .toArray(String[]::new));
+    cluster.awaitCurrent(0);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void csvHasAColumnForEachFieldAndTheLabelOnEachRow() {
+    List<NamedCsvRecord> rows = csv(0, "--kind=road");
+
+    assertThat(
+            List.of("key", "value.status", "value.note", "value.depth", "value.via").stream()
+                .map(rows.getFirst()::getField))
+        .containsExactly("'=R1", "'=1+1", "مغلق, \"now\"\nR1", "-4.5", "[\"a\"]");
+    assertThat(rows.subList(1, rows.size()))
+        .extracting(
+            row -> row.getField("value.state"),
+            row -> row.getField("unit"),
+            row -> row.getField("contested"))
+        .containsExactly(tuple("open", "u0", "true"), tuple("closed", "u1", "true"));
+    assertThat(rows)
+        .allSatisfy(row -> {
+          assertThat(row.getField("status")).isEqualTo("complete");
+          assertThat(Instant.parse(row.getField("as_of"))).isBefore(Instant.now());
+        });
+    assertThat(csv(0, "--kind=supply").getFirst().getField("value")).isEqualTo("-9007199254740993");
+  }
+
+  @Test
+  void aFieldOnALaterPageHasItsColumnAndNoneIsLostPastTheLast() {
+    List<NamedCsvRecord> rows = csv(0, "--kind=radio");
+    assertThat(rows).hasSize(10_001);
+    assertThat(rows.getLast().getField("value.late")).isEqualTo("10000");
+
+    assertThat(csv(0, "--kind=wide").getFirst().getField("value")).isEqualTo("{\"f1000\":1}");
+  }
+
+  @Test
+  void anEmptyAnswerThatIsProvisionalSaysSo() {
+    assertThat(csv(0, "--kind=none")).isEmpty();
+    assertThat(csv(3, "--kind=none", "--fresh=0"))
+        .singleElement()
+        .satisfies(row -> assertThat(row.getField("status")).isEqualTo("provisional"))
+        .satisfies(row -> assertThat(row.getField("warning")).isNotEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "=1",
+        "+1+1",
+        "-1+1",
+        "@SUM(A1)",
+        " =1",
+        "\t=1",
+        "\r=1",
+        "\u00a0=1",
+        "\uff1d1",
+        "\"=1"
+      })
+  void noCellStartsAFormula(String text) {
+    assertThat(CsvPrinter.asText(text)).startsWith("'");
+  }
+
+  @Test
+  void otherTextIsChangedOnlyWhereItCouldBeRun() {
+    assertThat(CsvPrinter.asText("a;=1;b")).isEqualTo("a;'=1;b");
+    assertThat(CsvPrinter.asText("\u001b[2J")).isEqualTo("\\u001b[2J");
+    assertThat(CsvPrinter.asText("a-b = c; - d@e")).isEqualTo("a-b = c; - d@e");
+  }
+
+  @Test
+  void geoJsonPlacesWhatItCanAndKeepsTheRest() {
+    var ran = muster("query", hub, "--kind=site", "--format=geojson").exitedWith(0);
+    JsonNode features = ran.json().path("features");
+
+    assertThat(features)
+        .extracting(feature -> feature.at("/geometry/coordinates").toString())
+        .containsExactly("[[1,2],[3,4]]", "[85.3,27.70]", "", "", "");
+    assertThat(features)
+        .allMatch(feature -> feature.at("/properties/status").asText().equals("complete"));
+    assertThat(features.at("/0/properties/value.name").asText()).isEqualTo("camp");
+    assertThat(features.at("/4/geometry").isNull()).isTrue();
+    assertThat(ran.json().at("/label/status").asText()).isEqualTo("complete");
+    assertThat(ran.err()).contains("will not show 3 rows", "copy complete");
+
+    JsonNode named =
+        muster("query", hub, "--kind=site", "--key=b", "--format=geojson", "--lat=y", "--lon=x")
+            .json();
+    assertThat(named.at("/features/0/geometry/coordinates")).hasToString("[1,2]");
+  }
+
+  @Test
+  void noOptionIsIgnored() {
+    muster("query", hub, "--kind=site", "--format=xml").exitedWith(2);
+    muster("query", hub, "--kind=site", "--format=csv", "--json").exitedWith(2);
+    muster("query", hub, "--kind=site", "--format=csv", "--lat=y", "--lon=x").exitedWith(2);
+    muster("query", hub, "--kind=site", "--format=geojson", "--lat=y").exitedWith(2);
+  }
+
+  private static String set(String kind, String key, String value) {
+    return "{'kind':'%s','key':'%s','op':'set','value':%s}".formatted(kind, key, value);
+  }
+
+  private static List<NamedCsvRecord> csv(int exitCode, String... options) {
+    Object[] words =
+        Stream.concat(Stream.of("query", hub, "--format=csv"), Stream.of(options)).toArray();
+    String out = muster(words).exitedWith(exitCode).out();
+    assertThat(out).startsWith("\uFEFF");
+    return CsvReader.builder().ofNamedCsvRecord(out.substring(1)).stream().toList();
+  }
+}
