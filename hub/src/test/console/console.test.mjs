@@ -166,6 +166,18 @@ describe('with all hubs up', { concurrency: 3 }, () => {
     await shows(page, '#results', 'CONTESTED');
   });
 
+  test('a token for roads is told that it cannot read casualties, and loses the page when revoked', async (t) => {
+    const token = (await muster('token', 'add', cluster.hub, '--name', 'trucks', '--kind', 'road')).trim();
+    const page = await open(t, { token, kind: 'casualty' });
+    await shows(page, '#search-label', 'Your token does not allow this.');
+    await page.fill('#kind', 'road');
+    await page.press('#kind', 'Enter');
+    await shows(page, '#results', 'R12');
+    await muster('token', 'revoke', cluster.hub, '--name', 'trucks');
+    await shows(page, '#sign-in-why', 'was withdrawn');
+    assert.equal(await textOf(page, '#results'), '');
+  });
+
   test('the roll call names units, and can be searched by keyboard', async (t) => {
     const page = await open(t, {});
     await shows(page, '#units', 'u3');

@@ -46,7 +46,8 @@ final class Doorkeeper extends ChannelInboundHandlerAdapter {
     }
     long length = HttpUtil.getContentLength(request, 0L);
     if ((length > 0 || HttpUtil.isTransferEncodingChunked(request))
-        && router.roleOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)) == Role.ANYONE) {
+        && router.grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role()
+            == Role.ANYONE) {
       return Reply.error(401, String.valueOf(Router.noToken().getMessage()));
     }
     if (length > ApiServer.MAX_BODY_BYTES) {

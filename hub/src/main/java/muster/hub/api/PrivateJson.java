@@ -2,12 +2,16 @@ package muster.hub.api;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileOwnerAttributeView;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import muster.client.disk.FolderDisk;
 import muster.client.read.ApiJson;
+import org.jspecify.annotations.Nullable;
 
 /** Writes JSON files that hold secrets. */
 public final class PrivateJson {
@@ -18,6 +22,11 @@ public final class PrivateJson {
    * already says the same is left alone, so that a hub can restart on a full disk.
    */
   public static void replace(Path file, Object value) throws IOException {
+    replace(file, value, null);
+  }
+
+  /** The same, and the new file belongs to {@code owner} unless that is null. */
+  static void replace(Path file, Object value, @Nullable UserPrincipal owner) throws IOException {
     byte[] json = ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
     if (Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), json)) {
       return;
@@ -28,10 +37,22 @@ public final class PrivateJson {
     Path draft = Files.createTempFile(folder, ".", ".draft");
     try {
       Files.write(draft, json, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      if (owner != null) {
+        giveTo(owner, draft);
+      }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
     }
     disk.syncFolder();
+  }
+
+  /** Follows no link, since root may be working in another user's folder. */
+  static void giveTo(UserPrincipal owner, Path path) throws IOException {
+    var view =
+        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+    if (!view.getOwner().equals(owner)) {
+      view.setOwner(owner);
+    }
   }
 }

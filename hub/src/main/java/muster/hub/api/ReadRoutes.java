@@ -34,16 +34,24 @@ final class ReadRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/query", Role.READ, ReadParameters.QUERY, inTurn(r -> query(r, null))),
+        Route.get("/v1/query", Role.READ, ReadParameters.QUERY, inTurn(r -> query(r, null)))
+            .disclosing(Disclosure.NAMED_KIND),
         Route.post(
-            "/v1/query", Role.READ, ReadParameters.QUERY_AT, inTurn(r -> query(r, frontier(r)))),
-        Route.get("/v1/prove", Role.READ, ReadParameters.PROVE, inTurn(r -> prove(r, null))),
+                "/v1/query", Role.READ, ReadParameters.QUERY_AT, inTurn(r -> query(r, frontier(r))))
+            .disclosing(Disclosure.NAMED_KIND),
+        Route.get("/v1/prove", Role.READ, ReadParameters.PROVE, inTurn(r -> prove(r, null)))
+            .disclosing(Disclosure.NO_RECORDS),
         Route.post(
-            "/v1/prove", Role.READ, ReadParameters.PROVE_AT, inTurn(r -> prove(r, frontier(r)))),
-        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof)),
-        Route.get("/v1/status", Role.READ, Set.of("units"), this::status),
-        Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false))),
-        Route.get("/health", Role.ANYONE, Set.of(), _ -> health()));
+                "/v1/prove", Role.READ, ReadParameters.PROVE_AT, inTurn(r -> prove(r, frontier(r))))
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false)))
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/health", Role.ANYONE, Set.of(), _ -> health())
+            .disclosing(Disclosure.NO_RECORDS));
   }
 
   /** The other routes are cheap, and must work while reads are being refused. */

@@ -11,14 +11,41 @@ import org.jspecify.annotations.Nullable;
 
 /** A request that has passed the token check. Each accessor refuses a bad value with a 400. */
 public final class Request {
+  /** Checks a request against its token as that stands now. */
+  interface TokenCheck {
+    void admit(Request request) throws ApiException;
+  }
+
   private final String path;
   private final Map<String, List<String>> parameters;
   private final byte[] body;
+  private final Kinds kinds;
+  private final TokenCheck check;
 
-  Request(String path, Map<String, List<String>> parameters, byte[] body) {
+  Request(
+      String path,
+      Map<String, List<String>> parameters,
+      byte[] body,
+      Kinds kinds,
+      TokenCheck check) {
     this.path = path;
     this.parameters = parameters;
     this.body = body;
+    this.kinds = kinds;
+    this.check = check;
+  }
+
+  /** What the token may read, for a route with {@link Disclosure#GRANTED_KINDS}. */
+  public Kinds kinds() {
+    return kinds;
+  }
+
+  /**
+   * Refuses if the token has been revoked or has expired since, and logs the read again. A reply
+   * that goes on sending calls this as it does.
+   */
+  public void checkTokenAgain() throws ApiException {
+    check.admit(this);
   }
 
   /** The last segment of the path. */

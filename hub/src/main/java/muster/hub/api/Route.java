@@ -11,7 +11,12 @@ import java.util.Set;
  *     {@code max_age_ms} must not pass for none
  */
 public record Route(
-    String method, String path, Role role, Set<String> parameters, Handler handler) {
+    String method,
+    String path,
+    Role role,
+    Disclosure disclosure,
+    Set<String> parameters,
+    Handler handler) {
 
   /** Runs on a virtual thread of its own, and may block. Refuses with an {@code ApiException}. */
   public interface Handler {
@@ -19,11 +24,16 @@ public record Route(
   }
 
   public static Route get(String path, Role role, Set<String> parameters, Handler handler) {
-    return new Route("GET", path, role, parameters, handler);
+    return new Route("GET", path, role, Disclosure.EVERY_KIND, parameters, handler);
   }
 
   public static Route post(String path, Role role, Set<String> parameters, Handler handler) {
-    return new Route("POST", path, role, parameters, handler);
+    return new Route("POST", path, role, Disclosure.EVERY_KIND, parameters, handler);
+  }
+
+  /** Opens the route to tokens that read only some kinds. */
+  public Route disclosing(Disclosure less) {
+    return new Route(method, path, role, less, parameters, handler);
   }
 
   boolean matches(String requested) {

@@ -20,29 +20,31 @@ final class Router {
 
   private final List<Route> routes;
   private final Tokens tokens;
+  private final KindGuard guard = new KindGuard(new ReadLog());
 
   Router(List<Route> routes, Tokens tokens) {
     this.routes = List.copyOf(routes);
     this.tokens = tokens;
   }
 
-  Role roleOf(@Nullable String authorization) {
+  Grant grantOf(@Nullable String authorization) {
     return authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
-        ? tokens.roleOf(authorization.substring(BEARER.length()).strip())
-        : Role.ANYONE;
+        ? tokens.grantOf(authorization.substring(BEARER.length()).strip())
+        : Grant.NOTHING;
   }
 
   static ApiException noToken() {
     return new ApiException(
         401,
-        "The token is missing, wrong or revoked. Send `Authorization: Bearer TOKEN`, with the token"
+        "The token is missing, wrong, expired or revoked. Send `Authorization: Bearer TOKEN`, with the token"
             + " in the hub's api.json or one from `muster token add`.");
   }
 
   Reply answer(String method, String uri, @Nullable String authorization, byte[] body) {
     try {
       QueryStringDecoder target = decode(uri);
-      Route route = find(method, target.path(), roleOf(authorization));
+      Grant grant = grantOf(authorization);
+      Route route = find(method, target.path(), grant.role());
       for (String name : target.parameters().keySet()) {
         if (!route.parameters().contains(name)) {
           throw ApiException.badRequest(
@@ -50,7 +52,15 @@ final class Router {
                   .formatted(name, route.path(), new TreeSet<>(route.parameters())));
         }
       }
-      return route.handler().handle(new Request(target.path(), target.parameters(), body));
+      var request =
+          new Request(
+              target.path(),
+              target.parameters(),
+              body,
+              grant.kinds(),
+              again -> admit(grantOf(authorization), route, again));
+      admit(grant, route, request);
+      return route.handler().handle(request);
     } catch (ApiException e) {
       return Reply.error(e.httpStatus(), String.valueOf(e.getMessage()));
     } catch (InterruptedException e) {
@@ -59,6 +69,13 @@ final class Router {
       LOG.log(Level.ERROR, "An API request failed", e);
       return Reply.error(500, "The hub failed to answer; its log says why. Ask another hub.");
     }
+  }
+
+  private void admit(Grant grant, Route route, Request request) throws ApiException {
+    if (!grant.role().includes(route.role())) {
+      throw noToken();
+    }
+    guard.admit(grant, route.disclosure(), request);
   }
 
   private Route find(String method, String path, Role role) throws ApiException {

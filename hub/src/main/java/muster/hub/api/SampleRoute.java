@@ -13,10 +13,11 @@ public final class SampleRoute {
 
   public static Route of(Sampler sampler) {
     return Route.get(
-        "/v1/sample",
-        Role.AUDIT,
-        Set.of("unit", "stripes"),
-        request -> Reply.json(sampler.sample(request.text("unit"), stripes(request))));
+            "/v1/sample",
+            Role.AUDIT,
+            Set.of("unit", "stripes"),
+            request -> Reply.json(sampler.sample(request.text("unit"), stripes(request))))
+        .disclosing(Disclosure.NO_RECORDS);
   }
 
   private static int stripes(Request request) throws ApiException {

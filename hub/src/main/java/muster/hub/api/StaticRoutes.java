@@ -38,16 +38,17 @@ final class StaticRoutes {
 
   private static Route file(String path, Role role, String resource, String type) {
     return Route.get(
-        path,
-        role,
-        Set.of(),
-        _ -> {
-          try (InputStream in = StaticRoutes.class.getResourceAsStream(resource)) {
-            if (in == null) {
-              throw new FileNotFoundException(resource);
-            }
-            return new Reply.Whole(200, type, in.readAllBytes());
-          }
-        });
+            path,
+            role,
+            Set.of(),
+            _ -> {
+              try (InputStream in = StaticRoutes.class.getResourceAsStream(resource)) {
+                if (in == null) {
+                  throw new FileNotFoundException(resource);
+                }
+                return new Reply.Whole(200, type, in.readAllBytes());
+              }
+            })
+        .disclosing(Disclosure.NO_RECORDS);
   }
 }

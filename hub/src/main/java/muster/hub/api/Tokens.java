@@ -2,11 +2,16 @@ package muster.hub.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
@@ -18,26 +23,70 @@ import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hub's API tokens. A token is {@code NAME.SECRET}, and {@code tokens/NAME} holds its role and
- * its hash. That file is read on each request, so adding and revoking take effect at once, with no
- * word to the running hub.
+ * A hub's API tokens. A token is {@code NAME.SECRET}, and {@code tokens/NAME} holds what it allows
+ * and its hash. That file is read on each request, so adding and revoking take effect at once, with
+ * no word to the running hub.
  */
 public final class Tokens {
   /** The name of the token in the hub's own {@code api.json}. */
   public static final String OWN = "hub";
 
-  private static final int VERSION = 1;
+  /** A release that knows no kinds refuses this version, and so cannot widen a token. */
+  private static final int VERSION = 2;
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,63}");
 
-  private record Grant(int version, String role, String sha256) {}
+  /** A token's file. Version 1 has only a role and a hash, and reads every kind. */
+  private record TokenFile(
+      int version,
+      String role,
+      String sha256,
+      boolean allKinds,
+      @Nullable List<String> kinds,
+      @JsonProperty("expires_ms") @Nullable Long expiresMillis) {
 
+    static TokenFile of(Grant grant, String sha256) {
+      return new TokenFile(
+          VERSION,
+          grant.role().word(),
+          sha256,
+          grant.kinds() instanceof Kinds.All,
+          grant.kinds() instanceof Kinds.Only(List<String> names) ? names : null,
+          grant.expires() == null ? null : grant.expires().toEpochMilli());
+    }
+
+    @Nullable Grant grant(String name) {
+      Role granted = Role.granted(role);
+      List<String> named = Objects.requireNonNullElse(kinds, List.of());
+      if (granted == null
+          || version < 1
+          || version > VERSION
+          || named.stream().anyMatch(Objects::isNull)) {
+        return null;
+      }
+      return new Grant(
+          name,
+          granted,
+          version == 1 || allKinds ? Kinds.ALL : Kinds.only(named),
+          expiresMillis == null ? null : Instant.ofEpochMilli(expiresMillis));
+    }
+  }
+
+  private final Path hubFolder;
   private final Path folder;
+  private final InstantSource clock;
 
   /** By the file's content. Parsing it was a tenth of a small query's work. */
-  private final BoundedCache<Bytes, Grant> parsed = new BoundedCache<>(64);
+  private final BoundedCache<Bytes, TokenFile> parsed = new BoundedCache<>(64);
 
   public Tokens(Path hubFolder) {
+    this(hubFolder, InstantSource.system());
+  }
+
+  Tokens(Path hubFolder, InstantSource clock) {
+    this.hubFolder = hubFolder;
     this.folder = hubFolder.resolve("tokens");
+    this.clock = clock;
   }
 
   public static boolean isName(String name) {
@@ -45,49 +94,72 @@ public final class Tokens {
   }
 
   public List<String> names() throws IOException {
-    return FolderDisk.at(folder).list().stream().filter(Tokens::isName).toList();
+    return Files.isDirectory(folder)
+        ? FolderDisk.at(folder).list().stream().filter(Tokens::isName).toList()
+        : List.of();
   }
 
-  /** Makes a token, in place of any of that name. It cannot be read back later. */
-  public String add(String name, Role role) throws IOException {
-    String token = name + "." + Hash.random(new SecureRandom()).hex();
-    PrivateJson.replace(fileOf(name), new Grant(VERSION, role.word(), digest(token)));
+  /** What the token of this name allows, expired or not. Null if its file is absent or damaged. */
+  public @Nullable Grant named(String name) {
+    TokenFile file = read(name);
+    return file == null ? null : file.grant(name);
+  }
+
+  /**
+   * Makes a token, in place of any of that name. It cannot be read back later. Its file belongs to
+   * the owner of the hub's folder, since the hub could not read one of root's.
+   */
+  public String add(Grant grant) throws IOException {
+    String token = grant.name() + "." + Hash.random(new SecureRandom()).hex();
+    UserPrincipal owner = Files.getOwner(hubFolder);
+    FolderDisk.at(folder);
+    PrivateJson.giveTo(owner, folder);
+    PrivateJson.replace(fileOf(grant.name()), TokenFile.of(grant, digest(token)), owner);
     return token;
+  }
+
+  /** A token for every kind that does not expire. */
+  String add(String name, Role role) throws IOException {
+    return add(new Grant(name, role, Kinds.ALL, null));
   }
 
   /** Returns whether there was such a token. */
   public boolean revoke(String name) throws IOException {
-    boolean found = Files.deleteIfExists(fileOf(name));
+    try {
+      Files.delete(fileOf(name));
+    } catch (NoSuchFileException _) {
+      return false;
+    }
     FolderDisk.at(folder).syncFolder();
-    return found;
+    return true;
   }
 
   /** The token in {@code api.json} while it is good, so that copies outlive a restart. */
   String own(@Nullable String last) throws IOException {
-    return last != null && roleOf(last) == Role.ADMIN ? last : add(OWN, Role.ADMIN);
+    return last != null && grantOf(last).role() == Role.ADMIN ? last : add(OWN, Role.ADMIN);
   }
 
-  /** {@link Role#ANYONE} unless the token is known to be good. */
-  Role roleOf(String token) {
+  /** {@link Grant#NOTHING} unless the token is known to be good now. */
+  Grant grantOf(String token) {
     String name = token.substring(0, Math.max(0, token.indexOf('.')));
-    Grant grant = isName(name) ? grantOf(name) : null;
-    if (grant != null
-        && grant.version == VERSION
-        && MessageDigest.isEqual(
-            digest(token).getBytes(UTF_8), String.valueOf(grant.sha256).getBytes(UTF_8))) {
-      return Objects.requireNonNullElse(Role.granted(grant.role), Role.ANYONE);
+    TokenFile file = isName(name) ? read(name) : null;
+    if (file == null
+        || !MessageDigest.isEqual(
+            digest(token).getBytes(UTF_8), String.valueOf(file.sha256).getBytes(UTF_8))) {
+      return Grant.NOTHING;
     }
-    return Role.ANYONE;
+    Grant grant = file.grant(name);
+    return grant == null || grant.expiredAt(clock.instant()) ? Grant.NOTHING : grant;
   }
 
-  private @Nullable Grant grantOf(String name) {
+  private @Nullable TokenFile read(String name) {
     try {
       byte[] text = Files.readAllBytes(fileOf(name));
-      Grant grant = parsed.get(Bytes.of(text));
-      if (grant == null && (grant = ApiJson.MAPPER.readValue(text, Grant.class)) != null) {
-        parsed.put(Bytes.of(text), grant);
+      TokenFile file = parsed.get(Bytes.of(text));
+      if (file == null && (file = ApiJson.MAPPER.readValue(text, TokenFile.class)) != null) {
+        parsed.put(Bytes.of(text), file);
       }
-      return grant;
+      return file;
     } catch (IOException e) {
       return null;
     }

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.Ingested;
 import muster.client.read.Names;
+import muster.hub.api.Disclosure;
 import muster.hub.api.Reply;
 import muster.hub.api.Request;
 import muster.hub.api.Role;
@@ -42,15 +43,18 @@ public final class TransferRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/roster", Role.READ, Set.of(), _ -> roster()),
-        Route.get("/v1/roster/copies", Role.READ, Set.of("size", "root"), this::copies),
+        Route.get("/v1/roster", Role.READ, Set.of(), _ -> roster())
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/v1/roster/copies", Role.READ, Set.of("size", "root"), this::copies)
+            .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/export", Role.AUDIT, Set.of(), _ -> export(null)),
         Route.post(
             "/v1/export",
             Role.AUDIT,
             Set.of(),
             request -> export(request.body("a frontier", Frontier::read))),
-        Route.post("/v1/ingest", Role.ADMIN, Set.of(), this::ingest));
+        Route.post("/v1/ingest", Role.ADMIN, Set.of(), this::ingest)
+            .disclosing(Disclosure.NO_RECORDS));
   }
 
   /** Whole, so that it is charged its own size and works while slow exports fill their share. */

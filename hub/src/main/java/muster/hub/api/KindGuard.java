@@ -1,0 +1,45 @@
+package muster.hub.api;
+
+import muster.client.read.ApiException;
+
+/**
+ * The one check of a token's kinds. Every request passes it, and what it lets through is logged.
+ */
+final class KindGuard {
+  private final ReadLog log;
+
+  KindGuard(ReadLog log) {
+    this.log = log;
+  }
+
+  void admit(Grant grant, Disclosure disclosure, Request request) throws ApiException {
+    switch (disclosure) {
+      case NO_RECORDS -> {}
+      case GRANTED_KINDS -> log.read(grant.name(), grant.kinds().text());
+      case EVERY_KIND -> admitToEveryKind(grant);
+      case NAMED_KIND -> {
+        String kind = request.text("kind");
+        if (kind == null) {
+          admitToEveryKind(grant);
+        } else {
+          require(grant, grant.kinds().includes(kind), ReadLog.kind(kind));
+        }
+      }
+    }
+  }
+
+  private void admitToEveryKind(Grant grant) throws ApiException {
+    require(grant, grant.kinds() instanceof Kinds.All, Kinds.ALL.text());
+  }
+
+  private void require(Grant grant, boolean allowed, String wanted) throws ApiException {
+    if (!allowed) {
+      log.refused(grant.name(), wanted);
+      throw new ApiException(
+          403,
+          "This needs a token for %s, and this one reads %s. Make one with `muster token add`."
+              .formatted(wanted, grant.kinds().text()));
+    }
+    log.read(grant.name(), wanted);
+  }
+}
