@@ -18,12 +18,15 @@ import muster.proof.file.ProofFile;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.SizedWitness;
 import muster.proof.file.Witness;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.roster.RosterChange.NewHub;
@@ -67,6 +70,13 @@ public final class TestCluster {
 
   public static NewUnit newUnit(int index) {
     return new NewUnit("u" + index, "north", key("u" + index).verifyingKey(), List.of(0, 1, 2));
+  }
+
+  /** A revocation as Muster 0.1 signed it. */
+  public static FieldRecord revokeByFirstRule(Entry cutOff) {
+    byte[] blob = new RosterChange.Revoke(cutOff).toRecord(0).blob();
+    return FieldRecord.of(
+        "roster", "", Op.LOG, 0, "", List.of(), Bytes.utf8("null").toArray(), blob);
   }
 
   public static Frontier frontier(List<TestLog> logs) {

@@ -18,7 +18,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.roster.RosterChange.ChangeHubs;
-import muster.proof.roster.RosterChange.Revoke;
 import muster.proof.tree.Merkle;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +40,7 @@ class FormatTest extends CheckerCase {
     TestLog changed =
         roster
             .plus(new ChangeHubs(List.of(TestCluster.newHub(6)), List.of(5), 1, 1, false))
-            .plus(new Revoke(cluster.log(1).plus(1).entry()));
+            .plus(List.of(TestCluster.revokeByFirstRule(cluster.log(1).plus(1).entry())));
     TestLog longer = u0.plus(6, 7, 8, 9, 10, 11);
     TestLog revoked = cluster.log(1);
     List<TestLog> held = List.of(changed, longer, u0.prefix(2).plus(9, 9), revoked.plus(1, 2), u2);

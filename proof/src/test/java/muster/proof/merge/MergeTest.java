@@ -180,10 +180,7 @@ class MergeTest {
   @Test
   void underTheFirstRuleOnlyEntriesShorterThanAnAbsentCutOffCount() {
     TestLog honest = log(U0, add("a", "1", ""), add("a", "10", ""));
-    byte[] blob = new RosterChange.Revoke(honest.entry()).toRecord(0).blob();
-    roster =
-        roster.apply(
-            FieldRecord.of("roster", "", Op.LOG, 0, "", List.of(), "null".getBytes(UTF_8), blob));
+    roster = roster.apply(TestCluster.revokeByFirstRule(honest.entry()));
 
     assertThat(statuses(honest.prefix(1))).containsExactly(COUNTED);
     assertThat(statuses(log(honest.prefix(1), add("a", "7", ""))))
