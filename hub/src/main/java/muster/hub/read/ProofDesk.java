@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -64,7 +65,7 @@ final class ProofDesk implements AutoCloseable {
       return next.resultNow();
     }
     try (var _ = Turns.lend()) {
-      return next.get();
+      return Caller.await(next::get);
     } catch (ExecutionException e) {
       throw new IllegalStateException("A proof could not be built", e.getCause());
     }
@@ -74,9 +75,15 @@ final class ProofDesk implements AutoCloseable {
   @Nullable SharedProof await(Need need, Duration wait) throws InterruptedException {
     CompletableFuture<SharedProof> proof = builder.meeting(need);
     try (var _ = Turns.lend()) {
-      return proof.get(wait.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      return null;
+      return Caller.await(
+              () -> {
+                try {
+                  return Optional.of(proof.get(wait.toNanos(), TimeUnit.NANOSECONDS));
+                } catch (TimeoutException _) {
+                  return Optional.<SharedProof>empty();
+                }
+              })
+          .orElse(null);
     } catch (ExecutionException e) {
       throw new IllegalStateException("A proof could not be built", e.getCause());
     } finally {
