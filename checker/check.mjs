@@ -75,13 +75,19 @@ function checkRoster({ cluster, entries, branches }, logs) {
 }
 
 function checkHeads({ cluster, entries, logs, roster }) {
-  for (const { unit, size, head, shown } of entries.filter((entry) => entry.head)) {
+  for (const { unit, head } of entries.filter((entry) => entry.head)) {
     const key = unit === 0n ? roster.authority : roster.units.get(unit).key;
     const encoded = join(i64(unit), varint(head.size), head.root, i64(head.time));
     demand(signedAs('head', cluster, key, { ...head, encoded }), "a head's signature is bad");
-    for (const shorter of logs.get(unit).map((i) => entries[i]).filter((x) => x.size < size)) {
-      const differs = shown.get(shorter.size)?.equals(shorter.root) === false;
-      demand(differs, 'two entries of one unit are not shown to be different branches');
+  }
+  for (const indexes of logs.values()) {
+    const bySize = indexes.map((i) => entries[i]).sort((a, b) => Number(a.size - b.size));
+    const compared = bySize.slice(0, 4);
+    for (const { size, shown } of compared) {
+      for (const shorter of compared.filter((x) => x.size < size)) {
+        const differs = shown.get(shorter.size)?.equals(shorter.root) === false;
+        demand(differs, 'two entries of one unit are not shown to be different branches');
+      }
     }
   }
 }

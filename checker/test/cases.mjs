@@ -61,6 +61,8 @@ export const CASES = [
   ['cuts out of order, and repeated', 'complete', (p) => (p.logs[1].cuts = [5, 2, 5])],
   ['a prefix passed off as a branch', /different branches/, both(addLog('u1', 'xy'), cut(2))],
   ['a branch that is not shown to differ', /different branches/, addLog('u1', 'xq')],
+  ['a fifth branch, which is not compared', 'complete', both(...['xq', 'xr', 'xs', 'xt'].map((text) => addLog('u1', text)))],
+  ['a fourth branch, which is', /different branches/, both(...['xq', 'xr', 'xs'].map((text) => addLog('u1', text)))],
 
   ['one witness too few', NOT_CURRENT, (p) => p.witnesses.pop()],
   ['the same, labeled provisional', 'provisional', both((p) => p.witnesses.pop(), provisional)],

@@ -53,7 +53,8 @@ final class FalseReceipts {
   }
 
   private BundleReceipt receiptFor(Bundle bundle, HubView view) {
-    return new BundleReceipt(bundle.counter(), sign(Manifest.of(bundle.entries()), view));
+    Manifest manifest = Manifest.of(bundle.entries());
+    return new BundleReceipt(bundle.counter(), manifest.root(), sign(manifest, view));
   }
 
   private Receipt sign(Manifest manifest, HubView view) {

@@ -85,8 +85,7 @@ class IntakeTest {
     Run second = run(0, 1, SMALL);
     Head forged = new Head(id(0), 2, second.head().root(), 0, first.head().signature());
 
-    Outcome outcome =
-        intake.accept(new Run(1, second.before(), second.records(), Seal.of(forged)), true);
+    Outcome outcome = intake.accept(new Run(1, second.before(), second.records(), Seal.of(forged)));
 
     assertThat(outcome).isEqualTo(Outcome.UNSIGNED);
   }
@@ -96,27 +95,27 @@ class IntakeTest {
     assertThat(flood(0)).isBetween(20, 23);
     assertThat(flood(1)).isBetween(13, 16);
 
-    assertThat(intake.accept(run(2, 1, MEGABYTE), true)).isEqualTo(Outcome.GAP);
+    assertThat(intake.accept(run(2, 1, MEGABYTE))).isEqualTo(Outcome.GAP);
     assertThat(intake.parked(id(0))).hasSizeGreaterThanOrEqualTo(20);
   }
 
   @Test
   void aUnitThatKeepsComingBackToAHubFarBehindIsRefusedOnlyForAWhile() {
     for (int start : new int[] {10, 20, 30, 40}) {
-      assertThat(intake.accept(run(0, start, SMALL), true)).isEqualTo(Outcome.GAP);
+      assertThat(intake.accept(run(0, start, SMALL))).isEqualTo(Outcome.GAP);
     }
-    assertThat(intake.accept(run(0, 50, SMALL), true)).isNull();
+    assertThat(intake.accept(run(0, 50, SMALL))).isNull();
 
     turn.begin(new Moment(10_000_000_000L, 10_000));
 
-    assertThat(intake.accept(run(0, 50, SMALL), true)).isEqualTo(Outcome.GAP);
+    assertThat(intake.accept(run(0, 50, SMALL))).isEqualTo(Outcome.GAP);
     assertThat(intake.parked(id(0))).hasSize(5);
   }
 
   /** Sends large runs beyond a gap until one is refused, and says how many were kept. */
   private int flood(int unit) {
     int kept = 0;
-    while (intake.accept(run(unit, kept + 1, MEGABYTE), true) == Outcome.GAP) {
+    while (intake.accept(run(unit, kept + 1, MEGABYTE)) == Outcome.GAP) {
       kept++;
     }
     return kept;

@@ -92,7 +92,7 @@ class ReceiptSignerTest {
     }
     Bundle pushed = new Bundle(1, 1, List.of(), List.of(HELD), List.of(), List.of());
 
-    signer.consider(askedAgain ? pushed.withoutRecords() : pushed);
+    signer.consider(askedAgain ? pushed.withoutRecords() : pushed, null);
 
     assertThat(turn.end())
         .filteredOn(

@@ -46,10 +46,11 @@ class BadReceiptsTest {
     if (from.equals(unit)) {
       fromUnit.add(message);
     }
-    if (from.equals(stage.hub(LIAR)) && message instanceof BundleReceipt(long counter, var real)) {
+    if (from.equals(stage.hub(LIAR))
+        && message instanceof BundleReceipt(long counter, var manifest, var real)) {
       Signature bad = Signature.of(new byte[Signature.BYTES]);
       Receipt spoiled = new Receipt(real.hub(), real.standing(), real.except(), bad);
-      return List.of(Wire.encode(new BundleReceipt(counter, spoiled)));
+      return List.of(Wire.encode(new BundleReceipt(counter, manifest, spoiled)));
     }
     return List.of(frame);
   }

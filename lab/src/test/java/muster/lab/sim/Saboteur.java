@@ -76,10 +76,14 @@ final class Saboteur {
 
   /** Has the hub sign each of its reports as if this entry were its roster. */
   List<byte[]> claimingRoster(Entry roster, Machine from, byte[] frame) {
+    return claiming(new Standing(roster, 0, false, List.of(), List.of()), from, frame);
+  }
+
+  /** Has the hub sign each of its reports under this standing. */
+  List<byte[]> claiming(Standing standing, Machine from, byte[] frame) {
     if (!from.equals(hub) || !(Wire.decode(frame) instanceof Report real)) {
       return List.of(frame);
     }
-    Standing standing = new Standing(roster, 0, false, List.of(), List.of());
     Inventory inventory =
         resigned(real.inventory().fields(), standing, hub.view().holdings().frontier());
     return List.of(

@@ -17,6 +17,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 
@@ -119,6 +120,12 @@ final class Stage {
   /** Reads at a hub, and has the judge check all that it claims. */
   boolean isComplete(int hub) {
     return world.judge.read(hub(hub));
+  }
+
+  /** The size of the proof that a hub gives now, which must be a complete one. */
+  int proofBytes(int hub) {
+    assertThat(isComplete(hub)).isTrue();
+    return Prover.prove(view(hub), hub(hub).now(), MAX_AGE_MILLIS).proof().size();
   }
 
   long held(int hub, SimUnit unit) {

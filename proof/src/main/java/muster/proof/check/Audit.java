@@ -3,6 +3,7 @@ package muster.proof.check;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
@@ -179,7 +181,7 @@ public final class Audit {
       if (batch.isEmpty() || batch.size() > entry.size() - peaks.size()) {
         throw lacks(entry, peaks.size());
       }
-      peaks = peaks.appendAll(FieldRecord.leafHashes(batch));
+      peaks = extended(entry, peaks, FieldRecord.leafHashes(batch));
       served += batch.size();
       for (Merge merge : merges) {
         batch.forEach(record -> merge.add(entry, record));
@@ -189,6 +191,29 @@ public final class Audit {
       throw new MalformedException(
           "the records served for " + nameOf(entry) + " are not those that it signed");
     }
+  }
+
+  /** A proof shows only of a log's shortest entries that none is a prefix of another. */
+  private Peaks extended(Entry entry, Peaks from, List<Hash> leaves) {
+    List<Entry> branches = checked.frontier().entriesOf(entry.unit());
+    long end = Math.min(entry.size() - 1, from.size() + leaves.size());
+    Peaks peaks = from;
+    int taken = 0;
+    for (long size :
+        branches.stream()
+            .mapToLong(Entry::size)
+            .filter(size -> size > from.size() && size <= end)
+            .sorted()
+            .distinct()
+            .toArray()) {
+      int next = (int) (size - from.size());
+      peaks = peaks.appendAll(leaves.subList(taken, next));
+      taken = next;
+      if (Collections.binarySearch(branches, Entry.of(entry.unit(), peaks)) >= 0) {
+        throw new MalformedException("one entry of " + nameOf(entry) + " is a prefix of another");
+      }
+    }
+    return peaks.appendAll(leaves.subList(taken, leaves.size()));
   }
 
   private MalformedException lacks(Entry entry, long position) {

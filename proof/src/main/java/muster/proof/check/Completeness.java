@@ -105,7 +105,9 @@ final class Completeness {
     for (int first = 0; first < proof.logs().size(); ) {
       List<Entry> branches = proof.frontier().entriesOf(proof.logs().get(first).entry().unit());
       if (branches.size() > 1) {
-        requireTrueFork(proof.logs().subList(first, first + branches.size()), branches);
+        requireTrueFork(
+            proof.logs().subList(first, first + branches.size()),
+            proof.frontier().shortestOf(branches.getFirst().unit()));
       }
       first += branches.size();
     }
@@ -114,7 +116,7 @@ final class Completeness {
   private static void requireTrueFork(List<Log> logs, List<Entry> branches) {
     Set<Entry> tips = new HashSet<>(branches);
     TreeSet<Long> sizes = new TreeSet<>(branches.stream().map(Entry::size).toList());
-    for (Log log : logs) {
+    for (Log log : logs.stream().filter(log -> tips.contains(log.entry())).toList()) {
       for (long shorter : sizes.headSet(log.entry().size())) {
         Entry prefix = log.prefixes().get(shorter);
         MalformedException.require(

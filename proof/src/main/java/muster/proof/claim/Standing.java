@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Standing {
   public static final int MAX_NOTICES_PER_HUB = 32;
 
+  /** An honest hub may still name a few hubs or units of an abandoned branch of the roster. */
+  private static final int MAX_STRAYS = 64;
+
+  /** And it may name many that are enrolled in a part of the roster that we have yet to see. */
+  private static final int MAX_STRAYS_OF_AN_UNKNOWN_ROSTER = 1_024;
+
   /** The notices that verified under one roster. */
   private record Verified(Entry roster, List<LossNotice> notices) {}
 
@@ -135,6 +141,20 @@ public final class Standing {
       verified = last;
     }
     return last.notices();
+  }
+
+  /** How many of its notices and damaged logs mean nothing under that roster. */
+  public int strays(Roster known) {
+    int strays = notices.isEmpty() ? 0 : notices.size() - validNotices(known).size();
+    for (long unit : damaged) {
+      strays += known.keyOf(unit) == null ? 1 : 0;
+    }
+    return strays;
+  }
+
+  /** Whether it has too many {@link #strays} to be kept, stored and passed on. */
+  public boolean isPadded(Roster known) {
+    return strays(known) > (known.hasPrefix(roster) ? MAX_STRAYS : MAX_STRAYS_OF_AN_UNKNOWN_ROSTER);
   }
 
   /** Whether {@code hub}, or any hub if it is negative, has at least {@code length} notices. */

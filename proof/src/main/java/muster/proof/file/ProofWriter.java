@@ -5,12 +5,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Deltas;
@@ -113,10 +111,10 @@ public final class ProofWriter {
   /** Writes each entry but for its root, and returns the cuts that it lists for each. */
   private List<List<Long>> writeEntries(Map<Long, List<Entry>> cutOffs) {
     List<List<Long>> listedCuts = new ArrayList<>(logs.size());
-    Set<Long> forkedOrCut = new HashSet<>(cutOffs.keySet());
+    Map<Long, List<Entry>> compared = new HashMap<>();
     for (int i = 1; i < entries.length; i++) {
       if (entries[i].unit() == entries[i - 1].unit()) {
-        forkedOrCut.add(entries[i].unit());
+        compared.computeIfAbsent(entries[i].unit(), frontier::shortestOf);
       }
     }
     out.varint(logs.size());
@@ -126,9 +124,10 @@ public final class ProofWriter {
       out.varint(entry.unit() - previousUnit).varint(entry.size());
       previousUnit = entry.unit();
       List<Long> listed =
-          forkedOrCut.contains(entry.unit())
-              ? listedCuts(entry, cutOffs.getOrDefault(entry.unit(), List.of()))
-              : List.of();
+          listedCuts(
+              entry,
+              compared.getOrDefault(entry.unit(), List.of()),
+              cutOffs.getOrDefault(entry.unit(), List.of()));
       listedCuts.add(listed);
       if (entry.size() > 0) {
         Head head = Objects.requireNonNull(log.seal()).head();
@@ -139,9 +138,12 @@ public final class ProofWriter {
     return listedCuts;
   }
 
-  /** A checker must see that no shorter branch is a prefix, and whether a cut-off is one. */
-  private List<Long> listedCuts(Entry entry, List<Entry> cutOffs) {
-    return Stream.concat(frontier.entriesOf(entry.unit()).stream(), cutOffs.stream())
+  /** A checker must see that the compared branches differ, and whether a cut-off is a prefix. */
+  private static List<Long> listedCuts(Entry entry, List<Entry> compared, List<Entry> cutOffs) {
+    if (compared.isEmpty() && cutOffs.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(compared.stream().filter(_ -> compared.contains(entry)), cutOffs.stream())
         .map(Entry::size)
         .filter(size -> size > 0 && size < entry.size())
         .distinct()

@@ -3,6 +3,7 @@ package muster.proof.log;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** An entry for each branch of each log, sorted by unit and then root. Immutable. */
 public final class Frontier {
   public static final int MAX_ENTRIES = 1 << 18;
+
+  private static final int COMPARED_ENTRIES = 4;
 
   private final List<Entry> entries;
   private volatile @Nullable Hash root;
@@ -56,6 +59,17 @@ public final class Frontier {
       to++;
     }
     return entries.subList(from, to);
+  }
+
+  /**
+   * The shortest few of a unit's entries, by size and then root. A proof shows that none of these
+   * is a prefix of another. To show that of all would take room in the square of their number.
+   */
+  public List<Entry> shortestOf(long unit) {
+    return entriesOf(unit).stream()
+        .sorted(Comparator.comparingLong(Entry::size))
+        .limit(COMPARED_ENTRIES)
+        .toList();
   }
 
   /** The state root. */

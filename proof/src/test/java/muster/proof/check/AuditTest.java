@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -92,6 +93,17 @@ class AuditTest extends CheckerCase {
     Verdict.Valid verdict = valid(full(file(held, merged(WATER, held)), Source.honest(held)));
     assertThat(verdict.audit()).isEqualTo(new Findings.Full(12, 0, 1));
     assertThat(verdict.answerRecomputed()).isTrue();
+  }
+
+  @Test
+  void aFullAuditFindsAPrefixAmongBranchesThatTheProofDoesNotCompare() throws IOException {
+    List<TestLog> held = new ArrayList<>(logs);
+    LongStream.range(-4, 0).forEach(amount -> held.add(1, u0.prefix(1).plus(amount)));
+    valid(full(file(held, merged(WATER, held)), Source.honest(held)));
+
+    held.add(1, u0.prefix(3));
+    assertThat(reason(full(file(held, merged(WATER, held)), Source.honest(held))))
+        .contains("a prefix of another");
   }
 
   @Test

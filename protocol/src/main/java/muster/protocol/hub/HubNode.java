@@ -1,6 +1,7 @@
 package muster.protocol.hub;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.proof.claim.Receipt;
 import muster.proof.claim.Standing;
@@ -9,8 +10,11 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.PeerShares;
+import muster.protocol.intake.WorkShare;
 import muster.protocol.inventory.Announcer;
 import muster.protocol.inventory.Listener;
 import muster.protocol.inventory.Witnesses;
@@ -71,6 +75,7 @@ public final class HubNode implements Node {
   private final Ledger ledger;
   private final Voice voice;
   private final Intake intake;
+  private final PeerShares shares;
   private final Peers peers;
   private final Weather weather;
   private final Uplink uplink;
@@ -115,6 +120,7 @@ public final class HubNode implements Node {
     ledger = new Ledger(replica, syncedMark);
     voice = new Voice(identity, ledger, replica, turn);
     intake = new Intake(replica, ledger, turn);
+    shares = new PeerShares(turn);
     peers = new Peers(self, turn);
     weather = new Weather(peers, turn);
     uplink = new Uplink(weather, turn);
@@ -194,18 +200,26 @@ public final class HubNode implements Node {
     if (peer == null) {
       return;
     }
+    WorkShare share = shares.of(hub, message);
+    if (share.isSpent()) {
+      return;
+    }
+    share.charge(Costs.of(message));
     try {
-      fromPeer(peer, message);
+      fromPeer(peer, message, share);
     } catch (MalformedException e) {
-      peers.suspect(peer, "it sent a malformed message");
+      // A neighbour does not answer for what it only passes on.
+      if (!(message instanceof Routed || message instanceof Bundle)) {
+        peers.suspect(peer, "it sent a malformed message");
+      }
     }
   }
 
-  private void fromPeer(Peer peer, Message message) {
+  private void fromPeer(Peer peer, Message message, WorkShare share) {
     switch (message) {
-      case Bundle bundle -> bundle(bundle);
+      case Bundle bundle -> bundle(bundle, share);
       case BundleReceipt receipt -> receipt(peer, receipt, true);
-      case Report report -> listener.receive(peer, report);
+      case Report report -> listener.receive(peer, report, share);
       case Pull pull -> donors.offer(peer, pull);
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
@@ -214,14 +228,14 @@ public final class HubNode implements Node {
       case Message.StandingBody(Standing standing) -> standing(peer, standing);
       case RouteQuery query -> routes.answer(peer, query);
       case RouteOffer offer -> routes.offered(peer, offer);
-      case Routed routed -> routed(peer, routed);
+      case Routed routed -> routed(peer, routed, share);
       case Message.Ping _, SampleMessage _ -> {}
       case UnitMessage _, HubMessage _, LineMessage _ ->
           throw new MalformedException("not a hub's message");
     }
   }
 
-  private void routed(Peer neighbour, Routed routed) {
+  private void routed(Peer neighbour, Routed routed, WorkShare share) {
     Peer source = routes.arrive(neighbour, routed);
     Message message = routed.message();
     // Records and routes go from neighbour to neighbour only.
@@ -231,21 +245,30 @@ public final class HubNode implements Node {
         && !(message instanceof Pull
             || message instanceof RouteOffer
             || message.carriesRecords())) {
-      fromPeer(source, message);
+      fromPeer(source, message, share);
     }
   }
 
-  private void bundle(Bundle bundle) {
+  private void bundle(Bundle bundle, WorkShare share) {
     if (bundle.origin() == peers.self()) {
       return;
     }
     if (bundle.counter() == Release.COUNTER) {
-      bundle.runs().forEach(intake::pushOld);
+      offer(bundle.runs(), intake::pushOld, share);
     } else {
-      bundle.runs().forEach(intake::push);
-      signer.consider(bundle);
+      offer(bundle.runs(), intake::push, share);
+      signer.consider(bundle, share);
     }
-    bundle.heartbeats().forEach(intake::hear);
+    offer(bundle.heartbeats(), intake::overhear, share);
+  }
+
+  /** Gives each to the intake, for as long as the sender's share pays for what is wasted. */
+  private <T> void offer(List<T> items, Consumer<T> take, WorkShare share) {
+    for (int i = 0; i < items.size() && !share.isSpent(); i++) {
+      long wastedMicros = intake.wastedMicros();
+      take.accept(items.get(i));
+      share.charge(intake.wastedMicros() - wastedMicros);
+    }
   }
 
   private void receipt(Peer peer, BundleReceipt message, boolean firstHand) {
@@ -253,7 +276,7 @@ public final class HubNode implements Node {
     Standing standing = witnesses.standing(peer.hub(), receipt.standing());
     if (standing != null
         && receipt.hub() == peer.hub()
-        && !gatherer.add(message.counter(), receipt, standing, firstHand)
+        && !gatherer.add(message, standing, firstHand)
         && firstHand) {
       peers.suspect(peer, "it sent a receipt with a bad signature");
     }
@@ -270,6 +293,12 @@ public final class HubNode implements Node {
   }
 
   private void standing(Peer peer, Standing standing) {
+    if (standing.isPadded(ledger.roster())) {
+      MalformedException.require(
+          !ledger.roster().hasPrefix(standing.roster()),
+          "a standing names what is not on its roster");
+      return;
+    }
     witnesses.introduce(peer.hub(), standing);
     identity.learn(standing, ledger.roster());
     refreshStanding();

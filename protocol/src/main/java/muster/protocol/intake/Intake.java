@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -16,6 +17,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Heard;
+import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /** Checks runs against their units' signed heads, and adds what is new to the replica. */
@@ -34,6 +36,7 @@ public final class Intake {
   private boolean writable = true;
   private long addedBytes;
   private long addedRecords;
+  private long wastedMicros;
 
   public Intake(Replica replica, Ledger ledger, Turn turn) {
     this.replica = replica;
@@ -68,6 +71,11 @@ public final class Intake {
     return addedRecords;
   }
 
+  /** The {@link Costs} so far of the runs and heads that brought nothing new. */
+  public long wastedMicros() {
+    return wastedMicros;
+  }
+
   public long keptBytes() {
     return parking.keptBytes();
   }
@@ -88,7 +96,16 @@ public final class Intake {
     // A run that cannot be taken still shows that its unit is alive.
     Heard last = lastHeard(run.unit());
     if (last == null || !last.isRecent(turn.now())) {
-      hear(run.head());
+      overhear(run.head());
+    }
+  }
+
+  /** As {@link #hear}, for a head that a peer passes on. A unit is news only now and then. */
+  public void overhear(Head head) {
+    Heard last = lastHeard(head.unit());
+    boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
+    if (!hear(head) || !due) {
+      wastedMicros += Costs.SIGNATURE;
     }
   }
 
@@ -97,10 +114,20 @@ public final class Intake {
     addOrPark(run);
   }
 
-  /** Takes a run that was pulled or brought by hand, which may also mend damage. */
+  /** Takes a run that was brought by hand, on any number of branches. It may mend damage. */
   public Outcome take(Run run) {
+    return take(run, _ -> true);
+  }
+
+  /**
+   * Takes a run that was pulled, which may also mend damage.
+   *
+   * @param pastLimit whether to take a run that ends at this entry, although its log has too many
+   *     branches
+   */
+  public Outcome take(Run run, Predicate<Entry> pastLimit) {
     mend(run);
-    Outcome outcome = add(run, true);
+    Outcome outcome = add(run, pastLimit);
     if (outcome == Outcome.GAP) {
       parking.park(run, true);
     }
@@ -113,15 +140,16 @@ public final class Intake {
    *
    * @return {@code GAP} if it is kept beyond a gap, and null if there is no room for that
    */
-  public @Nullable Outcome accept(Run run, boolean mayFork) {
-    Outcome outcome = add(run, mayFork);
+  public @Nullable Outcome accept(Run run) {
+    Outcome outcome = addUnasked(run);
     if (outcome != Outcome.GAP && outcome != Outcome.MISMATCH) {
       return outcome;
     }
     if (run.sealedAfter(Objects.requireNonNull(run.before())) == null) {
       return Outcome.MISMATCH;
     }
-    if (outcome == Outcome.MISMATCH && !mayFork) {
+    if (outcome == Outcome.MISMATCH
+        && isPastLimit(run.unit(), ledger.written(run.unit()).size() + 1)) {
       return Outcome.FORK_REFUSED;
     }
     return parking.keep(run) ? Outcome.GAP : null;
@@ -162,24 +190,51 @@ public final class Intake {
     if (pressure() >= 1) {
       return false;
     }
-    Outcome outcome = add(run, true);
+    Outcome outcome = addUnasked(run);
     if (outcome == Outcome.GAP && !run.records().isEmpty()) {
       parking.park(run, false);
     }
     return outcome == Outcome.ADDED;
   }
 
-  private Outcome add(Run run, boolean mayFork) {
-    Outcome outcome = splice(run, mayFork);
+  private Outcome addUnasked(Run run) {
+    List<Branch> branches = ledger.written(run.unit());
+    wastedMicros += Costs.LOOKUP * Math.max(0, branches.size() - 1);
+    if (isHeld(branches, run)) {
+      wastedMicros += Costs.LOOKUP;
+      return Outcome.HELD;
+    }
+    if (isPastLimit(run.unit(), branches.size())) {
+      return Outcome.FORK_REFUSED;
+    }
+    Outcome outcome = add(run, _ -> false);
+    if (outcome != Outcome.ADDED) {
+      wastedMicros += Costs.ofHashing(run) * Math.max(1, branches.size());
+      wastedMicros += outcome == Outcome.GAP ? Costs.LOOKUP : Costs.SIGNATURE;
+    }
+    return outcome;
+  }
+
+  /** The authority's own forks are not limited here. */
+  private static boolean isPastLimit(long unit, int branches) {
+    return unit != UnitId.ROSTER && branches > Holdings.MAX_BRANCHES;
+  }
+
+  private static boolean isHeld(List<Branch> branches, Run run) {
+    return run.end() == run.head().size() && Ledger.holds(branches, run.head().entry());
+  }
+
+  private Outcome add(Run run, Predicate<Entry> pastLimit) {
+    Outcome outcome = splice(run, pastLimit);
     if (outcome == Outcome.ADDED) {
       unpark(run.unit());
     }
     return outcome;
   }
 
-  private Outcome splice(Run run, boolean mayFork) {
+  private Outcome splice(Run run, Predicate<Entry> pastLimit) {
     List<Branch> branches = ledger.written(run.unit());
-    if (run.end() == run.head().size() && Ledger.holds(branches, run.head().entry())) {
+    if (isHeld(branches, run)) {
       return Outcome.HELD;
     }
     if (ledger.roster().keyOf(run.unit()) == null) {
@@ -201,7 +256,9 @@ public final class Intake {
       // Another first record is another cluster.
       return Outcome.MISMATCH;
     }
-    if (!mayFork && splice.forks(branches)) {
+    // Past the limit even growth is refused: hubs could each be told another next record.
+    if (isPastLimit(run.unit(), branches.size() + (splice.forks(branches) ? 1 : 0))
+        && !pastLimit.test(Entry.of(run.unit(), splice.after()))) {
       return Outcome.FORK_REFUSED;
     }
     ledger.append(run, splice);
@@ -216,7 +273,10 @@ public final class Intake {
     parking.removeReached(
         unit,
         () -> ledger.writtenSize(unit),
-        parked -> splice(parked.run(), true).holds() || parked.note() == null);
+        parked -> {
+          Outcome outcome = splice(parked.run(), _ -> false);
+          return outcome.holds() || outcome == Outcome.FORK_REFUSED || parked.note() == null;
+        });
   }
 
   private void mend(Run run) {

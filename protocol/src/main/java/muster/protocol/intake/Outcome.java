@@ -12,7 +12,7 @@ public enum Outcome {
   MISMATCH,
   /** Its head is not signed by a unit of the roster. */
   UNSIGNED,
-  /** It would begin a branch, and that was not allowed. */
+  /** Its log has too many branches, or would have. */
   FORK_REFUSED;
 
   public boolean holds() {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
@@ -15,10 +14,11 @@ import muster.proof.codec.Deltas;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
-import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.intake.Costs;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
@@ -53,6 +53,11 @@ public final class Listener {
 
   private static final int MAX_EXPLAINED = 256;
 
+  /** An inventory with this many logs more than ours shows only that the roster has grown. */
+  private static final int MAX_UNKNOWN_LOGS = 1_024;
+
+  private static final int SIZES_READ_IN_A_MICRO = 256;
+
   /** When one peer was last asked for something, and last checked. */
   private static final class Timers {
     long resyncAtMillis = Long.MIN_VALUE / 2;
@@ -78,7 +83,7 @@ public final class Listener {
     this.turn = turn;
   }
 
-  public void receive(Peer peer, Report report) {
+  public void receive(Peer peer, Report report, WorkShare share) {
     Inventory inventory = report.inventory();
     Sighting last = witnesses.of(peer.hub()).newest();
     long lastCounter = last == null ? 0 : last.inventory().counter();
@@ -96,6 +101,15 @@ public final class Listener {
     }
     Sighting base = report.base() == 0 ? null : last;
     long[] sizes = sizes(base, report.growth());
+    share.charge(sizes.length / SIZES_READ_IN_A_MICRO);
+    Holdings held = ledger.holdings();
+    if (sizes.length > held.count() + MAX_UNKNOWN_LOGS) {
+      // One at a time is kept, and for long enough that the roster is pulled on its word.
+      if (last != null && turn.millis() - last.arrivedAt().millis() < AUDIT_EVERY_MILLIS) {
+        return;
+      }
+      witnesses.clear(peer.hub());
+    }
     OwnInventory echoed = announcer.own(report.echo().counter());
     if (echoed != null) {
       peer.measure(report.echo(), echoed.madeAt().millis(), turn.millis());
@@ -108,7 +122,10 @@ public final class Listener {
       // One of us is new to the other, and should not wait long for a first echo.
       announcer.stir();
     }
-    Map<Integer, List<Entry>> spelled = spelled(base, sizes, report.spelled());
+    Map<Integer, List<Entry>> spelled = Spelling.of(held, base, sizes, report.spelled());
+    for (List<Entry> entries : spelled.values()) {
+      share.charge(Costs.LOOKUP * entries.stream().filter(entry -> !held.isTip(entry)).count());
+    }
     peers.heard(peer);
     witnesses.add(
         new Sighting(statement, sizes, spelled, report.echo(), echoed, turn.now()),
@@ -258,38 +275,6 @@ public final class Listener {
     }
     MalformedException.require(signs >= 0, "a report lists an impossible size");
     return grown == 0 ? before : sizes;
-  }
-
-  /** Keeps earlier entries of logs that have not changed, unless their sizes now say enough. */
-  private Map<Integer, List<Entry>> spelled(
-      @Nullable Sighting base, long[] sizes, List<Entry> told) {
-    if (told.isEmpty() && (base == null || base.spelled().isEmpty())) {
-      return Map.of();
-    }
-    Map<Integer, List<Entry>> spelled = new TreeMap<>();
-    for (Entry entry : told) {
-      int ordinal = UnitId.ordinal(entry.unit());
-      MalformedException.require(
-          ordinal >= 0 && ordinal < sizes.length, "a report's log is unknown");
-      spelled.computeIfAbsent(ordinal, _ -> new ArrayList<>()).add(entry);
-    }
-    if (base != null) {
-      base.spelled()
-          .forEach((ordinal, entries) -> {
-            if (base.sizeAt(ordinal) == sizes[ordinal]) {
-              spelled.putIfAbsent(ordinal, entries);
-            }
-          });
-    }
-    spelled.entrySet().removeIf(log -> isImplied(log.getKey(), log.getValue()));
-    return spelled;
-  }
-
-  private boolean isImplied(int ordinal, List<Entry> entries) {
-    Holdings held = ledger.holdings();
-    return entries.size() == 1
-        && ordinal < held.count()
-        && entries.getFirst().equals(held.prefixAt(ordinal, entries.getFirst().size()));
   }
 
   private Timers timersOf(Peer peer) {

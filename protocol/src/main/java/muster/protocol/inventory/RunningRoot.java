@@ -33,7 +33,7 @@ final class RunningRoot {
       List<Branch> branches = after.branchesAt(ordinal);
       if (branches != before.branchesAt(ordinal)) {
         List<Entry> entries = after.entriesAt(ordinal);
-        if (entries.size() != Math.max(1, before.branchesAt(ordinal).size())) {
+        if (entries.size() != before.entryCountAt(ordinal)) {
           return false;
         }
         int index = placeOf(after, ordinal);
@@ -49,7 +49,7 @@ final class RunningRoot {
   private static int placeOf(Holdings held, int ordinal) {
     int index = ordinal;
     for (int forked : held.forked()) {
-      index += forked < ordinal ? held.branchesAt(forked).size() - 1 : 0;
+      index += forked < ordinal ? held.entryCountAt(forked) - 1 : 0;
     }
     return index;
   }

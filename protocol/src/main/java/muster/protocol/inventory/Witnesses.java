@@ -2,6 +2,7 @@ package muster.protocol.inventory;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,9 @@ public final class Witnesses {
   private static final int NOTE_VERSION = 1;
   private static final long SAVE_EVERY_MILLIS = 5_000;
   private static final int STANDINGS_FOR_EACH_HUB = 4;
+
+  /** A note holds 4 MiB. Only hundreds of loss notices, at each of many hubs, come near this. */
+  private static final int MAX_NOTE_BYTES = 3 << 20;
 
   private final Replica replica;
   private final Turn turn;
@@ -90,6 +94,11 @@ public final class Witnesses {
     snapshot = null;
   }
 
+  void clear(int hub) {
+    logs.set(hub, WitnessLog.EMPTY);
+    snapshot = null;
+  }
+
   public void introduce(int hub, Standing standing) {
     Deque<Standing> known = standings.computeIfAbsent(hub, _ -> new ArrayDeque<>());
     known.remove(standing);
@@ -141,9 +150,23 @@ public final class Witnesses {
     }
     if (changed) {
       Encoder out = new Encoder().u8(NOTE_VERSION);
-      out.list(List.copyOf(saved.values()), Statement::write);
+      out.list(smallestThatFit(), (statement, to) -> to.raw(statement));
       replica.putNote(NOTE, Bytes.of(out.toByteArray()));
     }
+  }
+
+  private List<byte[]> smallestThatFit() {
+    List<byte[]> encoded = new ArrayList<>();
+    for (Statement statement : saved.values()) {
+      Encoder out = new Encoder();
+      statement.write(out);
+      encoded.add(out.toByteArray());
+    }
+    encoded.sort(Comparator.comparingInt(statement -> statement.length));
+    for (long bytes = encoded.stream().mapToLong(s -> s.length).sum(); bytes > MAX_NOTE_BYTES; ) {
+      bytes -= encoded.removeLast().length;
+    }
+    return encoded;
   }
 
   private static boolean differs(Inventory a, Inventory b) {

@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.protocol.intake.ForkQuota;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Intake.Span;
 import muster.protocol.intake.Ledger;
@@ -34,13 +35,15 @@ final class Needs {
   private final Replica replica;
   private final Ledger ledger;
   private final Intake intake;
+  private final ForkQuota forks;
   private final Map<Long, List<Want>> asked = new HashMap<>();
   private double recordBytes = 700;
 
   /** By ordinal, how far each log is known in this round to be held, parked or asked for. */
   private long[] coveredUpTo = new long[0];
 
-  Needs(Replica replica, Ledger ledger, Intake intake) {
+  Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks) {
+    this.forks = forks;
     this.replica = replica;
     this.ledger = ledger;
     this.intake = intake;
@@ -57,7 +60,8 @@ final class Needs {
     if (offer.comparable(ledger.holdings())) {
       long[] theirs = offer.sizes();
       for (int ordinal = 0; ordinal < theirs.length; ordinal++) {
-        if (theirs[ordinal] > coveredUpTo[ordinal]) {
+        if (theirs[ordinal] > coveredUpTo[ordinal]
+            && forks.hasRoom(offer.hub(), ledger.holdings().unitAt(ordinal))) {
           lacking.set(ordinal);
         }
       }
@@ -89,13 +93,12 @@ final class Needs {
     if (roster.unit() == UnitId.ROSTER && !roster.equals(held.roster().entry())) {
       wantBranch(roster, source, wants);
     }
-    for (List<Entry> entries : offer.spelled().values()) {
-      for (Entry entry : entries) {
-        int ordinal = held.ordinalOf(entry.unit());
-        boolean plain = ordinal > 0 && entries.size() == 1 && entry.size() > held.sizeAt(ordinal);
-        if (ordinal >= 0 && !plain) {
-          wantBranch(entry, source, wants);
-        }
+    for (Entry entry : forks.wanted(offer)) {
+      int ordinal = held.ordinalOf(entry.unit());
+      boolean alone = List.of(entry).equals(offer.spelled().get(ordinal));
+      boolean plain = ordinal > 0 && alone && entry.size() > held.sizeAt(ordinal);
+      if (!plain) {
+        wantBranch(entry, source, wants);
       }
     }
     for (Damage range : damage) {

@@ -15,6 +15,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.tree.Peaks;
+import muster.protocol.intake.ForkQuota;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Outcome;
@@ -58,6 +59,7 @@ public final class Puller {
   private final Weather weather;
   private final RandomGenerator random;
   private final Turn turn;
+  private final ForkQuota forks;
   private final Needs needs;
   private final PullWindow window;
   private final Map<Integer, Source> sources = new HashMap<>();
@@ -89,7 +91,8 @@ public final class Puller {
     // The hub's own generator is a secure one, and too slow for a draw for each log.
     this.random = new SplittableRandom(random.nextLong());
     this.turn = turn;
-    this.needs = new Needs(replica, ledger, intake);
+    this.forks = new ForkQuota(ledger, witnesses, this.random);
+    this.needs = new Needs(replica, ledger, intake, forks);
     this.window = new PullWindow(weather, turn);
     this.lastId = random.nextLong(1L << 34);
   }
@@ -179,7 +182,7 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
-    Outcome outcome = intake.take(run);
+    Outcome outcome = intake.take(run, end -> forks.admits(source.peer.hub(), run.head(), end));
     if (outcome == Outcome.MISMATCH && !probe) {
       source.parting.put(want.unit(), Entry.empty(want.unit()));
       return true;
@@ -195,7 +198,7 @@ public final class Puller {
     if (outcome == Outcome.HELD && want.root() == null) {
       cautionMillis = Math.min(MAX_CAUTION_MILLIS, cautionMillis * 1.02 + 0.5);
     }
-    return true;
+    return outcome != Outcome.FORK_REFUSED;
   }
 
   /** Remembers how far a probe has got, since its first answers may be records that we share. */

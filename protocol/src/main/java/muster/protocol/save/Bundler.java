@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Gathers what units have sent into bundles. At low rates each run leaves at once. */
 public final class Bundler {
 
-  private static final int MAX_ENTRIES = 1024;
+  private static final int MAX_ENTRIES = Bundle.MAX_ENTRIES;
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
   /** Heartbeats are in no hurry, and ride with the next bundle or wait this long. */
@@ -99,16 +99,16 @@ public final class Bundler {
       asked.add(ask.getValue());
       each.remove();
     }
-    List<Head> heads = List.copyOf(heartbeats.values());
-    heartbeats.clear();
-    heartbeatsAtMillis = turn.millis() + HEARTBEAT_MILLIS;
+    List<Head> heads = heartbeats.values().stream().limit(MAX_ENTRIES).toList();
+    heads.forEach(head -> heartbeats.remove(head.unit()));
+    heartbeatsAtMillis = turn.millis() + (heartbeats.isEmpty() ? HEARTBEAT_MILLIS : 0);
     Bundle bundle = new Bundle(self, ++counter, List.of(), runs, asked, heads);
     long waitMillis = fanout.send(bundle, pushes.bytes());
     nextAtMillis =
         turn.millis() + Math.max(waitMillis, pushes.isEmpty() ? fanout.lingerMillis() : 0);
     if (!sessions.isEmpty()) {
       gatherer.expect(bundle, sessions);
-      signer.consider(bundle);
+      signer.consider(bundle, null);
     }
   }
 }

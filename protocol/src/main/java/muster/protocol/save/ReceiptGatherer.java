@@ -21,6 +21,7 @@ import muster.protocol.intake.Ledger;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.BundleReceipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,8 +96,8 @@ public final class ReceiptGatherer {
   }
 
   /** Takes a receipt that this hub has just signed. */
-  public void add(long counter, Receipt receipt, Standing standing) {
-    add(counter, receipt, standing, true);
+  public void add(BundleReceipt own, Standing standing) {
+    add(own, standing, true);
   }
 
   /**
@@ -104,14 +105,17 @@ public final class ReceiptGatherer {
    *
    * @param firstHand whether it came on a link whose other end has proved the signer's key
    */
-  public boolean add(long counter, Receipt receipt, Standing standing, boolean firstHand) {
-    Open bundle = open.get(counter);
+  public boolean add(BundleReceipt message, Standing standing, boolean firstHand) {
+    Receipt receipt = message.receipt();
+    Open bundle = open.get(message.counter());
     Roster roster = ledger.roster();
     HubInfo hub = roster.hub(receipt.hub());
     if (bundle == null || hub == null) {
       return true;
     }
-    if (!bundle.gainsBy(receipt)) {
+    if (!message.manifest().equals(bundle.manifest.root())
+        || receipt.except().size() >= bundle.sessions.size()
+        || !bundle.gainsBy(receipt)) {
       return true;
     }
     if ((!firstHand || doubted.contains(hub.id()))
@@ -120,7 +124,7 @@ public final class ReceiptGatherer {
     }
     bundle.receipts.put(receipt.hub(), new Signed(receipt, standing));
     if (bundle.receipts.size() >= fewestNeeded(roster) && settle(bundle, roster)) {
-      open.remove(counter);
+      open.remove(message.counter());
     }
     return true;
   }

@@ -7,9 +7,12 @@ import java.util.List;
 import muster.proof.claim.Manifest;
 import muster.proof.claim.Receipt;
 import muster.proof.claim.Standing;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.link.Weather;
@@ -18,6 +21,7 @@ import muster.protocol.standing.Voice;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
+import org.jspecify.annotations.Nullable;
 
 /** Signs for each bundle once its entries are durable here, and never before. */
 public final class ReceiptSigner {
@@ -30,6 +34,9 @@ public final class ReceiptSigner {
   private static final long EXPIRE_MILLIS = 3_000;
   private static final int MAX_WAITING = 2_048;
 
+  /** About 13 MB, and several seconds of the peak. Only a stalled disk lets so many gather. */
+  private static final int MAX_SYNCING_ENTRIES = 1 << 17;
+
   /** One bundle's manifest, and the entries of it that we have yet to sign for. */
   private static final class Request {
     final int origin;
@@ -37,16 +44,27 @@ public final class ReceiptSigner {
     final List<Entry> entries;
     final long atMillis;
     final long mark;
+    final @Nullable WorkShare payer;
     int signedFor;
     long partialAtMillis;
 
-    Request(Bundle bundle, long atMillis, long mark) {
+    /** The indexes of the entries that were not held at the last look; null before the first. */
+    @Nullable List<Integer> missing;
+
+    Request(Bundle bundle, @Nullable WorkShare payer, long atMillis, long mark) {
+      this.payer = payer;
       this.origin = bundle.origin();
       this.counter = bundle.counter();
       this.entries = bundle.entries();
       this.atMillis = atMillis;
       this.mark = mark;
       this.partialAtMillis = atMillis + PARTIAL_AFTER_MILLIS;
+    }
+
+    void charge(long micros) {
+      if (payer != null) {
+        payer.charge(micros);
+      }
     }
   }
 
@@ -64,6 +82,7 @@ public final class ReceiptSigner {
   /** Waiting for records that are still on their way. */
   private final Deque<Request> lacking = new ArrayDeque<>();
 
+  private int syncingEntries;
   private long retriedAtMillis;
   private boolean grown;
 
@@ -85,14 +104,21 @@ public final class ReceiptSigner {
     this.retriedAtMillis = turn.millis();
   }
 
-  /** Takes a bundle whose records have been offered to the intake. */
-  public void consider(Bundle bundle) {
+  /**
+   * Takes a bundle whose records have been offered to the intake.
+   *
+   * @param payer the share of the neighbour that brought it; null for this hub's own
+   */
+  public void consider(Bundle bundle, @Nullable WorkShare payer) {
     int entries = bundle.runs().size() + bundle.asks().size();
     if (entries > 0
-        && entries <= Manifest.MAX_ENTRIES
+        && syncingEntries + entries <= MAX_SYNCING_ENTRIES
         && syncing.size() < MAX_WAITING
         && !leavesToOthers(bundle)) {
-      syncing.add(new Request(bundle, turn.millis(), intake.mark()));
+      Request request = new Request(bundle, payer, turn.millis(), intake.mark());
+      request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
+      syncing.add(request);
+      syncingEntries += entries;
       drain();
     }
   }
@@ -110,7 +136,12 @@ public final class ReceiptSigner {
   public void retry() {
     retriedAtMillis = turn.millis();
     grown = false;
-    lacking.removeIf(request -> turn.millis() - request.atMillis > EXPIRE_MILLIS || sign(request));
+    lacking.removeIf(request -> isAbandoned(request) || sign(request));
+  }
+
+  private boolean isAbandoned(Request request) {
+    return turn.millis() - request.atMillis > EXPIRE_MILLIS
+        || (request.payer != null && request.payer.isSpent());
   }
 
   /**
@@ -132,6 +163,7 @@ public final class ReceiptSigner {
   private void drain() {
     while (!syncing.isEmpty() && syncing.getFirst().mark <= ledger.syncedMark()) {
       Request request = syncing.removeFirst();
+      syncingEntries -= request.entries.size();
       if (!sign(request)) {
         if (lacking.size() == MAX_WAITING) {
           lacking.removeFirst();
@@ -151,38 +183,68 @@ public final class ReceiptSigner {
         || (!own && (origin == null || !origin.greeted()))) {
       return false;
     }
-    List<Integer> except = notHeld(request.entries);
+    List<Integer> before = request.missing;
+    List<Integer> except =
+        before == null ? notHeld(request.entries) : stillMissing(request, before);
+    request.missing = except;
     int held = request.entries.size() - except.size();
     boolean early = !except.isEmpty() && turn.millis() < request.partialAtMillis;
     if (held <= request.signedFor || early) {
       grown |= early;
       return false;
     }
-    request.signedFor = held;
+    if (before != null) {
+      // What was held at an earlier look may have been damaged since.
+      request.charge(Costs.SIGNATURE + Costs.LOOKUP * held);
+      except = notHeld(request.entries);
+      request.missing = except;
+    }
+    request.signedFor = request.entries.size() - except.size();
     request.partialAtMillis = turn.millis() + PARTIAL_AGAIN_MILLIS;
     Standing standing = voice.standing();
+    Hash manifest = Manifest.of(request.entries).root();
     Receipt receipt =
         Receipt.sign(
             ledger.roster().cluster(),
             voice.identity().key(),
             peers.self(),
             standing.hash(),
-            Manifest.of(request.entries).root(),
+            manifest,
             except);
+    BundleReceipt message = new BundleReceipt(request.counter, manifest, receipt);
     if (origin == null) {
-      gatherer.add(request.counter, receipt, standing);
+      gatherer.add(message, standing);
     } else {
-      peers.sendSigned(origin, standing, new BundleReceipt(request.counter, receipt));
+      peers.sendSigned(origin, standing, message);
     }
     return except.isEmpty();
   }
 
-  private List<Integer> notHeld(List<Entry> entries) {
+  /** An entry of a size that its log has reached, and yet not held, costs a look-up each time. */
+  private List<Integer> stillMissing(Request request, List<Integer> indexes) {
     Holdings held = ledger.holdings();
+    List<Integer> missing = new ArrayList<>(0);
+    for (int index : indexes) {
+      Entry entry = request.entries.get(index);
+      int ordinal = held.ordinalOf(entry.unit());
+      if (ordinal >= 0 && entry.size() <= held.sizeAt(ordinal)) {
+        request.charge(Costs.LOOKUP);
+      }
+      if (!maySignFor(entry)) {
+        missing.add(index);
+      }
+    }
+    return missing;
+  }
+
+  private boolean maySignFor(Entry entry) {
+    return ledger.holdings().holds(entry) && !voice.standing().isDamaged(entry.unit());
+  }
+
+  private List<Integer> notHeld(List<Entry> entries) {
     List<Integer> except = new ArrayList<>(0);
     for (int index = 0; index < entries.size(); index++) {
-      Entry entry = entries.get(index);
-      if (!held.holds(entry) || voice.standing().isDamaged(entry.unit())) {
+      if (!maySignFor(entries.get(index))) {
         except.add(index);
       }
     }

@@ -19,9 +19,11 @@ import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
+import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Outcome;
+import muster.protocol.intake.WorkShare;
 import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
@@ -34,8 +36,11 @@ import muster.protocol.wire.UnitMessage;
 
 /** Serves the units that are connected to this hub. */
 public final class UnitDesk {
-  private static final int FORKS_AN_HOUR = 4;
-  private static final long HOUR_MILLIS = 3_600_000;
+  private static final int SHARE_PERCENT = 5;
+
+  /** The answer may be the whole roster. */
+  private static final long HELLO_MICROS = 5_000;
+
   private static final long FILL_EVERY_MILLIS = 5_000;
   private static final long MAX_PATIENCE_MILLIS = 2_000;
 
@@ -50,7 +55,9 @@ public final class UnitDesk {
   private final Turn turn;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
-  private final Map<Long, Deque<Long>> forkTimes = new HashMap<>();
+
+  /** By unit, so that a new connection brings no new share. */
+  private final Map<Long, WorkShare> shares = new HashMap<>();
 
   public UnitDesk(
       Ledger ledger,
@@ -103,6 +110,21 @@ public final class UnitDesk {
   }
 
   private void serve(Session session, Message message) {
+    WorkShare share = shares.computeIfAbsent(session.unit, _ -> new WorkShare(SHARE_PERCENT, turn));
+    if (share.isSpent()) {
+      session.refuse(Cause.BUSY, "this unit has sent too much that adds no record; try again soon");
+      return;
+    }
+    long wastedMicros = intake.wastedMicros();
+    long addedRecords = intake.addedRecords();
+    answer(session, message);
+    share.charge(intake.wastedMicros() - wastedMicros);
+    if (intake.addedRecords() == addedRecords) {
+      share.charge(message instanceof UnitMessage.Hello ? HELLO_MICROS : Costs.SIGNATURE);
+    }
+  }
+
+  private void answer(Session session, Message message) {
     if (message instanceof UnitMessage.Hello hello) {
       session.roster = hello.roster();
     }
@@ -240,7 +262,7 @@ public final class UnitDesk {
       return;
     }
     int branches = ledger.written(session.unit).size();
-    Outcome outcome = intake.accept(run.withBefore(before), mayFork(session.unit));
+    Outcome outcome = intake.accept(run.withBefore(before));
     if (outcome == null) {
       session.refuse(Cause.BUSY, "this hub is too far behind to keep more; use another hub");
       return;
@@ -249,11 +271,12 @@ public final class UnitDesk {
       case MISMATCH, UNSIGNED ->
           session.refuse(Cause.BAD_SIGNATURE, "the records are not those that the head signs");
       case FORK_REFUSED ->
-          session.refuse(Cause.TOO_MANY_FORKS, "this log has forked too often in the last hour");
+          session.refuse(
+              Cause.TOO_MANY_FORKS,
+              "this key's log has forked too often; enrol a new key, and use `muster carry`");
       case ADDED, HELD, GAP -> {
         if (branches > 0 && ledger.written(session.unit).size() > branches) {
           turn.warn("log " + session.unit + " has forked; it may have been restored or cloned");
-          forkTimes.computeIfAbsent(session.unit, _ -> new ArrayDeque<>()).add(turn.millis());
         }
         session.peaks = before.appendAll(FieldRecord.leafHashes(run.records()));
         spread(session, run, outcome, wantsReceipts);
@@ -314,14 +337,5 @@ public final class UnitDesk {
 
   private long mostPatienceMillis() {
     return Math.max(MAX_PATIENCE_MILLIS, 2 * leastPatienceMillis());
-  }
-
-  private boolean mayFork(long unit) {
-    Deque<Long> times = forkTimes.get(unit);
-    if (times == null) {
-      return true;
-    }
-    times.removeIf(at -> turn.millis() - at > HOUR_MILLIS);
-    return times.size() < FORKS_AN_HOUR;
   }
 }

@@ -39,7 +39,7 @@ public final class Coverage {
       Sighting newest = log.newest();
       if (newest != null) {
         latestMillis = Math.max(latestMillis, newest.arrivedAt().millis());
-        if (newest.records() < leastRecords) {
+        if (newest.records() < leastRecords || log.isBulky(held)) {
           stragglers.add(log);
         } else {
           takeOldest(log, admitted);

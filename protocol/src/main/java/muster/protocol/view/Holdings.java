@@ -2,7 +2,12 @@ package muster.protocol.view;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -14,6 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a hub holds on disk, synced: its frontier, with the means to read it. */
 public final class Holdings {
+  /** The most branches that a hub takes from a unit, and lists once that unit is revoked. */
+  public static final int MAX_BRANCHES = 8;
+
+  private static final Comparator<Branch> LONGEST_FIRST =
+      Comparator.comparingLong(Branch::size).reversed().thenComparing(Branch::root);
+
   private final Roster roster;
   private final List<UnitInfo> units;
   private final List<Roster> rosterBranches;
@@ -22,7 +33,9 @@ public final class Holdings {
   private final long[] sizes;
   private final List<Integer> forked;
   private final long mark;
+  private final Map<Integer, List<Entry>> forkedEntries = new ConcurrentHashMap<>();
   private volatile @Nullable Frontier frontier;
+  private volatile @Nullable Map<Entry, Branch> forkedTips;
 
   /**
    * Takes over its arguments.
@@ -146,6 +159,10 @@ public final class Holdings {
     if (ordinal < 0 || entry.size() > sizes[ordinal]) {
       return null;
     }
+    Branch whole = logs.get(ordinal).size() > 1 ? forkedTips().get(entry) : null;
+    if (whole != null) {
+      return whole;
+    }
     for (Branch branch : logs.get(ordinal)) {
       if (branch.holds(entry.size(), entry.root())) {
         return branch;
@@ -154,18 +171,64 @@ public final class Holdings {
     return null;
   }
 
+  /** Whether the entry is the whole of a branch of a forked log. It takes no hashing. */
+  public boolean isTip(Entry entry) {
+    return forkedTips().containsKey(entry);
+  }
+
+  private Map<Entry, Branch> forkedTips() {
+    Map<Entry, Branch> known = forkedTips;
+    if (known == null) {
+      known = new HashMap<>();
+      for (int ordinal : forked) {
+        for (Branch branch : logs.get(ordinal)) {
+          known.put(branch.entry(), branch);
+        }
+      }
+      forkedTips = known;
+    }
+    return known;
+  }
+
   public boolean holds(Entry entry) {
     return entry.size() == 0 ? entry.root().equals(Merkle.EMPTY) : branchWith(entry) != null;
   }
 
-  /** A log's entries: one for each branch, or one of size 0. */
+  /** A log's entries: one for each branch that is listed, or one of size 0. */
   public List<Entry> entriesAt(int ordinal) {
     List<Branch> branches = logs.get(ordinal);
     return switch (branches.size()) {
       case 0 -> List.of(new Entry(unitAt(ordinal), 0, Merkle.EMPTY));
       case 1 -> List.of(branches.getFirst().entry());
-      default -> branches.stream().map(Branch::entry).toList();
+      default ->
+          forkedEntries.computeIfAbsent(
+              ordinal, _ -> listed(branches).stream().map(Branch::entry).toList());
     };
+  }
+
+  /** Null unless the unit is revoked. */
+  public @Nullable Entry cutOff(long unit) {
+    UnitInfo info = roster.unit(unit);
+    return info == null ? null : info.cutOff();
+  }
+
+  public int entryCountAt(int ordinal) {
+    return logs.get(ordinal).size() <= 1 ? 1 : entriesAt(ordinal).size();
+  }
+
+  /**
+   * Nothing counts in a revoked log but its cut-off, so once that is held, its branch and the
+   * longest few others are enough. Hubs that pull what each other lists end with the same ones.
+   */
+  private List<Branch> listed(List<Branch> branches) {
+    Entry cutOff = branches.size() > MAX_BRANCHES ? cutOff(branches.getFirst().unit()) : null;
+    if (cutOff == null || !holds(cutOff)) {
+      return branches;
+    }
+    List<Branch> ranked = branches.stream().sorted(LONGEST_FIRST).toList();
+    Stream<Branch> standing =
+        ranked.stream().filter(branch -> branch.holds(cutOff.size(), cutOff.root())).limit(1);
+    return Stream.concat(standing, ranked.stream()).distinct().limit(MAX_BRANCHES).toList();
   }
 
   public Frontier frontier() {

@@ -40,6 +40,7 @@ public final class Sighting {
   private final @Nullable Moment after;
   private volatile Verdict verdict = Verdict.UNCHECKED;
   private volatile boolean prepared;
+  private volatile boolean foundLean;
 
   /**
    * Takes over its arguments.
@@ -147,6 +148,9 @@ public final class Sighting {
     }
     BitSet gaps = new BitSet();
     spelled.forEach((ordinal, entries) -> gaps.set(ordinal, !vouches(held, ordinal, entries)));
+    if (standing().roster().size() < held.roster().size()) {
+      markUnheldCutOffs(held, gaps);
+    }
     for (long unit : standing().damaged()) {
       int ordinal = held.ordinalOf(unit);
       if (ordinal >= 0) {
@@ -239,12 +243,49 @@ public final class Sighting {
       }
     }
     List<Branch> branches = held.branchesAt(ordinal);
-    return entries.size() == 1
-        || (entries.size() <= branches.size()
-            && branches.stream().allMatch(branch -> prefixes(branch, entries) <= 1));
+    if (entries.size() == 1 || entries.size() > branches.size()) {
+      return entries.size() == 1;
+    }
+    BitSet taken = new BitSet();
+    for (Entry entry : entries) {
+      Branch whole = held.isTip(entry) ? held.branchWith(entry) : null;
+      for (Branch branch : whole != null ? List.of(whole) : branches) {
+        if (entry.size() == 0 || branch.holds(entry.size(), entry.root())) {
+          if (taken.get(branch.id())) {
+            return false;
+          }
+          taken.set(branch.id());
+        }
+      }
+    }
+    return true;
   }
 
-  private static long prefixes(Branch branch, List<Entry> entries) {
-    return entries.stream().filter(e -> e.size() == 0 || branch.holds(e.size(), e.root())).count();
+  /**
+   * A hub need not list every branch of a revoked log. So if we lack a cut-off, an inventory from
+   * before it was named may have left out the very branch that it keeps.
+   */
+  private void markUnheldCutOffs(Holdings held, BitSet gaps) {
+    spelled.forEach((ordinal, entries) -> {
+      Entry cutOff = held.cutOff(held.unitAt(ordinal));
+      if (entries.size() == Holdings.MAX_BRANCHES && cutOff != null && !held.holds(cutOff)) {
+        gaps.set(ordinal);
+      }
+    });
+  }
+
+  /** Whether it would put things into a proof that no honest witness needs to. */
+  public boolean isBulky(Holdings held) {
+    if (foundLean) {
+      return false;
+    }
+    int surplus = 0;
+    for (Map.Entry<Integer, List<Entry>> log : spelled.entrySet()) {
+      int own = log.getKey() < held.count() ? held.entryCountAt(log.getKey()) : 1;
+      surplus += Math.max(0, log.getValue().size() - own);
+    }
+    boolean bulky = surplus > Holdings.MAX_BRANCHES || standing().strays(held.roster()) > 0;
+    foundLean = !bulky;
+    return bulky;
   }
 }

@@ -28,6 +28,16 @@ public record WitnessLog(List<Sighting> sightings) {
     return null;
   }
 
+  /** Whether any of them {@linkplain Sighting#isBulky would swell} a proof. */
+  public boolean isBulky(Holdings held) {
+    for (Sighting sighting : sightings) {
+      if (sighting.isBulky(held)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Adds one, keeping only one that is older than {@code maxAgeMillis}. */
   public WitnessLog with(Sighting added, long maxAgeMillis) {
     List<Sighting> kept = new ArrayList<>(sightings.size() + 1);

@@ -8,6 +8,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
@@ -52,6 +53,9 @@ public sealed interface PeerMessage extends Message {
       List<Entry> asks,
       List<Head> heartbeats)
       implements PeerMessage {
+    /** The most runs, the most asks and the most heartbeats in one bundle. */
+    public static final int MAX_ENTRIES = 1_024;
+
     /** The entries of the manifest that receipts sign. */
     public List<Entry> entries() {
       List<Entry> entries = new ArrayList<>(runs.size() + asks.size());
@@ -86,17 +90,22 @@ public sealed interface PeerMessage extends Message {
           in.count(Wire.MAX_HUBS),
           in.varint(),
           Wire.readHubs(in),
-          in.list(Wire.MAX_ITEMS, Run::read),
-          in.list(Wire.MAX_ITEMS, Entry::read),
-          in.list(Wire.MAX_ITEMS, Head::read));
+          in.list(MAX_ENTRIES, Run::read),
+          in.list(MAX_ENTRIES, Entry::read),
+          in.list(MAX_ENTRIES, Head::read));
     }
   }
 
-  /** A receipt for the receiver's bundle of that counter. */
-  record BundleReceipt(long counter, Receipt receipt) implements PeerMessage {
+  /**
+   * A receipt for the receiver's bundle of that counter.
+   *
+   * @param manifest the root that was signed. Any hub can send a bundle in the receiver's name, and
+   *     whoever signs for that has done nothing wrong.
+   */
+  record BundleReceipt(long counter, Hash manifest, Receipt receipt) implements PeerMessage {
     @Override
     public void write(Encoder out) {
-      out.varint(counter);
+      out.varint(counter).hash(manifest);
       receipt.write(out);
     }
   }

@@ -1,7 +1,10 @@
 package muster.protocol.wire;
 
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 
 /** From a unit to a hub. */
@@ -25,6 +28,14 @@ public sealed interface UnitMessage extends Message {
    *     run, makes it start afresh. A heartbeat, or an answer to a fill, wants none.
    */
   record Append(Run run, boolean wantsReceipts) implements UnitMessage {
+    /** A hub must be able to put the run into one bundle or one note, with room to spare. */
+    public static final int MAX_BYTES = Wire.MAX_RUN_BYTES + FieldRecord.MAX_BYTES;
+
+    static Append read(Decoder in) {
+      MalformedException.require(in.remaining() <= MAX_BYTES, "an append is over 2 MiB");
+      return new Append(Run.read(in), in.bool());
+    }
+
     @Override
     public void write(Encoder out) {
       run.write(out);

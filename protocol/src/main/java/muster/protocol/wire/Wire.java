@@ -6,6 +6,7 @@ import muster.proof.claim.Standing;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
@@ -136,7 +137,7 @@ public final class Wire {
       case 0 -> new Ping();
       case 1 -> new StandingBody(Standing.read(in));
       case 2 -> new Hello(Entry.read(in), Entry.read(in));
-      case 3 -> new Append(Run.read(in), in.bool());
+      case 3 -> Append.read(in);
       case 4 -> new RosterUpdate(Run.read(in));
       case 5 -> new Welcome(in.list(MAX_ITEMS, Entry::read), in.list(MAX_ITEMS, Seal::read));
       case 6 -> new Accepted(Entry.read(in));
@@ -145,7 +146,7 @@ public final class Wire {
       case 9 -> Refused.read(in);
       case 10 -> Greeting.read(in);
       case 11 -> Bundle.read(in);
-      case 12 -> new BundleReceipt(in.varint(), Receipt.read(in));
+      case 12 -> new BundleReceipt(in.varint(), Hash.read(in), Receipt.read(in));
       case 13 -> Report.read(in);
       case 14 -> new Explain(in.list(MAX_ITEMS, Decoder::i64));
       case 15 -> new Resync(in.bool());

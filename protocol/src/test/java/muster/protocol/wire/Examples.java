@@ -92,7 +92,7 @@ final class Examples {
         new PeerMessage.Greeting(new Statement(INVENTORY, STANDING), false),
         new PeerMessage.Greeting(null, true),
         new PeerMessage.Bundle(1, 2, List.of(3, 4), List.of(RUN), List.of(ENTRY), List.of(HEAD)),
-        new PeerMessage.BundleReceipt(2, RECEIPT),
+        new PeerMessage.BundleReceipt(2, Hash.ZERO, RECEIPT),
         new PeerMessage.Report(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
         new PeerMessage.Report(INVENTORY, INVENTORY.counter() - 2, BYTES, List.of(), echo),
         new PeerMessage.Explain(List.of(0L, UNIT)),

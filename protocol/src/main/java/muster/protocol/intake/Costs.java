@@ -1,0 +1,69 @@
+package muster.protocol.intake;
+
+import muster.proof.claim.Standing;
+import muster.proof.log.Run;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
+
+/** Roughly what each kind of work takes, in microseconds. */
+public final class Costs {
+  /** Making or checking one signature. */
+  public static final long SIGNATURE = 50;
+
+  /** Finding the root of one prefix of a log. */
+  public static final long LOOKUP = 5;
+
+  /** Taking any message at all. */
+  public static final long MESSAGE = 10;
+
+  /** An honest peer asks for this at most every 2 s, and the answer is large. */
+  private static final long SPELLING_ALL = 25_000;
+
+  private static final int BYTES_HASHED_IN_A_MICRO = 500;
+
+  private Costs() {}
+
+  public static long ofHashing(Run run) {
+    return run.records().size() + ofBytes(run.byteSize());
+  }
+
+  public static long ofBytes(long bytes) {
+    return bytes / BYTES_HASHED_IN_A_MICRO;
+  }
+
+  /** What a peer's message costs by its size alone. The part that takes it may charge more. */
+  public static long of(Message message) {
+    return MESSAGE + (message instanceof PeerMessage peers ? ofContents(peers) : ofOther(message));
+  }
+
+  private static long ofContents(PeerMessage message) {
+    return switch (message) {
+      case PeerMessage.Bundle bundle ->
+          bundle.forwardTo().size()
+              + bundle.runs().size()
+              + bundle.asks().size()
+              + bundle.heartbeats().size();
+      case PeerMessage.BundleReceipt receipt -> SIGNATURE + receipt.receipt().except().size();
+      case PeerMessage.Greeting greeting ->
+          SIGNATURE + (greeting.yours() == null ? 0 : ofStanding(greeting.yours().standing()));
+      case PeerMessage.Report report -> SIGNATURE + report.spelled().size();
+      case PeerMessage.Explain explain -> LOOKUP * explain.units().size();
+      case PeerMessage.Resync resync -> resync.spellAll() ? SPELLING_ALL : SIGNATURE;
+      case PeerMessage.Pull pull ->
+          pull.wants().stream().mapToLong(want -> 1 + LOOKUP * want.haves().size()).sum();
+      case PeerMessage.Pulled pulled -> pulled.runs().size();
+      case PeerMessage.RouteQuery query -> query.hubs().size();
+      case PeerMessage.RouteOffer offer ->
+          offer.paths().stream().mapToLong(path -> 1L + path.size()).sum();
+      case PeerMessage.Routed routed -> routed.path().size() + of(routed.message());
+    };
+  }
+
+  private static long ofOther(Message message) {
+    return message instanceof Message.StandingBody(Standing standing) ? ofStanding(standing) : 0;
+  }
+
+  private static long ofStanding(Standing standing) {
+    return SIGNATURE * (1L + standing.notices().size()) + standing.damaged().size();
+  }
+}

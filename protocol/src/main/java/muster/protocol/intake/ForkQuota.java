@@ -1,0 +1,98 @@
+package muster.protocol.intake;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import muster.proof.log.Entry;
+import muster.proof.log.Head;
+import muster.proof.log.UnitId;
+import muster.protocol.inventory.Witnesses;
+import muster.protocol.view.Holdings;
+import muster.protocol.view.Sighting;
+import muster.protocol.view.WitnessLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a hub still pulls of a log that has {@link Holdings#MAX_BRANCHES} already. Other hubs may
+ * have taken other branches before they knew, and those may be saved. So each peer may bring as
+ * many heads as it could have taken itself, and whatever {@code b + 1} hubs list is taken freely.
+ */
+public final class ForkQuota {
+  /** Looking an entry up takes hashing, and a liar's need never run out. */
+  private static final int MAX_EXAMINED = 64;
+
+  /** A revocation changes which branches peers list, so it starts the quota afresh. */
+  private record Account(int hub, long unit, @Nullable Entry cutOff) {}
+
+  private final Ledger ledger;
+  private final Witnesses witnesses;
+  private final RandomGenerator random;
+  private final Map<Account, Set<Entry>> heads = new HashMap<>();
+
+  public ForkQuota(Ledger ledger, Witnesses witnesses, RandomGenerator random) {
+    this.ledger = ledger;
+    this.witnesses = witnesses;
+    this.random = random;
+  }
+
+  /**
+   * Some of the entries that an inventory spells out, which we lack and would take from its hub.
+   * The order is random, so that hubs spend their quotas on different branches.
+   */
+  public List<Entry> wanted(Sighting offer) {
+    if (offer.spelled().isEmpty()) {
+      return List.of();
+    }
+    Holdings held = ledger.holdings();
+    List<Entry> others = new ArrayList<>();
+    offer.spelled().values().forEach(others::addAll);
+    others.removeIf(entry -> held.ordinalOf(entry.unit()) < 0 || held.isTip(entry));
+    Collections.shuffle(others, random);
+    return others.stream()
+        .limit(MAX_EXAMINED)
+        .filter(entry -> hasRoom(offer.hub(), entry.unit()) || isCorroborated(entry))
+        .filter(entry -> !ledger.hasWritten(entry))
+        .toList();
+  }
+
+  /** Whether that hub's word alone is still worth a pull of this log. */
+  public boolean hasRoom(int hub, long unit) {
+    Set<Entry> brought = heads.isEmpty() ? null : heads.get(account(hub, unit));
+    return brought == null
+        || brought.size() < Holdings.MAX_BRANCHES
+        || !brought.stream().allMatch(ledger::hasWritten);
+  }
+
+  /** Whether to take a checked run from that hub, which ends at {@code end}, under this head. */
+  public boolean admits(int hub, Head head, Entry end) {
+    if (isCorroborated(head.entry()) || isCorroborated(end)) {
+      return true;
+    }
+    // All the runs under one head lie on one branch.
+    Set<Entry> brought = heads.computeIfAbsent(account(hub, head.unit()), _ -> new HashSet<>());
+    return brought.contains(head.entry())
+        || (brought.size() < Holdings.MAX_BRANCHES && brought.add(head.entry()));
+  }
+
+  private Account account(int hub, long unit) {
+    return new Account(hub, unit, ledger.holdings().cutOff(unit));
+  }
+
+  private boolean isCorroborated(Entry entry) {
+    int listing = 0;
+    for (WitnessLog log : witnesses.all()) {
+      Sighting newest = log.newest();
+      List<Entry> listed =
+          newest == null ? null : newest.spelled().get(UnitId.ordinal(entry.unit()));
+      if (listed != null && Collections.binarySearch(listed, entry) >= 0) {
+        listing++;
+      }
+    }
+    return listing > ledger.roster().quorum().liars();
+  }
+}
