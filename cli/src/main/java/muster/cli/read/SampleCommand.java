@@ -83,7 +83,8 @@ public final class SampleCommand implements Callable<Integer> {
       case Availability.AT_RISK ->
           stripe.rebuilt()
               ? "AT RISK; %s; it can still be rebuilt. Bring more hubs back.".formatted(passed)
-              : "AT RISK; %s; hubs that may have it did not give it. Try again.".formatted(passed);
+              : "AT RISK; %s; too few hubs gave their columns. Restore links or hubs."
+                  .formatted(passed);
       default -> "UNAVAILABLE; %s; a rebuild failed. Restore links or hubs.".formatted(passed);
     };
   }

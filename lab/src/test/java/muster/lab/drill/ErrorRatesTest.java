@@ -53,7 +53,7 @@ class ErrorRatesTest {
     double each = 0.5 - 1.0 / cells;
     double expected =
         chanceOfAvailable(
-            NEEDED - 1, stage -> Math.pow(each, Odds.samplesBy(stage) - Odds.samplesBy(stage - 1)));
+            NEEDED - 1, stage -> Math.pow(each, samplesBy(stage) - samplesBy(stage - 1)));
     assertThat(expected).isBetween(0.02, LOOSE.target());
     assertAgrees("false available", shareAvailable(), expected);
   }
@@ -71,6 +71,10 @@ class ErrorRatesTest {
     double expected = 1 - chanceOfAvailable(1, _ -> 1 - loss);
     assertThat(expected).isGreaterThan(0.02);
     assertAgrees("false alarm", 1 - shareAvailable(), expected);
+  }
+
+  private static int samplesBy(int stage) {
+    return LOOSE.samplesBy(ASKED, NEEDED, stage);
   }
 
   private static double shareAvailable() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,7 @@ import muster.protocol.sample.Survey;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.Wire;
 
 /** Real nodes, samplers and stores on a simulated clock, with links that take no time. */
@@ -54,6 +56,10 @@ final class Rig {
   /** Stops the hubs' own nodes, which saves their inventories in tests that only sample. */
   boolean samplersOnly;
 
+  /** How long each message about a stripe takes. */
+  long sampleDelayMillis;
+
+  private final NavigableMap<Long, List<Runnable>> delayed = new TreeMap<>();
   private final Deque<Runnable> pending = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final Odds odds;
@@ -94,6 +100,10 @@ final class Rig {
     for (settle(); !done.getAsBoolean(); settle()) {
       assertThat(millis - startMillis).as("simulated time without success").isLessThan(200_000);
       millis += STEP_MILLIS;
+      while (delayed.floorKey(millis) != null) {
+        pending.addAll(delayed.pollFirstEntry().getValue());
+      }
+      settle();
       hubs.forEach(RigHub::tick);
     }
     return millis - startMillis;
@@ -107,6 +117,10 @@ final class Rig {
     runUntil(() -> !results.isEmpty());
     assertThat(results.getFirst().findings()).hasSize(1);
     return results.getFirst().findings().getFirst();
+  }
+
+  long millis() {
+    return millis;
   }
 
   private void settle() {
@@ -197,7 +211,11 @@ final class Rig {
       Message told = outgoing.apply(message);
       if (told != null) {
         byte[] frame = Wire.encode(told);
-        pending.add(() -> hubs.get(hub).receive(id, Wire.decode(frame)));
+        boolean slow = told instanceof SampleMessage && sampleDelayMillis > 0;
+        (slow
+                ? delayed.computeIfAbsent(millis + sampleDelayMillis, _ -> new ArrayList<>())
+                : pending)
+            .add(() -> hubs.get(hub).receive(id, Wire.decode(frame)));
       }
     }
 

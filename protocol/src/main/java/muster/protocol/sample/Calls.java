@@ -1,10 +1,13 @@
 package muster.protocol.sample;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import muster.proof.crypto.Hash;
@@ -24,6 +27,12 @@ final class Calls {
   /** For an answer that takes little work, on top of a few round trips. */
   static final long PROMPT_MILLIS = 4_000;
 
+  /** For an answer on which a verdict depends. Busy links delay it, and do not drop it. */
+  static final long PATIENT_MILLIS = 30_000;
+
+  /** Several times what it takes to code a full stripe. */
+  private static final long LATE_MILLIS = 1_000;
+
   /** Audits send pulls too. Their ids start above any that the hub's own node will reach. */
   static final long FIRST_ID = 1L << 48;
 
@@ -32,10 +41,14 @@ final class Calls {
 
   private record Open(int hub, long dueMillis, Consumer<@Nullable Message> then) {}
 
+  private record Timer(long dueMillis, Runnable task) {}
+
   private final Scene scene;
   private final Host host;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Deque<Message> toSelf = new ArrayDeque<>();
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueMillis));
   private long lastId;
   private long bytes;
   private long lapses;
@@ -77,8 +90,10 @@ final class Calls {
     return toSelf.poll();
   }
 
-  /** Sends the request that is made from an id. {@code then} gets null if time runs out. */
-  void call(
+  /**
+   * Sends the request that is made from an id, which it returns. A lapse gives {@code then} null.
+   */
+  long call(
       int hub,
       long patienceMillis,
       LongFunction<Message> request,
@@ -86,6 +101,11 @@ final class Calls {
     long dueMillis = scene.millis() + patienceMillis + 4 * scene.roundTripMillis(hub);
     open.put(++lastId, new Open(hub, dueMillis, then));
     send(hub, request.apply(lastId));
+    return lastId;
+  }
+
+  boolean isOpen(long id) {
+    return open.containsKey(id);
   }
 
   /**
@@ -108,7 +128,7 @@ final class Calls {
                 root,
                 wanted.cells(),
                 wanted.storedOnly());
-    call(
+    return call(
         hub,
         patienceMillis,
         request,
@@ -122,13 +142,33 @@ final class Calls {
           }
           then.accept(new Answer(wanted, cells, reply == null, hub == scene.self() ? 0 : spent));
         });
-    return lastId;
   }
 
-  /** Brings forward the time limit of a call, if it is still open. */
-  void hurry(long id, long dueMillis) {
-    open.computeIfPresent(
-        id, (_, call) -> new Open(call.hub(), Math.min(dueMillis, call.dueMillis()), call.then()));
+  /** Ends a call as if its time had run out, if it is still open. */
+  void giveUp(long id) {
+    Open call = open.remove(id);
+    if (call != null) {
+      lapses += scene.reaches(call.hub()) ? 1 : 0;
+      call.then().accept(null);
+    }
+  }
+
+  /** Runs a task later, and never in the same millisecond. */
+  void after(long millis, Runnable task) {
+    timers.add(new Timer(scene.millis() + Math.max(1, millis), task));
+  }
+
+  /** Runs a task when a hub that has just been asked is late enough for another to be asked too. */
+  void whenLate(int hub, Runnable task) {
+    after(LATE_MILLIS + 4 * scene.roundTripMillis(hub), task);
+  }
+
+  /** Runs the tasks that are due, and says when the next one is. */
+  long runTimers() {
+    while (!timers.isEmpty() && timers.element().dueMillis() <= scene.millis()) {
+      timers.remove().task().run();
+    }
+    return timers.isEmpty() ? Long.MAX_VALUE : timers.element().dueMillis();
   }
 
   /**
@@ -161,12 +201,6 @@ final class Calls {
                 scene.millis() >= e.getValue().dueMillis() || !scene.reaches(e.getValue().hub()))
             .map(Map.Entry::getKey)
             .toList();
-    for (long id : over) {
-      Open call = open.remove(id);
-      if (call != null) {
-        lapses += scene.reaches(call.hub()) ? 1 : 0;
-        call.then().accept(null);
-      }
-    }
+    over.forEach(this::giveUp);
   }
 }

@@ -1,7 +1,6 @@
 package muster.protocol.sample;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,6 +8,7 @@ import muster.proof.log.Run;
 import muster.protocol.sample.Finding.Tally;
 import muster.protocol.sample.Finding.Verdict;
 import muster.protocol.stripe.Certificate;
+import muster.protocol.stripe.Layout;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.SampleMessage.Locate;
 import muster.protocol.wire.SampleMessage.Located;
@@ -16,18 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Comes to a verdict on the stripe that holds one record: finds its certificate, samples it, and
- * tries a rebuild if sampling falls short. When a rebuild fails it goes on to the next certificate,
- * so one hub's false one cannot make data look lost.
+ * tries a rebuild if that falls short and no full copy is in sight. After a failure it goes on to
+ * the next certificate, so one hub's false one cannot make data look lost.
  */
 final class Inquiry {
-  /** Coding on demand includes gathering signatures. */
-  private static final long CODING_MILLIS = 4 * Calls.PROMPT_MILLIS;
-
   private static final int MAX_CODERS = 4;
   private static final int MAX_CERTIFICATES = 4;
 
-  /** So that paused hubs cannot make a search last for minutes. */
-  private static final int MAX_TIMEOUTS = 3;
+  /** So that silent hubs cannot make a search last for minutes. */
+  private static final int MAX_UNANSWERED = 4;
 
   /** The parts that every inquiry uses. */
   record Tools(Scene scene, Host host, Calls calls, Odds odds) {}
@@ -41,10 +38,18 @@ final class Inquiry {
   private final Consumer<Finding> then;
   private final Deque<Lead> leads = new ArrayDeque<>();
   private final Deque<Certificate> tried = new ArrayDeque<>();
+  private final Deque<Certificate> found = new ArrayDeque<>();
   private final long lapsesBefore;
   private final boolean reachedEnough;
+
+  /** A rebuild moves megabytes, and tells nothing new while an honest hub has the records. */
+  private final boolean needsRebuild;
+
   private Tally tally = Tally.NONE;
+  private int waiting;
   private int timeouts;
+  private boolean examining;
+  private boolean over;
 
   /**
    * Prepares an inquiry.
@@ -59,6 +64,12 @@ final class Inquiry {
     this.then = then;
     this.lapsesBefore = tools.calls().lapses();
     this.reachedEnough = scene.reachesQuorum();
+    this.needsRebuild = fetch || isUnheld();
+    if (!reachesEnough(scene.layout()) && !needsRebuild) {
+      // No coding could pass, so all that is left to find out is where the stripe begins and ends.
+      leads.add(new Lead(scene.self(), 0));
+      return;
+    }
     leads.add(new Lead(scene.self(), target.missing() ? 0 : target.limit()));
     List<Integer> holders = scene.holders(target.unit(), target.position());
     holders.stream().limit(MAX_CODERS).forEach(hub -> leads.add(new Lead(hub, target.limit())));
@@ -67,29 +78,66 @@ final class Inquiry {
     }
   }
 
-  /** Follows the next lead. */
+  /** Examines the next certificate, or else follows the next lead. */
   void advance() {
-    Lead lead = leads.poll();
-    if (lead == null || tried.size() == MAX_CERTIFICATES || timeouts == MAX_TIMEOUTS) {
-      conclude(isShownLost() ? Verdict.UNAVAILABLE : Verdict.AT_RISK, false);
+    if (over || examining) {
       return;
     }
-    tools
-        .calls()
-        .call(
-            lead.hub(),
-            lead.codeUpTo() == 0 ? Calls.PROMPT_MILLIS : CODING_MILLIS,
-            id ->
-                new Locate(id, target.unit(), target.position(), lead.codeUpTo(), target.missing()),
-            reply -> {
-              timeouts += reply == null ? 1 : 0;
-              if (reply instanceof Located(long _, Certificate found) && isNew(found)) {
-                tried.add(found);
-                sample(found);
-              } else {
-                advance();
-              }
-            });
+    found.removeIf(certificate -> !isNew(certificate));
+    if (tried.size() < MAX_CERTIFICATES && !found.isEmpty()) {
+      examining = true;
+      tried.add(found.getFirst());
+      sample(found.removeFirst());
+    } else if (tried.size() < MAX_CERTIFICATES
+        && !leads.isEmpty()
+        && waiting + timeouts < MAX_UNANSWERED) {
+      follow(leads.remove());
+    } else if (waiting == 0) {
+      conclude(isShownLost() ? Verdict.UNAVAILABLE : Verdict.AT_RISK, false);
+    }
+  }
+
+  /** A hub that is late is still waited for, while the next is asked too. */
+  private void follow(Lead lead) {
+    waiting++;
+    long id =
+        tools
+            .calls()
+            .call(
+                lead.hub(),
+                Calls.PATIENT_MILLIS,
+                own ->
+                    new Locate(
+                        own, target.unit(), target.position(), lead.codeUpTo(), target.missing()),
+                reply -> {
+                  waiting--;
+                  timeouts += reply == null ? 1 : 0;
+                  if (reply instanceof Located located) {
+                    found.add(located.certificate());
+                  }
+                  advance();
+                });
+    if (lead.hub() != scene.self()) {
+      tools
+          .calls()
+          .whenLate(
+              lead.hub(),
+              () -> {
+                if (tools.calls().isOpen(id)) {
+                  advance();
+                }
+              });
+    }
+  }
+
+  private boolean reachesEnough(Layout layout) {
+    return layout.keepers().stream().filter(scene::reaches).count() >= layout.needed();
+  }
+
+  private boolean isUnheld() {
+    return target.missing()
+        && scene.holders(target.unit(), target.position()).size()
+            <= scene.roster().quorum().liars();
   }
 
   /**
@@ -97,25 +145,25 @@ final class Inquiry {
    * lists it does.
    */
   private boolean isShownLost() {
-    return target.missing()
+    return needsRebuild
+        && isUnheld()
         && reachedEnough
         && scene.reachesQuorum()
-        && tools.calls().lapses() == lapsesBefore
-        && scene.holders(target.unit(), target.position()).size()
-            <= scene.roster().quorum().liars();
+        && tools.calls().lapses() == lapsesBefore;
   }
 
-  private boolean isNew(Certificate found) {
-    return found.stripe().unit() == target.unit()
-        && found.stripe().covers(target.position())
-        && !found.signers(scene.roster()).isEmpty()
-        && tried.stream().noneMatch(old -> old.columns().equals(found.columns()));
+  private boolean isNew(Certificate next) {
+    return next.stripe().unit() == target.unit()
+        && next.stripe().covers(target.position())
+        && !next.signers(scene.roster()).isEmpty()
+        && tried.stream().noneMatch(old -> old.columns().equals(next.columns()));
   }
 
   /** Samples say nothing about a coding that no honest hub need have checked. */
   private void sample(Certificate certificate) {
     tally = Tally.NONE;
-    if (certificate.isCertified(scene.roster())) {
+    if (certificate.isCertified(scene.roster())
+        && (needsRebuild || reachesEnough(certificate.layout(scene.roster())))) {
       new Sampling(
               scene,
               tools.calls(),
@@ -142,27 +190,31 @@ final class Inquiry {
   }
 
   private void rebuild(Certificate certificate, List<Integer> present, Verdict ifRebuilt) {
-    List<Integer> holders =
-        new ArrayList<>(scene.holders(target.unit(), certificate.stripe().to() - 1));
-    if (!target.missing()) {
-      holders.addFirst(scene.self());
+    if (!needsRebuild) {
+      // Other hubs may have a better coding of what this hub lacks.
+      if (!target.missing()) {
+        leads.clear();
+      }
+      rebuilt(null, ifRebuilt);
+      return;
     }
+    List<Integer> holders = scene.holders(target.unit(), certificate.stripe().to() - 1);
     new Rebuild(scene, tools.calls(), certificate, present, holders, run -> rebuilt(run, ifRebuilt))
         .advance();
   }
 
   private void rebuilt(@Nullable Run run, Verdict verdict) {
     if (run == null) {
+      examining = false;
       advance();
       return;
     }
-    if (target.missing()) {
-      tools.host().ingest(run);
-    }
+    tools.host().ingest(run);
     conclude(verdict, true);
   }
 
   private void conclude(Verdict verdict, boolean rebuilt) {
+    over = true;
     Stripe stripe = tried.isEmpty() ? null : tried.getLast().stripe();
     then.accept(
         new Finding(

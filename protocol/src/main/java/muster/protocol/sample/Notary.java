@@ -2,7 +2,9 @@ package muster.protocol.sample;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
 import muster.protocol.replica.Branch;
@@ -22,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 /** Codes stripes and gathers signatures for them. It signs only what it has computed itself. */
 final class Notary {
   static final String WRONG_CODING = "it signed a wrong coding of a stripe";
-
-  /** A signer's background work may wait behind its other debts. */
-  private static final long BACKGROUND_PATIENCE_MILLIS = 30_000;
 
   /** How many hubs may fail to sign before a stripe is given up for now. */
   private static final int SPARE_SIGNERS = 3;
@@ -64,11 +63,8 @@ final class Notary {
     Stripe stripe = grid.stripe();
     List<Integer> holders = scene.holders(stripe.unit(), stripe.to() - 1);
     int asked = Math.min(holders.size(), scene.layout().signers() + SPARE_SIGNERS);
-    gather(
-        unsigned.with(endorse(unsigned)),
-        new ArrayDeque<>(holders.subList(0, asked)),
-        urgent,
-        then);
+    new Signing(unsigned.with(endorse(unsigned)), holders.subList(0, asked), urgent, then)
+        .advance();
   }
 
   SampleMessage.Reply consider(Propose proposal) {
@@ -115,30 +111,74 @@ final class Notary {
     return 0;
   }
 
-  private void gather(
-      Certificate certificate,
-      Deque<Integer> candidates,
-      boolean urgent,
-      Consumer<Certificate> then) {
-    if (certificate.isCertified(scene.roster())) {
-      announce(certificate);
-      then.accept(certificate);
-    } else if (candidates.isEmpty()) {
-      then.accept(certificate);
-    } else {
+  /** Asks as many hubs at once as must still sign, and another for each that fails or is late. */
+  private final class Signing {
+    private final Deque<Integer> candidates;
+    private final boolean urgent;
+    private final Consumer<Certificate> then;
+    private final Set<Integer> expected = new HashSet<>();
+    private Certificate certificate;
+    private int signers;
+    private int unanswered;
+    private boolean over;
+
+    Signing(Certificate own, List<Integer> candidates, boolean urgent, Consumer<Certificate> then) {
+      this.certificate = own;
+      this.signers = own.signers(scene.roster()).size();
+      this.candidates = new ArrayDeque<>(candidates);
+      this.urgent = urgent;
+      this.then = then;
+    }
+
+    void advance() {
+      if (over) {
+        return;
+      }
+      int lacking = scene.layout().signers() - signers;
+      while (expected.size() < lacking && !candidates.isEmpty()) {
+        ask(candidates.remove());
+      }
+      if (lacking <= 0 || unanswered == 0) {
+        over = true;
+        if (certificate.isCertified(scene.roster())) {
+          announce(certificate);
+        }
+        then.accept(certificate);
+      }
+    }
+
+    private void ask(int hub) {
+      Runnable moveOn =
+          () -> {
+            expected.remove(hub);
+            advance();
+          };
+      expected.add(hub);
+      unanswered++;
       calls.call(
-          candidates.remove(),
-          urgent ? 2 * Calls.PROMPT_MILLIS : BACKGROUND_PATIENCE_MILLIS,
+          hub,
+          Calls.PATIENT_MILLIS,
           id -> new Propose(id, certificate, urgent),
           reply -> {
-            Certificate next =
-                reply instanceof Endorsed endorsed
-                    ? certificate.with(endorsed.endorsement())
-                    : certificate;
-            boolean gained =
-                next.signers(scene.roster()).size() > certificate.signers(scene.roster()).size();
-            gather(gained ? next : certificate, candidates, urgent, then);
+            unanswered--;
+            if (reply instanceof Endorsed endorsed) {
+              add(endorsed.endorsement());
+            }
+            moveOn.run();
           });
+      // Background work is late as a rule, and nobody waits for it.
+      if (urgent) {
+        calls.whenLate(hub, moveOn);
+      }
+    }
+
+    private void add(Certificate.Endorsement endorsement) {
+      Certificate next = certificate.with(endorsement);
+      int count = next.signers(scene.roster()).size();
+      if (count > signers) {
+        certificate = next;
+        signers = count;
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package muster.protocol.sample;
 
+import muster.protocol.wire.SampleMessage.Ask;
+
 /**
  * When sampling may stop. A stripe is lost if at most {@code needed - 1} of the asked hubs hold
  * half of their column. Each of the others passes a sample with a chance below one half, so the
@@ -10,25 +12,34 @@ package muster.protocol.sample;
 public record Odds(double target) {
   public static final Odds DEFAULT = new Odds(0x1p-20);
 
-  /** By then a hub has been asked for 64 cells, which is enough for 256 hubs at 2^-49. */
+  /** By then a hub has been asked for {@link #MAX_SAMPLES}. */
   public static final int STAGES = 7;
 
-  /** How many cells a hub has been asked for by the end of a stage, from 1: 1, 2, 4 and so on. */
-  public static int samplesBy(int stage) {
-    return stage == 0 ? 0 : 1 << (stage - 1);
+  /** Enough for 256 hubs at 2^-49. */
+  private static final int MAX_SAMPLES = 64;
+
+  /**
+   * How many cells a hub has been asked for by the end of a stage. The first takes the fewest that
+   * suffice if every hub passes, and each later one doubles them.
+   */
+  public int samplesBy(int asked, int needed, int stage) {
+    int first = 1;
+    while (first < Ask.MAX_CELLS && 2 * chance(asked, asked, needed, first) > target) {
+      first++;
+    }
+    return stage == 0 ? 0 : Math.min(MAX_SAMPLES, first << (stage - 1));
   }
 
   /** Stage {@code s} may spend {@code 2^-s} of the target, so looking often does not add to it. */
   public boolean isMet(int asked, int passed, int needed, int stage) {
-    return Math.scalb(chance(asked, passed, needed, stage), stage) <= target;
+    double chance = chance(asked, passed, needed, samplesBy(asked, needed, stage));
+    return Math.scalb(chance, stage) <= target;
   }
 
-  /**
-   * The most that the chance can be that so many hubs pass this stage for a stripe that is lost.
-   */
-  public static double chance(int asked, int passed, int needed, int stage) {
+  /** The most that the chance can be that so many hubs pass so many samples of a lost stripe. */
+  public static double chance(int asked, int passed, int needed, int samples) {
     int lacking = asked - (needed - 1);
-    double each = Math.scalb(1.0, -samplesBy(stage));
+    double each = Math.scalb(1.0, -samples);
     double tail = 0;
     double exactly = Math.pow(1 - each, lacking);
     for (int lucky = 0; lucky <= lacking; lucky++) {

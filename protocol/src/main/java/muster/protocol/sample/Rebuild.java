@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * it does not depend on the certificate being honest.
  */
 final class Rebuild {
+  /** A keeper that is silent for this long gives way to the next. */
   private static final long PATIENCE_MILLIS = 10_000;
 
   private final Scene scene;

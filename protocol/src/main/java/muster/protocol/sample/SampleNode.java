@@ -104,6 +104,7 @@ public final class SampleNode {
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */
   public long work() {
+    long timerAtMillis = calls.runTimers();
     Message message = calls.nextToSelf();
     if (message != null) {
       dispatch(scene.self(), message);
@@ -117,7 +118,8 @@ public final class SampleNode {
     if (effort.runNext()) {
       return 0;
     }
-    return effort.isIdle() ? choresAtMillis - scene.millis() : BUSY_MILLIS;
+    long restMillis = effort.isIdle() ? choresAtMillis - scene.millis() : BUSY_MILLIS;
+    return Math.min(restMillis, Math.min(timerAtMillis, choresAtMillis) - scene.millis());
   }
 
   public SampleStatus status() {

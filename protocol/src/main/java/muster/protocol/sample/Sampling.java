@@ -7,13 +7,14 @@ import muster.protocol.stripe.Certificate;
 
 /**
  * One sampling of one stripe. A roll call fixes who is asked before any cell is named, so hubs that
- * are down cost no samples. Then each stage doubles the samples of the hubs that have passed so
- * far, until the odds are met or too few are left.
+ * are down cost no samples. One stage of samples is enough if every hub passes. Otherwise each
+ * stage doubles the samples of the hubs that are left, until the odds are met or too few are.
  */
 final class Sampling {
   /** Whether the odds were met, and which hubs answered the roll call. */
   record Outcome(boolean met, List<Integer> present, Finding.Tally tally) {}
 
+  private static final long MOMENT_MILLIS = 20;
   private static final long STRAGGLER_MILLIS = 750;
 
   private final Scene scene;
@@ -26,7 +27,7 @@ final class Sampling {
   private final List<Long> stageCalls = new ArrayList<>();
   private int stage;
   private long stageAtMillis;
-  private boolean hurried;
+  private long giveUpAtMillis = Long.MAX_VALUE;
   private int waiting;
   private List<Integer> present = List.of();
   private int cells;
@@ -61,7 +62,7 @@ final class Sampling {
     long id =
         calls.ask(
             keepers.get(column),
-            Calls.PROMPT_MILLIS,
+            Calls.PATIENT_MILLIS,
             new Calls.Wanted(certificate, column, secret, false),
             answer -> {
               bytes += answer.bytes();
@@ -77,12 +78,28 @@ final class Sampling {
     stageCalls.add(id);
   }
 
-  /** One paused hub need not hold every stage up. To fail a hub early never loosens the bound. */
+  /**
+   * To fail a hub early never loosens the bound, but it could make healthy data look at risk. So
+   * slow hubs get a moment if they would change nothing, a while if the others can do without them,
+   * and otherwise all their time.
+   */
   private void hurryStragglers() {
-    if (!hurried && passing.size() >= Math.max(certificate.stripe().needed(), 4 * waiting)) {
-      hurried = true;
-      long dueMillis = scene.millis() + STRAGGLER_MILLIS + 3 * (scene.millis() - stageAtMillis);
-      stageCalls.forEach(id -> calls.hurry(id, dueMillis));
+    int needed = certificate.stripe().needed();
+    int passed = passing.size();
+    if (passed < needed + scene.roster().quorum().liars()) {
+      return;
+    }
+    boolean changeNothing =
+        stage == 0
+            ? odds.samplesBy(passed, needed, 1) == odds.samplesBy(passed + waiting, needed, 1)
+            : odds.isMet(present.size(), passed, needed, stage);
+    long tookMillis = scene.millis() - stageAtMillis;
+    long graceMillis =
+        changeNothing ? MOMENT_MILLIS + tookMillis / 2 : STRAGGLER_MILLIS + 2 * tookMillis;
+    if (scene.millis() + graceMillis < giveUpAtMillis) {
+      giveUpAtMillis = scene.millis() + graceMillis;
+      List<Long> ids = List.copyOf(stageCalls);
+      calls.after(graceMillis, () -> ids.forEach(calls::giveUp));
     }
   }
 
@@ -93,7 +110,8 @@ final class Sampling {
     }
     int asked = present.size();
     boolean met = stage > 0 && odds.isMet(asked, passing.size(), needed, stage);
-    if (met || passing.size() < needed || stage == Odds.STAGES) {
+    int more = odds.samplesBy(asked, needed, stage + 1) - odds.samplesBy(asked, needed, stage);
+    if (met || passing.size() < needed || more == 0) {
       then.accept(
           new Outcome(met, present, new Finding.Tally(asked, passing.size(), cells, bytes)));
       return;
@@ -101,9 +119,9 @@ final class Sampling {
     stage++;
     stageAtMillis = scene.millis();
     stageCalls.clear();
-    hurried = false;
+    giveUpAtMillis = Long.MAX_VALUE;
     List<Integer> next = List.copyOf(passing);
     passing.clear();
-    next.forEach(column -> ask(column, Odds.samplesBy(stage) - Odds.samplesBy(stage - 1)));
+    next.forEach(column -> ask(column, more));
   }
 }

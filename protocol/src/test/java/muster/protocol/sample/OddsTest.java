@@ -20,6 +20,15 @@ class OddsTest {
   }
 
   @Test
+  void oneStageIsEnoughWhenEveryHubPasses() {
+    for (int hubs = 3; hubs <= 256; hubs++) {
+      for (int asked = hubs / 3; asked <= hubs; asked++) {
+        assertThat(Odds.DEFAULT.isMet(asked, asked, hubs / 3, 1)).isTrue();
+      }
+    }
+  }
+
+  @Test
   void exactlyEnoughHubsMeetTheBoundByTheLastStageAndOneFewerNeverDo() {
     for (int hubs = 3; hubs <= 256; hubs++) {
       assertThat(Odds.DEFAULT.isMet(hubs, hubs / 3, hubs / 3, Odds.STAGES)).isTrue();

@@ -1,0 +1,91 @@
+package muster.lab.drill;
+
+import static muster.protocol.sample.Finding.Verdict.AT_RISK;
+import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import muster.lab.drill.Rig.RigHub;
+import muster.protocol.sample.Finding;
+import muster.protocol.sample.Odds;
+import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.SampleMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long samples take, in simulated time, at twelve hubs of which any four rebuild a stripe. */
+class SampleTimeTest {
+  private static final long ROUND_TRIP_MILLIS = 400;
+  private static final int LOG_BYTES = 100_000;
+
+  private final Rig rig = new Rig(12, 3, Odds.DEFAULT);
+  private final List<RigHub> hubs = rig.hubs;
+  private final RigHub asker = hubs.getFirst();
+
+  @ParameterizedTest
+  @ValueSource(ints = {12, 5, 4})
+  void aSampleTakesTwoRoundTripsAndOneMoreIfTheStripeMustBeCoded(int inReach) {
+    MadeLog log = start(hubs.subList(0, inReach));
+    rig.sampleDelayMillis = ROUND_TRIP_MILLIS / 2;
+
+    assertThat(millisToFindAvailable(log)).isEqualTo(3 * ROUND_TRIP_MILLIS);
+    assertThat(millisToFindAvailable(log)).isEqualTo(2 * ROUND_TRIP_MILLIS);
+  }
+
+  @Test
+  void linksSoBusyThatAnAnswerTakesTwentySecondsPutNothingAtRisk() {
+    MadeLog log = start(hubs);
+    rig.sampleDelayMillis = 10_000;
+
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+  }
+
+  @Test
+  void norDoTheyForAHubThatLacksTheRecords() {
+    MadeLog log = rig.preload(0, LOG_BYTES, hubs.subList(1, 12));
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    hubs.forEach(hub -> hub.outgoing = told -> told instanceof Pulled ? null : told);
+    rig.sampleDelayMillis = 5_000;
+    rig.run(5_000);
+
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+  }
+
+  @Test
+  void silentHubsAreNotWaitedForWhileTheOthersSuffice() {
+    MadeLog log = start(hubs);
+    rig.sample(asker, log);
+    rig.sampleDelayMillis = ROUND_TRIP_MILLIS / 2;
+    hubs.subList(7, 12)
+        .forEach(hub -> hub.outgoing = told -> told instanceof SampleMessage ? null : told);
+
+    assertThat(millisToFindAvailable(log)).isLessThanOrEqualTo(8 * ROUND_TRIP_MILLIS);
+  }
+
+  @Test
+  void aHubThatReachesTooFewSaysSoAtOnceAndSendsNothing() {
+    MadeLog log = start(hubs.subList(0, 3));
+    rig.sampleDelayMillis = ROUND_TRIP_MILLIS / 2;
+    long startMillis = rig.millis();
+
+    Finding found = rig.sample(asker, log);
+
+    assertThat(found.verdict()).isEqualTo(AT_RISK);
+    assertThat(found.tally().bytes()).isZero();
+    assertThat(rig.millis()).isEqualTo(startMillis);
+  }
+
+  private MadeLog start(List<RigHub> running) {
+    MadeLog log = rig.preload(0, LOG_BYTES, hubs);
+    running.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.run(3_000);
+    return log;
+  }
+
+  private long millisToFindAvailable(MadeLog log) {
+    long startMillis = rig.millis();
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+    return rig.millis() - startMillis;
+  }
+}
