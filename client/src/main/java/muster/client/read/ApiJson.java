@@ -1,5 +1,7 @@
 package muster.client.read;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.math.BigDecimal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,11 +16,26 @@ import com.fasterxml.jackson.databind.node.TextNode;
 
 /** How the API's records map to JSON: snake case, no null fields, exact numbers. */
 public final class ApiJson {
+  private static final int MAX_VALUE_DIGITS = 1_000;
+
+  /** Written out again, a number with a larger exponent could be past what a parser takes. */
+  private static final long MAX_VALUE_SCALE = 1L << 30;
+
+  /** Room for whatever {@link #valueOf} gives. The size of a reply is bounded where it is read. */
+  private static final StreamReadConstraints ANY_VALUE =
+      StreamReadConstraints.builder()
+          .maxNameLength(Integer.MAX_VALUE)
+          .maxStringLength(Integer.MAX_VALUE)
+          .maxNumberLength(2 * MAX_VALUE_DIGITS)
+          .build();
   /** Ignores unknown fields, so that a client can read from a newer hub. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
               // The default is a pool for each thread, and a virtual thread lives for one request.
-              JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(16)).build())
+              JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(16))
+// So one parser reads both strings and bytes, and they cannot disagree.
+.disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+.streamReadConstraints(ANY_VALUE).build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
@@ -35,7 +52,7 @@ public final class ApiJson {
 
   /**
    * A record's value as JSON. Hubs do not check that a unit wrote JSON, so text that is not, or is
-   * nested too deeply, becomes a string.
+   * past a parser's limits, becomes a string.
    */
   public static JsonNode valueOf(String text) {
     try {
@@ -50,7 +67,11 @@ public final class ApiJson {
   }
 
   private static boolean fits(JsonNode value, int depth) {
-    for (JsonNode child : value) {
+    if (value.isNumber()) {
+BigDecimal number = value.decimalValue();
+return number.precision() <= MAX_VALUE_DIGITS && Math.abs((long) number.scale()) <= MAX_VALUE_SCALE;
+}
+for (JsonNode child : value) {
       if (depth == 0 || !fits(child, depth - 1)) {
         return false;
       }

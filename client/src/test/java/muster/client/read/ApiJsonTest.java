@@ -1,5 +1,8 @@
 package muster.client.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -19,5 +22,32 @@ class ApiJsonTest {
   void numbersKeepEveryDigit() {
     String text = "[0.1000000000000000055,123456789012345678901234567890,100.0]";
     assertThat(ApiJson.valueOf(text)).hasToString(text);
+  }
+
+
+  @Test
+  void whateverAUnitWroteCanBeReadFromAReply() throws IOException {
+    List<String> values =
+        List.of(
+            "{\"" + "€".repeat(20_000) + "\":1}",
+            "{\"" + "a".repeat(900_000) + "\":1}",
+            "{\"\\ud800\":\"\\udc00\"}",
+            "9".repeat(1_000),
+            "9".repeat(1_999) + "e5",
+            "0." + "9".repeat(998) + "e-6",
+            "1000e2147483647",
+            "[".repeat(100) + "]".repeat(100));
+    for (String text : values) {
+      JsonNode value = ApiJson.valueOf(text);
+      byte[] reply = ApiJson.MAPPER.writeValueAsBytes(List.of(value));
+      assertThat(ApiJson.MAPPER.readTree(reply).get(0)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void aReplyMayHoldAnAnswerOfManyLargeRecords() throws IOException {
+    String base64 = "A".repeat(24_000_000);
+    byte[] reply = ('"' + base64 + '"').getBytes(UTF_8);
+    assertThat(ApiJson.MAPPER.readTree(reply).textValue().length()).isEqualTo(base64.length());
   }
 }
