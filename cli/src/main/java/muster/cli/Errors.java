@@ -7,6 +7,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import muster.client.BadFolderException;
+import muster.client.input.InputTooLargeException;
+import muster.client.outbox.IdInUseException;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -42,6 +44,10 @@ final class Errors {
       case UncheckedIOException wrapper when wrapper.getCause() != null ->
           explain(wrapper.getCause());
       case BadFolderException folder -> CommandFailure.badInput(describe(folder), folder.wayOut());
+      case IdInUseException used ->
+          CommandFailure.badInput(
+              describe(used), "Nothing was written. Give each record an id of its own.");
+      case InputTooLargeException large -> CommandFailure.badInput(describe(large), "");
       case NoSuchFileException missing ->
           CommandFailure.badInput(missing.getFile() + " does not exist.", "Check the path.");
       case AccessDeniedException denied ->

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.function.LongConsumer;
 import muster.cli.table.Table.Row;
 import muster.cli.write.Spool;
+import muster.client.input.InputTooLargeException;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -54,6 +55,7 @@ final class CheckedRows {
       }
       MalformedException.require(
           setRows.size() <= MAX_SET_ROWS, "--op set takes at most 5,000,000 rows; split the file");
+      InputTooLargeException.check(0, row.number());
       counted.accept(spool.count());
     }
 

@@ -21,6 +21,7 @@ import muster.cli.write.Delivery;
 import muster.cli.write.ReadProgress;
 import muster.cli.write.Sent;
 import muster.cli.write.Spool;
+import muster.client.input.InputTooLargeException;
 import muster.client.outbox.Outbox.Span;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -119,6 +120,7 @@ public final class ImportCommand implements Callable<Integer> {
     if (!Files.isRegularFile(file)) {
       throw CommandFailure.badInput(file + " is not a file.", "Check the path.");
     }
+    InputTooLargeException.check(Files.size(file), 0);
     boolean geoJson = file.toString().toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
     try (Table table =
         geoJson ? new GeoJsonTable(file) : new CsvTable(file, encoding, mapping.columns())) {

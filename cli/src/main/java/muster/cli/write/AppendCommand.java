@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
 import muster.client.outbox.Outbox.Span;
 import muster.proof.codec.MalformedException;
@@ -57,6 +58,7 @@ public final class AppendCommand implements Callable<Integer> {
     if (!standardInput && Files.isDirectory(file)) {
       throw CommandFailure.badInput(file + " is a folder.", "Name a file of JSON Lines.");
     }
+    InputTooLargeException.check(standardInput ? 0 : Files.size(file), 0);
     try (InputStream in = standardInput ? System.in : Files.newInputStream(file);
         Spool spool = new Spool(folder)) {
       spool.addAll(new JsonLines(in)::next, new ReadProgress(output));

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
@@ -42,7 +43,7 @@ record RemoteOutlet(UnitAccess access) implements Outlet {
 
   @Override
   public Span append(Spool records) throws IOException {
-    HttpURLConnection http = request(UnitServer.RECORDS, APPEND_WAIT);
+    HttpURLConnection http = request(LocalRoutes.RECORDS, APPEND_WAIT);
     http.setDoOutput(true);
     // Streaming also keeps the JDK from repeating the request when its answer is lost.
     http.setFixedLengthStreamingMode(records.bytes());
@@ -53,7 +54,9 @@ record RemoteOutlet(UnitAccess access) implements Outlet {
       Peaks before = Decoder.whole(answer(http), Peaks::read);
       return new Span(before, before.size() + records.count());
     } catch (ApiException refused) {
-      throw refused;
+      throw refused.httpStatus() == HttpURLConnection.HTTP_CONFLICT
+          ? new IdInUseException(String.valueOf(refused.getMessage()))
+          : refused;
     } catch (IOException e) {
       throw new IOException(
           "`muster unit` stopped while it took the records, so it has queued all of them or none."
@@ -71,7 +74,7 @@ record RemoteOutlet(UnitAccess access) implements Outlet {
   public void close() {}
 
   private UnitStatus status(String query, Duration wait) throws IOException {
-    byte[] json = answer(request(UnitServer.STATUS + query, wait));
+    byte[] json = answer(request(LocalRoutes.STATUS + query, wait));
     return ApiJson.MAPPER.readValue(json, UnitStatus.class);
   }
 

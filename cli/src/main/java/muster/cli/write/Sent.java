@@ -1,8 +1,9 @@
 package muster.cli.write;
 
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.input.CanonicalJson;
@@ -26,7 +27,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
   /** Prints the outcome: a line for each record as JSON, or else a sentence. */
   public int print(Output output) throws IOException {
     if (output.json()) {
-      writeLines(output.out());
+      lines().forEach(output.out()::write);
     } else {
       output.line(summary());
     }
@@ -65,19 +66,20 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
         + (savedCount > 0 ? ", of which %,d saved".formatted(savedCount) : "");
   }
 
-  void writeLines(Writer out) throws IOException {
+  /** A line of JSON for each record, with its line feed. */
+  Stream<String> lines() {
     String start = "{\"unit\": " + CanonicalJson.string(status.unit()) + ", \"seq\": ";
-    for (long position = from; position < to; position++) {
-      int copies = position < status.saved() ? status.needed() : status.copies();
-      out.write(
-          start
+    return LongStream.range(from, to)
+        .mapToObj(position -> {
+          int copies = position < status.saved() ? status.needed() : status.copies();
+          return start
               + position
               + ", \"state\": \""
               + stateOf(position)
               + "\", \"copies\": "
               + copies
-              + "}\n");
-    }
+              + "}\n";
+        });
   }
 
   private String stateOf(long position) {

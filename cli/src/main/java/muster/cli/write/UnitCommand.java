@@ -64,13 +64,14 @@ public final class UnitCommand implements Callable<Integer> {
   private void serve(Outlet.Local outlet) throws IOException {
     String token = token();
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
-    try (UnitServer server = new UnitServer(folder, outlet, port, token, output::progress)) {
+    try (UnitServer server =
+        new UnitServer(new LocalRoutes(folder, outlet, token, output::progress), port)) {
       PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, outlet, accessFile)));
       String name = outlet.unit().name();
       output.result(
           Map.of("unit", name, "url", server.url()),
-          name + " serves POST " + server.url() + UnitServer.APPEND + ", token in " + accessFile);
+          name + " serves POST " + server.url() + LocalRoutes.APPEND + ", token in " + accessFile);
       output.out().flush();
       outlet.unit().awaitFailure();
     } catch (BindException e) {

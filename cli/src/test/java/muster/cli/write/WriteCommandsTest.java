@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -28,6 +32,9 @@ import muster.cli.Jvm;
 import muster.cli.Main;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.input.RecordJson;
+import muster.client.outbox.IdInUseException;
+import muster.client.unit.Unit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,12 +141,8 @@ class WriteCommandsTest {
 
   @Test
   void aRunningUnitServesAppsAndOtherCommands() throws Exception {
-    List<String> command = new ArrayList<>(Jvm.forHub(Main.class));
-    command.addAll(List.of("unit", unit.toString()));
-    Process process =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process = startUnit();
     try {
-      assertThat(process.inputReader(UTF_8).readLine()).contains("u0 serves POST");
       UnitAccess access = UnitAccess.read(unit);
       assertThat(Files.getPosixFilePermissions(unit.resolve("api.json")))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
@@ -210,6 +213,71 @@ class WriteCommandsTest {
   }
 
   @Test
+  void aDifferentRecordUnderAUsedIdIsRefusedAtEveryWayIn() throws Exception {
+    String first = ONE.replace("}", ",\"id\":\"w-881\"}");
+    String other = first.replace(":1,", ":-90,");
+    assertThat(muster("append", unit, file(first + other)).exitedWith(2).err())
+        .contains("Record 2 has the id \"w-881\", and so has record 1");
+    muster("append", unit, file(other)).exitedWith(0);
+    muster("append", unit, file(other)).exitedWith(0);
+    assertThat(muster("append", unit, file(ONE + first)).exitedWith(2).err()).contains("seq 0");
+    try (Unit client = Unit.open(unit)) {
+      assertThatThrownBy(() -> client.submit(RecordJson.parse(first)))
+          .isInstanceOf(IdInUseException.class);
+    }
+    Process process = startUnit();
+    try {
+      UnitAccess access = UnitAccess.read(unit);
+      assertThat(post(access, "", access.token(), first).statusCode()).isEqualTo(409);
+      muster("append", unit, file(first)).exitedWith(2);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+    assertThat(total()).isEqualTo(-90);
+  }
+
+  @Test
+  void appsThatHangUpLeaveTheUnitFree() throws Exception {
+    cluster.hub(1).close();
+    cluster.hub(2).close();
+    Process process = startUnit();
+    try {
+      UnitAccess access = UnitAccess.read(unit);
+      byte[] request =
+          "GET /v1/status?size=1&wait=1h HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+              .formatted(access.token())
+              .getBytes(UTF_8);
+      for (int i = 0; i < 1_100; i++) {
+        try (Socket app =
+            new Socket(InetAddress.ofLiteral("127.0.0.1"), URI.create(access.url()).getPort())) {
+          app.getOutputStream().write(request);
+        }
+      }
+      eventually(
+          () -> post(access, "?wait=0", access.token(), ONE).statusCode(), code -> code == 202);
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void hugeAndEndlessInputIsRefused() throws IOException {
+    Path huge = temp.resolve("huge.csv");
+    try (RandomAccessFile sparse = new RandomAccessFile(huge.toFile(), "rw")) {
+      sparse.setLength(1L << 31);
+    }
+    assertThat(muster("append", unit, huge).exitedWith(2).err()).contains("over 1 GiB");
+    assertThat(
+            muster("import", unit, huge, "--kind", "n", "--op", "log", "--key", "k")
+                .exitedWith(2)
+                .err())
+        .contains("over 1 GiB");
+    assertThat(muster("append", unit, file("\n".repeat(10_000_001))).exitedWith(2).err())
+        .contains("10,000,000 lines");
+    assertThat(muster("append", unit, "/dev/zero").exitedWith(2).err()).contains("at most 1 MiB");
+  }
+
+  @Test
   void theJavaExampleCompilesAndRuns() throws Exception {
     Process example =
         new ProcessBuilder(
@@ -228,6 +296,15 @@ class WriteCommandsTest {
         .containsSubsequence(
             "saved at position 0", "R12 is {\"state\":\"closed\"}", "this copy is complete");
     assertThat(example.waitFor()).isZero();
+  }
+
+  private Process startUnit() throws IOException {
+    List<String> command = new ArrayList<>(Jvm.forHub(Main.class));
+    command.addAll(List.of("unit", unit.toString()));
+    Process process =
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    assertThat(process.inputReader(UTF_8).readLine()).contains("u0 serves POST");
+    return process;
   }
 
   private int total() {

@@ -30,6 +30,7 @@ public final class JsonLines {
   private int end;
   private boolean ended;
   private long lineNumber;
+  private long bytesRead;
 
   public JsonLines(InputStream in) {
     this.in = in;
@@ -39,6 +40,7 @@ public final class JsonLines {
    * The next record, or null at the end.
    *
    * @throws MalformedException naming the bad line
+   * @throws InputTooLargeException if there is too much, so that endless input ends
    */
   public @Nullable FieldRecord next() throws IOException {
     try {
@@ -63,6 +65,7 @@ public final class JsonLines {
       while (stop < end && buffer[stop] != '\n') {
         stop++;
       }
+      InputTooLargeException.check(bytesRead, lineNumber);
       line.write(buffer, start, stop - start);
       MalformedException.require(line.size() <= MAX_LINE_BYTES, "a record may be at most 1 MiB");
       start = stop + 1;
@@ -82,6 +85,7 @@ public final class JsonLines {
       start = 0;
       end = in.read(buffer);
       ended = end < 0;
+      bytesRead += Math.max(0, end);
     }
     return !ended;
   }

@@ -41,6 +41,7 @@ public final class Outbox implements UnitLog, Closeable {
   private final long keptBytes;
   private final Segments segments;
   private final Reader reader;
+  private final IdCheck idCheck;
 
   private volatile Peaks appended;
   private volatile Peaks queued;
@@ -65,6 +66,7 @@ public final class Outbox implements UnitLog, Closeable {
     this.keptBytes = keptBytes;
     this.segments = segments;
     this.reader = new Reader(disk, unit, segments);
+    this.idCheck = new IdCheck(disk);
     this.appended = segments.end().log();
     this.queued = appended;
     this.saved = saved;
@@ -91,6 +93,7 @@ public final class Outbox implements UnitLog, Closeable {
         outbox.requireUsable();
       }
       outbox.writeMarks();
+      outbox.idCheck.resume(outbox.appended.size());
       return outbox;
     } catch (IOException e) {
       segments.close();
@@ -118,6 +121,7 @@ public final class Outbox implements UnitLog, Closeable {
    * of them in memory. They are queued by the next {@link #sync}.
    *
    * @param ids told each record's id in turn, which is void if this throws
+   * @throws IdInUseException if a different record has the request id of one of these
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
@@ -128,6 +132,7 @@ public final class Outbox implements UnitLog, Closeable {
       try {
         while (records.hasNext()) {
           List<FieldRecord> frame = nextFrame(records);
+          idCheck.admit(frame, log.size(), start.place.log().size());
           log = grow(log, frame, ids);
           boolean last = !records.hasNext();
           int openFiles = write(frame, last, log);
@@ -135,12 +140,12 @@ public final class Outbox implements UnitLog, Closeable {
             sync();
           }
         }
+      } catch (IdInUseException | RuntimeException e) {
+        undo(start);
+        throw e;
       } catch (IOException e) {
         undo(start);
         throw failure == null ? new DiskRefusedException(disk.toString(), e) : e;
-      } catch (RuntimeException e) {
-        undo(start);
-        throw e;
       }
       return new Span(start.place.log(), log.size());
     } finally {
@@ -258,6 +263,7 @@ public final class Outbox implements UnitLog, Closeable {
         sync();
         writeMarks();
         sync();
+        idCheck.finish(queued.size());
       }
     } finally {
       abort();
@@ -267,7 +273,7 @@ public final class Outbox implements UnitLog, Closeable {
   /** Closes without writing anything more. */
   public void abort() throws IOException {
     syncing.lock();
-    try {
+    try (idCheck) {
       synchronized (this) {
         failure = failure == null ? new IOException("The unit is closed.") : failure;
         segments.close();
@@ -367,6 +373,7 @@ public final class Outbox implements UnitLog, Closeable {
         segments.cutBack(start.place);
         written = start.written;
       }
+      idCheck.forgetFrom(start.place.log().size());
       sync();
       writeMarks();
     } catch (IOException e) {

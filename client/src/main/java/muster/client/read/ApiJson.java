@@ -1,10 +1,9 @@
 package muster.client.read;
 
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import java.math.BigDecimal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.math.BigDecimal;
 
 /** How the API's records map to JSON: snake case, no null fields, exact numbers. */
 public final class ApiJson {
@@ -28,14 +28,17 @@ public final class ApiJson {
           .maxStringLength(Integer.MAX_VALUE)
           .maxNumberLength(2 * MAX_VALUE_DIGITS)
           .build();
+
   /** Ignores unknown fields, so that a client can read from a newer hub. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
               // The default is a pool for each thread, and a virtual thread lives for one request.
-              JsonFactory.builder().recyclerPool(JsonRecyclerPools.newBoundedPool(16))
-// So one parser reads both strings and bytes, and they cannot disagree.
-.disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-.streamReadConstraints(ANY_VALUE).build())
+              JsonFactory.builder()
+                  .recyclerPool(JsonRecyclerPools.newBoundedPool(16))
+                  // So one parser reads both strings and bytes, and they cannot disagree.
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .streamReadConstraints(ANY_VALUE)
+                  .build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
@@ -68,10 +71,11 @@ public final class ApiJson {
 
   private static boolean fits(JsonNode value, int depth) {
     if (value.isNumber()) {
-BigDecimal number = value.decimalValue();
-return number.precision() <= MAX_VALUE_DIGITS && Math.abs((long) number.scale()) <= MAX_VALUE_SCALE;
-}
-for (JsonNode child : value) {
+      BigDecimal number = value.decimalValue();
+      return number.precision() <= MAX_VALUE_DIGITS
+          && Math.abs((long) number.scale()) <= MAX_VALUE_SCALE;
+    }
+    for (JsonNode child : value) {
       if (depth == 0 || !fits(child, depth - 1)) {
         return false;
       }

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.client.disk.FolderLock;
+import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.proof.claim.Copies;
@@ -111,6 +112,7 @@ public final class Unit implements Closeable {
    * restored from a backup goes on from its saved head instead of forking.
    *
    * @param ids told each record's id in turn, which is void if this throws
+   * @throws IdInUseException if a different record has the request id of one of these
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {

@@ -1,10 +1,10 @@
 package muster.client.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -23,7 +23,6 @@ class ApiJsonTest {
     String text = "[0.1000000000000000055,123456789012345678901234567890,100.0]";
     assertThat(ApiJson.valueOf(text)).hasToString(text);
   }
-
 
   @Test
   void whateverAUnitWroteCanBeReadFromAReply() throws IOException {

@@ -1,0 +1,220 @@
+package muster.cli.write;
+
+import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import muster.cli.Durations;
+import muster.cli.write.LocalConnection.AppGoneException;
+import muster.client.input.InputTooLargeException;
+import muster.client.input.JsonLines;
+import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Outbox.Span;
+import muster.client.read.ApiJson;
+import muster.client.unit.UnitStatus;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import picocli.CommandLine.TypeConversionException;
+
+/** What a unit's HTTP API answers. Every request needs the token. */
+final class LocalRoutes {
+  static final String APPEND = "/v1/append";
+  static final String STATUS = "/v1/status";
+
+  /** Takes a {@link Spool} from another command, and answers with the log just before it. */
+  static final String RECORDS = "/v1/records";
+
+  private static final Duration MAX_WAIT = Duration.ofHours(1);
+
+  /** How often a waiting request looks whether its app is still there. */
+  private static final Duration TURN = Duration.ofMillis(250);
+
+  private static final int CHUNK_CHARS = 64 << 10;
+  private static final String JSON = "application/json";
+
+  private final Path folder;
+  private final Outlet.Local outlet;
+  private final byte[] authorization;
+  private final Consumer<String> log;
+
+  LocalRoutes(Path folder, Outlet.Local outlet, String token, Consumer<String> log) {
+    this.folder = folder;
+    this.outlet = outlet;
+    this.authorization = ("Bearer " + token).getBytes(UTF_8);
+    this.log = log;
+  }
+
+  void answer(HttpRequest request, LocalConnection app) throws IOException {
+    try {
+      route(request, app);
+    } catch (AppGoneException e) {
+      throw e;
+    } catch (IllegalArgumentException | TypeConversionException e) {
+      refuse(app, HTTP_BAD_REQUEST, "Nothing was written: " + e.getMessage());
+    } catch (IdInUseException e) {
+      refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
+    } catch (InputTooLargeException e) {
+      refuse(app, HTTP_ENTITY_TOO_LARGE, String.valueOf(e.getMessage()));
+    } catch (UncheckedIOException e) {
+      fail(app, Objects.requireNonNull(e.getCause()));
+    } catch (IOException | RuntimeException e) {
+      fail(app, e);
+    }
+  }
+
+  void fail(LocalConnection app, Exception cause) throws IOException {
+    String text = cause instanceof IOException ? cause.getMessage() : null;
+    text = Objects.requireNonNullElse(text, cause.toString());
+    log.accept("A request failed: " + text);
+    refuse(app, HTTP_UNAVAILABLE, text);
+  }
+
+  private void route(HttpRequest request, LocalConnection app) throws IOException {
+    String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!MessageDigest.isEqual(authorization, offered.getBytes(UTF_8))) {
+      HttpResponse refusal =
+          refusal(
+              HTTP_UNAUTHORIZED, "Send `Authorization: Bearer TOKEN`, from the unit's api.json.");
+      refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+      app.send(refusal);
+      return;
+    }
+    QueryStringDecoder target = new QueryStringDecoder(request.uri());
+    String method = target.path().equals(STATUS) ? "GET" : "POST";
+    if (!List.of(APPEND, STATUS, RECORDS).contains(target.path())) {
+      refuse(app, HTTP_NOT_FOUND, "A unit serves POST " + APPEND + " and GET " + STATUS + ".");
+    } else if (!request.method().name().equals(method)) {
+      HttpResponse refusal = refusal(HTTP_BAD_METHOD, "Use " + method + ".");
+      refusal.headers().set(HttpHeaderNames.ALLOW, method);
+      app.send(refusal);
+    } else if (target.path().equals(APPEND)) {
+      InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
+      append(app, waitOf(parameters(target, "wait"), "30s"));
+    } else if (target.path().equals(STATUS)) {
+      status(app, parameters(target, "size", "wait"));
+    } else {
+      Encoder before = new Encoder();
+      queue(Spool.source(app.body())).before().write(before);
+      app.send(whole(HTTP_OK, "application/octet-stream", before.toByteArray()));
+    }
+  }
+
+  private void append(LocalConnection app, Duration wait) throws IOException {
+    Span span = queue(new JsonLines(app.body())::next);
+    UnitStatus status;
+    try {
+      status = awaitSaved(app, span.to(), wait);
+    } catch (IOException stopping) {
+      // The records are queued, and an error would invite the app to send them again.
+      status = outlet.unit().status(span.to());
+    }
+    Sent sent = new Sent(folder, span.from(), span.to(), status);
+    var code = HttpResponseStatus.valueOf(sent.saved() ? HTTP_OK : HTTP_ACCEPTED);
+    HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
+    head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
+    HttpUtil.setContentLength(
+        head, sent.lines().mapToLong(line -> line.getBytes(UTF_8).length).sum());
+    app.send(head);
+    for (Iterator<String> lines = sent.lines().iterator(); lines.hasNext(); ) {
+      StringBuilder chunk = new StringBuilder();
+      while (lines.hasNext() && chunk.length() < CHUNK_CHARS) {
+        chunk.append(lines.next());
+      }
+      app.send(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, UTF_8)));
+    }
+    app.send(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private Span queue(Spool.Source source) throws IOException {
+    try (Spool spool = new Spool(folder)) {
+      spool.addAll(source, _ -> {});
+      return outlet.append(spool);
+    }
+  }
+
+  private void status(LocalConnection app, Map<String, String> parameters) throws IOException {
+    String size = parameters.get("size");
+    UnitStatus status =
+        size == null
+            ? outlet.unit().status()
+            : awaitSaved(app, Long.parseLong(size), waitOf(parameters, "0"));
+    app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(status)));
+  }
+
+  /** It polls, because an interrupt would close the outbox's files. */
+  private UnitStatus awaitSaved(LocalConnection app, long size, Duration wait) throws IOException {
+    long deadlineNanos = System.nanoTime() + wait.toNanos();
+    while (true) {
+      long leftNanos = deadlineNanos - System.nanoTime();
+      UnitStatus status =
+          outlet.awaitSaved(size, Duration.ofNanos(Math.min(leftNanos, TURN.toNanos())));
+      if (status.saved() >= size || leftNanos <= TURN.toNanos() || app.gone()) {
+        return status;
+      }
+    }
+  }
+
+  private static Duration waitOf(Map<String, String> parameters, String otherwise) {
+    Duration wait = Durations.parse(parameters.getOrDefault("wait", otherwise));
+    MalformedException.require(wait.compareTo(MAX_WAIT) <= 0, "wait may be at most 1h");
+    return wait;
+  }
+
+  private static Map<String, String> parameters(QueryStringDecoder target, String... known) {
+    Map<String, String> parameters = new HashMap<>();
+    target
+        .parameters()
+        .forEach((name, values) -> {
+          MalformedException.require(List.of(known).contains(name), name + " is not a parameter");
+          parameters.put(name, values.getLast());
+        });
+    return parameters;
+  }
+
+  private static void refuse(LocalConnection app, int status, String text) throws IOException {
+    app.send(refusal(status, text));
+  }
+
+  private static HttpResponse refusal(int status, String text) throws IOException {
+    return whole(status, JSON, ApiJson.MAPPER.writeValueAsBytes(Map.of("error", text)));
+  }
+
+  private static HttpResponse whole(int status, String type, byte[] body) {
+    HttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
+    HttpUtil.setContentLength(response, body.length);
+    return response;
+  }
+}

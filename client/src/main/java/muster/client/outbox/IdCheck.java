@@ -1,0 +1,95 @@
+package muster.client.outbox;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import muster.client.disk.Disk;
+import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses a record whose request id a different record of the log has. It keeps {@link UsedIds} in
+ * step with the outbox, and a unit that gives no ids pays nothing for it.
+ */
+final class IdCheck implements Closeable {
+  private final Disk disk;
+  private @Nullable UsedIds used;
+
+  IdCheck(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Must come before the log grows, since a crash may have dropped records whose ids are noted. */
+  synchronized void resume(long logSize) throws IOException {
+    if (disk.list().contains(UsedIds.FILE_NAME)) {
+      try {
+        used(logSize);
+      } catch (IOException diskFull) {
+        // What is queued can still be sent. The first record with an id tries again.
+      }
+    }
+  }
+
+  /** Takes the records from {@code position} on, in an append that began at {@code start}. */
+  synchronized void admit(List<FieldRecord> records, long position, long start) throws IOException {
+    for (int i = 0; i < records.size(); i++) {
+      FieldRecord record = records.get(i);
+      long first = record.requestId().isEmpty() ? -1 : used(start).note(record, position + i);
+      if (first >= 0) {
+        throw new IdInUseException(
+            record.requestId(),
+            position + i - start,
+            first >= start ? "record " + (first - start + 1) : "this unit's seq " + first);
+      }
+    }
+  }
+
+  /** Frees the ids of an append that was undone. */
+  synchronized void forgetFrom(long logSize) throws IOException {
+    if (used != null) {
+      used.forgetFrom(logSize);
+    }
+  }
+
+  /** Spares the next opening from reading the log up to here. */
+  synchronized void finish(long logSize) {
+    try {
+      if (used != null) {
+        used.finish(logSize);
+      }
+    } catch (IOException diskFull) {
+      // The next opening notes these records again.
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (used != null) {
+      used.close();
+    }
+  }
+
+  private UsedIds used(long logSize) throws IOException {
+    if (used != null) {
+      return used;
+    }
+    UsedIds opened = new UsedIds(disk);
+    try {
+      opened.forgetFrom(logSize);
+      KeptRecords.visit(
+          disk,
+          opened.covered(),
+          logSize,
+          (record, position) -> {
+            if (!record.requestId().isEmpty()) {
+              opened.note(record, position);
+            }
+          });
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+    used = opened;
+    return opened;
+  }
+}

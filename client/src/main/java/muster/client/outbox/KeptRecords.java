@@ -1,0 +1,47 @@
+package muster.client.outbox;
+
+import java.io.IOException;
+import java.util.List;
+import muster.client.disk.Disk;
+import muster.proof.log.FieldRecord;
+
+/** Reads the records that an outbox still has, even while another process has it open. */
+public final class KeptRecords {
+  /** Takes records in the log's order. */
+  public interface Visitor {
+    void visit(FieldRecord record, long position) throws IOException;
+  }
+
+  private KeptRecords() {}
+
+  /** Visits those in {@code [from, to)}. What has been deleted or is damaged is passed over. */
+  public static void visit(Disk disk, long from, long to, Visitor visitor) throws IOException {
+    List<Long> starts = Segment.starts(disk);
+    for (int i = 0; i < starts.size(); i++) {
+      long end = i + 1 < starts.size() ? Math.min(to, starts.get(i + 1)) : to;
+      if (Math.max(from, starts.get(i)) < end) {
+        try (Segment segment = Segment.open(disk, starts.get(i))) {
+          visit(segment, from, end, visitor);
+        }
+      }
+    }
+  }
+
+  private static void visit(Segment segment, long from, long to, Visitor visitor)
+      throws IOException {
+    long position = segment.start();
+    ReadAhead pass = segment.upTo(segment.file().size());
+    for (Segment.Found found = segment.read(0, pass);
+        found != null && found.frame() != null && position < to;
+        found = segment.read(found.end(), pass)) {
+      if (found.frame() instanceof Frame.Body body) {
+        for (FieldRecord record : body.records()) {
+          if (position >= from && position < to) {
+            visitor.visit(record, position);
+          }
+          position++;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package muster.proof.merge;
+
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+
+/** Tells a retry from a different record that was given the same request id. */
+public final class Retries {
+  private Retries() {}
+
+  /** The same for a record and its retries. It covers all but the time, which is often "now". */
+  public static long digest(FieldRecord record) {
+    Encoder out = new Encoder(record.encodedSize());
+    Series.of(record).write(out);
+    out.list(record.supersedes(), RecordId::write);
+    return Hash.of(out.bytes(record.value()).bytes(record.blob())).w0();
+  }
+}
