@@ -45,7 +45,12 @@ final class ReadingText {
 
   /** What must stay with the answer's rows wherever they go. */
   static List<String> warnings(Reading reading) {
-    return reading.reasons();
+    List<String> warnings = new ArrayList<>(reading.reasons());
+    if (reading.doubts() != null) {
+      reading.doubts().forEach(doubt -> warnings.add("IN DOUBT: " + doubt.text()));
+      warnings.add("Nothing in doubt is a go. Say what is true with `muster resolve`.");
+    }
+    return warnings;
   }
 
   /** Every field but the results, with the proof's hash in place of the bulky evidence. */

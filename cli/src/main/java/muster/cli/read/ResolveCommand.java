@@ -1,32 +1,35 @@
 package muster.cli.read;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Gatherers;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.write.Delivery;
 import muster.client.input.CanonicalJson;
+import muster.client.read.Evidence;
+import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.Words;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster resolve}. */
-@Command(name = "resolve", description = "Settle a contested key by superseding its candidates.")
+@Command(name = "resolve", description = "Say what is true of a key that is contested or in doubt.")
 public final class ResolveCommand implements Callable<Integer> {
   @Parameters(paramLabel = "UNITDIR", description = "The folder of the unit that settles it.")
   private Path unit;
@@ -53,22 +56,18 @@ public final class ResolveCommand implements Callable<Integer> {
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
+  private record Read(Reading reading, Settlement settlement) {}
+
   @Override
   public Integer call() throws IOException {
-    byte[] json = canonicalValue();
+    String json = canonicalValue();
     CurrencyOptions.checkedWait(fresh);
-    Reading reading =
-        Hubs.use(hub, c -> c.query(Question.ofKey(kind, key), ReadOptions.RECENT.withFresh(fresh)));
-    List<RecordId> candidates = candidates(reading);
-    // The last of these becomes the unit's word, and each supersedes its share of the others.
-    List<FieldRecord> records =
-        candidates.stream()
-            .gather(Gatherers.windowFixed(FieldRecord.MAX_SUPERSEDES))
-            .map(share -> record(json, share))
-            .toList();
-    output.progress("Superseding " + Words.count(candidates.size(), "candidate") + ".");
+    Read read = Hubs.use(hub, this::read);
+    List<FieldRecord> records = records(read, json);
+    int superseded = read.settlement().superseded().size();
+    output.progress("Superseding " + Words.count(superseded, "candidate") + ".");
     int saving = delivery.deliver(unit, records, output).print(output);
-    if (reading.complete()) {
+    if (read.reading().complete()) {
       return saving;
     }
     output.progress(
@@ -76,34 +75,55 @@ public final class ResolveCommand implements Callable<Integer> {
     return saving == Exit.DONE ? Exit.NOT_YET : saving;
   }
 
-  private byte[] canonicalValue() {
+  private String canonicalValue() {
     try {
-      return CanonicalJson.of(value).getBytes(StandardCharsets.UTF_8);
+      return CanonicalJson.of(value);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
           "Bad --value: " + e.getMessage() + ".", "Write it like '{\"state\": \"open\"}'.");
     }
   }
 
-  private List<RecordId> candidates(Reading reading) {
-    List<RecordId> ids =
-        reading.results().stream()
-            .flatMap(result -> result.path("candidates").valueStream())
-            .map(candidate -> RecordId.parse(candidate.path("record_id").asText()))
-            .toList();
-    if (ids.isEmpty()) {
-      throw CommandFailure.badInput(
-          "%s has no set value for %s %s, so there is nothing to settle."
-              .formatted(reading.hub(), kind, key),
-          "Check the kind and key, or report a first value with `muster append`.");
-    }
-    return ids;
+  private Read read(HubClient client) throws IOException {
+    Reading values =
+        client.query(
+            Question.ofKey(kind, key).canonicalOnly(), ReadOptions.RECENT.withFresh(fresh));
+    Evidence signed = evidenceIn(values);
+    Reading doubts =
+        client.query(
+            Question.of(new Question.DoubtsOn(kind, key)).withLimit(Page.MAX_LIMIT).canonicalOnly(),
+            ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())));
+    return new Read(
+        values,
+        new Settlement(Keys.one(kind, key), answerIn(signed), answerIn(evidenceIn(doubts))));
   }
 
-  private FieldRecord record(byte[] json, List<RecordId> candidates) {
+  private static Evidence evidenceIn(Reading reading) throws IOException {
+    if (reading.evidence() == null) {
+      throw new IOException(String.join(" ", reading.reasons()) + " Nothing was written.");
+    }
+    return reading.evidence();
+  }
+
+  private static Answer answerIn(Evidence evidence) {
+    return Answer.decode(evidence.attested().answer().toArray());
+  }
+
+  private List<FieldRecord> records(Read read, String json) {
+    Op op = read.settlement().op();
+    if (op == null) {
+      throw CommandFailure.badInput(
+          "%s has no set value for %s %s, and no doubt about it, so there is nothing to settle."
+              .formatted(read.reading().hub(), kind, key),
+          "Check the kind and key, or report a first value with `muster append`.");
+    }
+    if (op == Op.ADD && !read.reading().complete()) {
+      throw CommandFailure.failed(
+          "The read was PROVISIONAL, so the sum to correct is not known. Nothing was written.",
+          "Try again, or ask another hub.");
+    }
     try {
-      long nowMillis = System.currentTimeMillis();
-      return FieldRecord.of(kind, key, Op.SET, nowMillis, "", candidates, json, new byte[0]);
+      return read.settlement().records(op, json, System.currentTimeMillis());
     } catch (MalformedException e) {
       throw CommandFailure.badInput("Nothing was written: " + e.getMessage() + ".", "");
     }

@@ -28,16 +28,16 @@ final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private static final long IDLE_SECONDS = 30;
 
-  private sealed interface Part {}
+  private sealed interface Inbound {}
 
-  private record RequestHead(HttpRequest request) implements Part {}
+  private record RequestHead(HttpRequest request) implements Inbound {}
 
-  private record BodyPart(ByteArrayInputStream bytes, boolean last) implements Part {}
+  private record BodyPart(ByteArrayInputStream bytes, boolean last) implements Inbound {}
 
-  private record InputEnd() implements Part {}
+  private record InputEnd() implements Inbound {}
 
   private final Channel channel;
-  private final BlockingQueue<Part> parts = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Inbound> parts = new LinkedBlockingQueue<>();
   private volatile boolean gone;
 
   // Used by the serving thread alone.
@@ -144,7 +144,7 @@ final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
     return current.bytes();
   }
 
-  private @Nullable Part take(long timeoutSeconds) throws IOException {
+  private @Nullable Inbound take(long timeoutSeconds) throws IOException {
     if (parts.isEmpty() || parts.size() == MAX_WAITING_PARTS / 2) {
       channel.eventLoop().execute(this::regulate);
     }

@@ -25,6 +25,9 @@ public record Question(
   /** The latest reports on one key that another unit has superseded. */
   public record OverruledOn(String kind, String key) implements Subject {}
 
+  /** The records and look-alike keys that put one key's value in doubt. */
+  public record DoubtsOn(String kind, String key) implements Subject {}
+
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
 
@@ -89,6 +92,11 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("overruled", "true");
+      }
+      case DoubtsOn(String kind, String key) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("doubts", "true");
       }
       case OneCandidate(String kind, String key, RecordId id) -> {
         parameters.put("kind", kind);

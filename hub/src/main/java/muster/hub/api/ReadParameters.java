@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads a question and its options from a URL. */
 final class ReadParameters {
   private static final String QUESTION =
-      "kind key prefix history overruled candidate unit from last limit blobs canonical_only"
-          + " cursor include_proof";
+      "kind key prefix history overruled doubts candidate unit from last limit blobs"
+          + " canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -66,14 +67,15 @@ final class ReadParameters {
     boolean aboutUnit = unit != null || from != null || last != null;
     boolean overruled = request.flag("overruled");
     String candidate = request.text("candidate");
-    if (overruled || candidate != null) {
-      if (kind == null
-          || key == null
-          || prefix != null
-          || history
-          || aboutUnit
-          || (overruled && candidate != null)) {
-        throw ApiException.badRequest("overruled, or candidate, goes with kind and key alone.");
+    boolean doubts = request.flag("doubts");
+    long aspects = Stream.of(overruled, doubts, candidate != null).filter(asked -> asked).count();
+    if (aspects > 0) {
+      if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
+        throw ApiException.badRequest(
+            "One of overruled, doubts and candidate goes with kind and key alone.");
+      }
+      if (doubts) {
+        return new Question.DoubtsOn(kind, key);
       }
       return candidate == null
           ? new Question.OverruledOn(kind, key)

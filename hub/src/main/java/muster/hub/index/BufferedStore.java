@@ -122,6 +122,11 @@ final class BufferedStore {
     return series;
   }
 
+  /** The same for the series under a key of {@link Layout#spellings}. */
+  synchronized List<byte[]> unstoredSpellings(byte[] key) {
+    return unstored.stream().flatMap(epoch -> epoch.spellings(key).stream()).toList();
+  }
+
   private long lastStoredEpoch() {
     return unstored.getFirst().number() - 1;
   }

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -7,8 +8,11 @@ import java.util.stream.Stream;
 import muster.hub.index.kv.MemoryStore;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Op;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /** What was indexed between two writes to the store, while it is still in memory. */
 final class Epoch {
@@ -47,7 +51,9 @@ final class Epoch {
 
   void add(Entries entries) {
     for (Pair posting : entries.postings()) {
-      postings.add(posting.key(), posting.value());
+      if (postings.add(posting.key(), posting.value()) && !Layout.isRequest(posting.key())) {
+        noteSpelling(posting.key());
+      }
     }
     for (Pair pair : entries.pairs()) {
       pairBytes += pair.key().length + pair.value().length + HEAP_BYTES_PER_PAIR;
@@ -74,11 +80,34 @@ final class Epoch {
               .mapMulti((key, out) -> {
                 if (Layout.isRequest(key)) {
                   out.accept(new Pair(key, Objects.requireNonNull(postings.newest(key))));
+                } else if (Layout.isSpellings(key)) {
+                  spellings(key)
+                      .forEach(
+                          spelt -> out.accept(new Pair(Layout.spelling(key, spelt), new byte[0])));
                 } else {
                   writeSeries(key, earlier, dice, tuning, out);
                 }
               });
       store.write(Stream.concat(series, Stream.concat(Stream.of(progress), pairs.pairs())));
+    }
+  }
+
+  /** The series of this epoch that are noted under a key of {@link Layout#spellings}. */
+  List<byte[]> spellings(byte[] key) {
+    Encoder noted = new Encoder();
+    int count = postings.copy(key, noted);
+    Decoder in = new Decoder(noted.toByteArray());
+    return Stream.generate(() -> in.bytes(in.remaining())).limit(count).toList();
+  }
+
+  /** A key that is its own fold needs no note, since readers look there anyway. */
+  private void noteSpelling(byte[] key) {
+    Series series = Layout.parse(key);
+    String kind = Spelling.fold(series.kind());
+    String text = Spelling.fold(series.key());
+    if (!kind.equals(series.kind()) || !text.equals(series.key())) {
+      postings.add(
+          Layout.spellings(kind, text), new Encoder(key.length + 2).bytes(key).toByteArray());
     }
   }
 

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Postings of one {@code set} or {@code add} series, reduced to one for each strand: its last, with
- * the sum of them all. They may come in any order. A fold is stored as postings, and so can be
- * folded again.
+ * the sum of them all. Under {@code set} the one with the highest time is kept too. They may come
+ * in any order. A fold is stored as postings, and so can be folded again.
  */
 final class Fold {
   /** What the postings of one strand come to. A hot key has thousands, so none is copied. */
@@ -32,6 +32,12 @@ final class Fold {
     private BigInteger carried = BigInteger.ZERO;
     private long count;
 
+    private long newestMillis = Long.MIN_VALUE;
+    private long newestPosition = -1;
+
+    /** Its body, once it is no longer the last. */
+    private byte[] newestBody = {};
+
     private Tally(int strand) {
       this.strand = strand;
     }
@@ -42,6 +48,16 @@ final class Fold {
 
     long position() {
       return position;
+    }
+
+    /** The highest time of a {@code set} record. */
+    long newestMillis() {
+      return newestMillis;
+    }
+
+    /** The last position with that time. */
+    long newestPosition() {
+      return newestPosition;
     }
 
     Assigned assigned() {
@@ -61,6 +77,22 @@ final class Fold {
       bytes = posting.bytes();
       bodyStart = posting.bodyStart();
       bodyEnd = posting.bodyEnd();
+    }
+
+    /** Must come before {@link #takeAsLast}. */
+    private void compareTime(Postings posting) {
+      long millis = posting.body().i64();
+      boolean last = posting.position() > position;
+      if (millis > newestMillis
+          || (millis == newestMillis && posting.position() > newestPosition)) {
+        newestMillis = millis;
+        newestPosition = posting.position();
+        if (!last) {
+          newestBody = Arrays.copyOfRange(posting.bytes(), posting.bodyStart(), posting.bodyEnd());
+        }
+      } else if (last && newestPosition == position) {
+        newestBody = Arrays.copyOfRange(bytes, bodyStart, bodyEnd);
+      }
     }
 
     /** Adds the body of an {@link Added}. */
@@ -101,11 +133,13 @@ final class Fold {
       tally = new Tally(posting.strand());
       byStrand.put(posting.strand(), tally);
     }
-    if (posting.position() > tally.position) {
-      tally.takeAsLast(posting);
-    }
     if (sums) {
       tally.addUp(posting);
+    } else {
+      tally.compareTime(posting);
+    }
+    if (posting.position() > tally.position) {
+      tally.takeAsLast(posting);
     }
   }
 
@@ -126,6 +160,9 @@ final class Fold {
               ? tally.added().encode()
               : Arrays.copyOfRange(tally.bytes, tally.bodyStart, tally.bodyEnd);
       Postings.write(out, tally.strand, tally.position, false, body);
+      if (!sums && tally.newestPosition != tally.position) {
+        Postings.write(out, tally.strand, tally.newestPosition, false, tally.newestBody);
+      }
     }
     return out.toByteArray();
   }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
@@ -16,17 +17,23 @@ import org.jspecify.annotations.Nullable;
  * positions are inverted, so that the newest sorts first.
  *
  * <pre>
+ * a fold series         the series is a spelling of that kind and key, other than the fold itself
  * c series epoch        a {@link Chunk}: the postings of the series that were indexed in that epoch
+ * d series spot strand  that strand has a different record with the same request id, and holds its
+ *                       position; or, with no strand, another unit has the batch that it holds
  * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
  * l series strand last  part of a {@link Listing}; here the position is not inverted
  * p                     {@link Progress}
- * r unit request-id     the spot of its first use on each branch
+ * r unit request-id     the spot and digest of its first use on each branch
+ * r roster batch series the spot of the first record of a shared batch, on each strand
  * s record-id spot      the record at the spot supersedes that id; holds its series
  * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
  * </pre>
  */
 final class Layout {
+  private static final byte SPELLING = 'a';
   private static final byte CHUNK = 'c';
+  private static final byte DOUBT = 'd';
   private static final byte FOLD = 'f';
   private static final byte LISTING = 'l';
   private static final byte PROGRESS = 'p';
@@ -127,6 +134,33 @@ final class Layout {
 
   static byte[] request(long unit, String requestId) {
     return new Encoder(64).u8(REQUEST).i64(unit).raw(requestId.getBytes(UTF_8)).toByteArray();
+  }
+
+  static byte[] batch(String content, byte[] series) {
+    return new Encoder(96).raw(request(UnitId.ROSTER, content)).raw(series).toByteArray();
+  }
+
+  /** What the keys of all spellings of a folded kind and key start with. */
+  static byte[] spellings(String kind, String key) {
+    return text(text(new Encoder(64).u8(SPELLING), kind).u8(0), key).u8(0).toByteArray();
+  }
+
+  static byte[] spelling(byte[] spellings, byte[] series) {
+    return new Encoder(spellings.length + series.length).raw(spellings).raw(series).toByteArray();
+  }
+
+  static boolean isSpellings(byte[] key) {
+    return key[0] == SPELLING;
+  }
+
+  /** What the doubt keys of a series, or of a {@link #prefix}, start with. */
+  static byte[] doubts(byte[] series) {
+    return retagged(series, DOUBT);
+  }
+
+  static byte[] seriesOfDoubt(byte[] doubtKey) {
+    int length = doubtKey.length - Integer.BYTES - Long.BYTES - Integer.BYTES;
+    return retagged(Arrays.copyOf(doubtKey, length), CHUNK);
   }
 
   static boolean isRequest(byte[] key) {

@@ -82,12 +82,8 @@ final class Lister {
     reports.forEach(page::add);
   }
 
-  private Report report(Slot slot, int strand, FieldRecord record) {
-    RecordId id =
-        new RecordId(
-            slot.unit(),
-            slot.position(),
-            source.carrier(slot.unit(), strand).rootAt(slot.position() + 1));
+  Report report(Slot slot, int strand, FieldRecord record) {
+    RecordId id = source.idAt(strand, slot.position());
     return Report.of(
         id, record, blobs, status(slot, strand, record), source.marks().superseded(id));
   }

@@ -34,6 +34,7 @@ final class Lookup {
       case Query.Values merged -> visit(merged.keys());
       case Query.History history -> visit(history.keys());
       case Query.Overruled overruled -> visit(overruled.keys());
+      case Query.Doubts doubts -> visitDoubts(doubts.keys());
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
         if (unit != null && after.series() == null) {
@@ -52,6 +53,20 @@ final class Lookup {
     try (StoreView view = source.store().view()) {
       for (Op op : Op.values()) {
         visit(view, new Series(keys.kind(), keys.text(), op));
+      }
+    }
+  }
+
+  private void visitDoubts(Keys keys) {
+    try (DoubtScan scan = new DoubtScan(source.store(), keys);
+        DoubtReader doubts = new DoubtReader(source, page, lister);
+        StoreView view = source.store().view()) {
+      for (Series series; !page.closed() && (series = scan.next()) != null; ) {
+        if (keys.contains(series)) {
+          doubts.list(series, keys.exact() ? view : null);
+        } else {
+          visit(view, series);
+        }
       }
     }
   }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * they would live just long enough to fill the old generation. Not thread-safe.
  *
  * <p>The arena holds nodes of a link, a length and bytes. A series' node links to its newest
- * posting, and each posting to the one before. The uses of request ids are kept the same way, under
- * their own keys.
+ * posting, and each posting to the one before. The uses of request ids, and spellings, are kept the
+ * same way under their own keys.
  */
 final class PostingTable {
   private static final int NONE = 0;
@@ -42,11 +42,13 @@ final class PostingTable {
     return arena.position();
   }
 
-  void add(byte[] series, byte[] posting) {
+  /** Returns whether it is the first posting of its series. */
+  boolean add(byte[] series, byte[] posting) {
     int hash = hash(series);
     int slot = slotOf(series, hash);
     int node = (int) slots[slot];
-    if (node == NONE) {
+    boolean first = node == NONE;
+    if (first) {
       node = append(NONE, series);
       slots[slot] = (long) hash << 32 | node;
       if (++seriesCount > slots.length / 2) {
@@ -55,6 +57,7 @@ final class PostingTable {
     }
     int newest = append(arena.getInt(node), posting);
     arena.putInt(node, newest);
+    return first;
   }
 
   /** Writes the postings of a series end to end, newest first. Returns how many there are. */

@@ -1,17 +1,24 @@
 package muster.hub.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Retries;
 import muster.proof.merge.Series;
+import muster.proof.merge.SharedIds;
 import muster.protocol.replica.Branch;
 
 /**
@@ -20,23 +27,33 @@ import muster.protocol.replica.Branch;
  * <p>A repeat of an earlier record of its own branch never counts. Two uses on different branches
  * are <i>rivals</i>: the one with the higher id counts only at frontiers where the other does not
  * stand. That is left for {@link Marks} to decide.
+ *
+ * <p>It also notes what {@link DoubtReader} lists: a repeat that differs from the use that it loses
+ * to, and a {@linkplain SharedIds shared} batch that two units have.
  */
 final class RequestIds {
-  private record Use(int strand, long position) {
+  private record Use(int strand, long position, long digest) {
     void write(Encoder out) {
-      out.varint(strand).varint(position);
+      out.varint(strand).varint(position).i64(digest);
     }
 
     static Use read(Decoder in) {
-      return new Use(in.count(Integer.MAX_VALUE), in.varint());
+      return new Use(in.count(Integer.MAX_VALUE), in.varint(), in.i64());
     }
   }
+
+  private record Held(Use use, FieldRecord record) {}
 
   private final BufferedStore store;
   private final IndexedLog log;
   private final IndexedLog.Gap gap;
   private final Entries entries;
-  private final Set<String> inRun = new HashSet<>();
+
+  /** For each id of this run, its first use on the branch. */
+  private final Map<String, Use> inRun = new HashMap<>();
+
+  /** The keys of the shared batches that this run has met. */
+  private final Set<Bytes> batchesInRun = new HashSet<>();
 
   RequestIds(BufferedStore store, IndexedLog log, IndexedLog.Gap gap, Entries entries) {
     this.store = store;
@@ -51,29 +68,40 @@ final class RequestIds {
     if (requestId.isEmpty()) {
       return true;
     }
-    if (!inRun.add(requestId)) {
-      return false;
+    Held mine = new Held(new Use(gap.strand().id(), position, Retries.digest(record)), record);
+    noteBatch(mine);
+    Use first = inRun.computeIfAbsent(requestId, _ -> firstUse(mine));
+    if (first.equals(mine.use())) {
+      return true;
     }
-    byte[] key = Layout.request(log.unit(), requestId);
+    noteIfDifferent(mine, first);
+    return false;
+  }
+
+  private Use firstUse(Held mine) {
+    byte[] key = Layout.request(log.unit(), mine.record().requestId());
     List<Use> uses = usesIn(store, key);
     for (Use use : uses) {
-      if (Span.include(log.path(gap.strand(), position), use.strand(), use.position())) {
-        return false;
+      if (Span.include(
+          log.path(gap.strand(), mine.use().position()), use.strand(), use.position())) {
+        return use;
       }
     }
-    Use mine = new Use(gap.strand().id(), position);
-    for (Use other : uses) {
-      noteRivals(mine, record, other);
-    }
-    uses.add(mine);
+    uses.forEach(other -> noteRivals(mine, other));
+    addUse(key, uses, mine.use());
+    return mine.use();
+  }
+
+  private void addUse(byte[] key, List<Use> uses, Use use) {
+    uses.add(use);
     entries.postings().add(new Pair(key, new Encoder(16).list(uses, Use::write).toByteArray()));
-    return true;
   }
 
   /** Whether an indexed record is its branch's first with its request id. */
   static boolean isFirst(
       BufferedStore store, long unit, String requestId, int strand, long position) {
-    return usesIn(store, Layout.request(unit, requestId)).contains(new Use(strand, position));
+    return usesIn(store, Layout.request(unit, requestId)).stream()
+        .anyMatch(use -> use.strand() == strand && use.position() == position);
   }
 
   private static List<Use> usesIn(BufferedStore store, byte[] key) {
@@ -83,25 +111,71 @@ final class RequestIds {
         : new ArrayList<>(new Decoder(stored).list(stored.length, Use::read));
   }
 
-  private void noteRivals(Use mine, FieldRecord record, Use other) {
-    Branch carrier = log.carrier(other.strand());
-    if (idOf(other, carrier).compareTo(idOf(mine, gap.branch())) < 0) {
-      noteLoser(mine, record, other);
+  private void noteRivals(Held mine, Use use) {
+    Branch carrier = log.carrier(use.strand());
+
+    if (idOf(use, carrier).compareTo(idOf(mine.use(), gap.branch())) < 0) {
+      noteLoser(mine, use);
     } else {
-      noteLoser(other, carrier.read(other.position(), other.position() + 1, 1).getFirst(), mine);
+      noteLoser(held(use, carrier), mine.use());
     }
+  }
+
+  private static Held held(Use use, Branch branch) {
+    return new Held(use, branch.read(use.position(), use.position() + 1, 1).getFirst());
   }
 
   private RecordId idOf(Use use, Branch branch) {
     return new RecordId(log.unit(), use.position(), branch.rootAt(use.position() + 1));
   }
 
-  private void noteLoser(Use loser, FieldRecord record, Use winner) {
-    byte[] rivals = Layout.rivals(Layout.series(Series.of(record)));
-    byte[] key =
-        Layout.rival(Layout.spot(rivals, loser.strand(), loser.position()), winner.strand());
+  private void noteLoser(Held loser, Use winner) {
+    FieldRecord record = loser.record();
     BigInteger amount =
         record.op() == Op.ADD ? new BigInteger(record.valueText()) : BigInteger.ZERO;
-    entries.pairs().add(new Pair(key, new Rival(winner.position(), amount).encode()));
+    note(
+        Layout.rivals(seriesOf(loser)),
+        loser.use(),
+        winner.strand(),
+        new Rival(winner.position(), amount).encode());
+    noteIfDifferent(loser, winner);
+  }
+
+  private void noteIfDifferent(Held loser, Use winner) {
+    if (loser.use().digest() != winner.digest()) {
+      byte[] position = new Encoder().varint(winner.position()).toByteArray();
+      note(Layout.doubts(seriesOf(loser)), loser.use(), winner.strand(), position);
+    }
+  }
+
+  /** Once a second strand has a batch, the first record of it on every such strand is noted. */
+  private void noteBatch(Held mine) {
+    String content = SharedIds.contentOf(mine.record().op(), mine.record().requestId());
+    if (content == null) {
+      return;
+    }
+    byte[] series = seriesOf(mine);
+    byte[] key = Layout.batch(content, series);
+    if (!batchesInRun.add(Bytes.of(key))) {
+      return;
+    }
+    List<Use> uses = usesIn(store, key);
+    if (uses.stream().noneMatch(use -> use.strand() == mine.use().strand())) {
+      addUse(key, uses, mine.use());
+      if (uses.size() > 1) {
+        for (Use use : List.of(uses.getFirst(), mine.use())) {
+          note(Layout.doubts(series), use, Strand.NONE, content.getBytes(UTF_8));
+        }
+      }
+    }
+  }
+
+  private void note(byte[] prefix, Use use, int otherStrand, byte[] value) {
+    byte[] spot = Layout.spot(prefix, use.strand(), use.position());
+    entries.pairs().add(new Pair(Layout.rival(spot, otherStrand), value));
+  }
+
+  private static byte[] seriesOf(Held held) {
+    return Layout.series(Series.of(held.record()));
   }
 }

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,22 @@ final class SeriesReader {
     visit(newest.postings(), 0, add);
     new Search(fold, ends, epochGuess, newest.epoch())
         .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
+    return fold;
+  }
+
+  /** Folds just these postings. No stored fold can help, so it reads the whole series. */
+  Fold foldOnly(Predicate<Postings> wanted) {
+    Fold fold = new Fold(Layout.opOf(series));
+    Consumer<Postings> add =
+        posting -> {
+          if (wanted.test(posting)) {
+            fold.add(posting);
+          }
+        };
+    visit(unstored, 0, add);
+    if (view.lastEpoch() >= 0) {
+      visitChunksBetween(-1, view.lastEpoch(), add);
+    }
     return fold;
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ApiException;
+import muster.client.read.KeyDoubt;
 import muster.client.read.ResultJson;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -31,11 +32,17 @@ record Answered(
     Hash answerHash,
     byte @Nullable [] unitProof,
     List<JsonNode> results,
+    List<KeyDoubt> doubts,
     @Nullable Place next,
     long heldBytes) {
 
   static Answered of(
-      Query asked, Answer answer, byte[] canonical, SharedProof proof, boolean rendered) {
+      Query asked,
+      Answer answer,
+      byte[] canonical,
+      List<KeyDoubt> doubts,
+      SharedProof proof,
+      boolean rendered) {
     byte[] query = asked.encode();
 
     ResultJson render = new ResultJson(proof.claim().roster(), true);
@@ -52,8 +59,9 @@ record Answered(
         Hash.of(canonical),
         unitProof(asked, proof),
         results,
+        doubts,
         answer.next(),
-        heldBytes);
+        heldBytes + doubts.stream().mapToLong(doubt -> 4L * doubt.text().length()).sum());
   }
 
   /** This page of one row as a whole answer, if that row is the record. */
@@ -62,7 +70,7 @@ record Answered(
         .noneMatch(row -> row instanceof Report report && report.id().equals(id))) {
       throw new ApiException(404, "That key has no such candidate at this frontier.");
     }
-    return new Answered(query, answer, answerHash, unitProof, results, null, heldBytes);
+    return new Answered(query, answer, answerHash, unitProof, results, doubts, null, heldBytes);
   }
 
   private static byte @Nullable [] unitProof(Query asked, SharedProof proof) {

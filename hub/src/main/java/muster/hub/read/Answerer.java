@@ -1,8 +1,11 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import muster.client.read.ApiException;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Names;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
@@ -10,6 +13,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
@@ -68,14 +72,23 @@ final class Answerer {
   }
 
   private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
+    List<KeyDoubt> doubts = rendered ? doubtsOn(query, proof) : List.of();
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
     try {
-      return Answered.of(query, answer, canonical, proof, rendered);
+      return Answered.of(query, answer, canonical, doubts, proof, rendered);
     } finally {
       rendering.release(bytes);
     }
+  }
+
+  private List<KeyDoubt> doubtsOn(Query query, SharedProof proof) {
+    if (!(query instanceof Query.Values(Keys keys, Page page)) || page.after() != null) {
+      return List.of();
+    }
+    Answer answer = ask(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()), proof);
+    return KeyDoubt.in(answer, keys, new Names(proof.claim().roster()));
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */

@@ -56,6 +56,7 @@ final class Attester {
         names.ranges(reasons.missing()),
         reasons.silent().stream().map(silence -> names.unit(silence.unit())).toList(),
         names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
+        page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? List.of() : page.results(),
         page == null || page.next() == null
             ? null
@@ -78,6 +79,7 @@ final class Attester {
         names.ranges(lack.ranges),
         List.of(),
         List.of(),
+        null,
         List.of(),
         null,
         null);

@@ -31,6 +31,8 @@ final class Queries {
         }
         case Question.OverruledOn(String kind, String key) ->
             new Query.Overruled(Keys.one(kind, key), page);
+        case Question.DoubtsOn(String kind, String key) ->
+            new Query.Doubts(Keys.one(kind, key), page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),

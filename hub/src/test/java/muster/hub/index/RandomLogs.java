@@ -35,9 +35,9 @@ import muster.protocol.view.Holdings;
 final class RandomLogs {
   private static final int UNITS = 4;
   private static final Roster ROSTER = roster();
-  private static final List<String> KINDS = List.of("road", "roads");
+  private static final List<String> KINDS = List.of("road", "roads", "Road");
   private static final List<String> KEYS =
-      List.of("", "a", "a\0", "ab", "b", "\uffee", "\ud83d\ude00");
+      List.of("", "a", "A", "a\0", "ab", "b", "\uffee", "\ud83d\ude00");
 
   /** One branch, with the root after each of its records. */
   record Log(long unit, List<FieldRecord> records, List<Hash> roots) {
@@ -83,6 +83,7 @@ final class RandomLogs {
   final Set<FieldRecord> damaged = new HashSet<>();
   private final List<Log> branches = new ArrayList<>();
   private final List<RecordId> ids = new ArrayList<>();
+  private final List<FieldRecord> written = new ArrayList<>();
   private final int keyCount;
 
   RandomLogs(long seed) {
@@ -190,10 +191,11 @@ final class RandomLogs {
   Query query() {
     Keys keys = new Keys(KINDS.getFirst(), pick(KEYS.subList(0, keyCount)), random.nextBoolean());
     Page page = new Page(pick(List.of(1, 2, 7, 40, 1000, 1000)), random.nextInt(4) == 0, null);
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(7)) {
       case 0 -> new Query.Unit(pick(branches).unit(), random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
+      case 3, 4 -> new Query.Doubts(keys, page);
       default -> new Query.Values(keys, page);
     };
   }
@@ -207,7 +209,8 @@ final class RandomLogs {
     List<Hash> roots = new ArrayList<>(base.roots());
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     for (int i = 0; i < count; i++) {
-      records.add(record());
+      records.add(!written.isEmpty() && random.nextInt(10) == 0 ? pick(written) : record());
+      written.add(records.getLast());
       peaks = peaks.append(records.getLast().leafHash());
       roots.add(peaks.root());
       ids.add(new RecordId(base.unit(), peaks.size() - 1, peaks.root()));
@@ -228,14 +231,23 @@ final class RandomLogs {
       supersedes.add(pick(ids));
     }
     return FieldRecord.of(
-        KINDS.get(random.nextInt(10) / 9),
+        KINDS.get(Math.max(0, random.nextInt(20) - 17)),
         pick(KEYS.subList(0, keyCount)),
         op,
         random.nextInt(5) - 1,
-        random.nextBoolean() ? "" : "request-" + random.nextInt(60),
+        requestId(),
         supersedes,
         value.getBytes(UTF_8),
         blob);
+  }
+
+  private String requestId() {
+    int number = random.nextInt(60);
+    return switch (random.nextInt(5)) {
+      case 0 -> "import:%016x:%d".formatted(number % 3, number);
+      case 1, 2 -> "request-" + number;
+      default -> "";
+    };
   }
 
   private static Cut cut(List<Log> logs, Roster roster) {

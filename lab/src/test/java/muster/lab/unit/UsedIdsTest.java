@@ -85,9 +85,11 @@ class UsedIdsTest {
   }
 
   private static List<FieldRecord> records(int fromId, int toId, int amount) {
-    String line = "{\"kind\":\"n\",\"key\":\"k\",\"op\":\"add\",\"value\":%d,\"id\":%d}";
     return IntStream.range(fromId, toId)
-        .mapToObj(id -> RecordJson.parse(line.formatted(amount, id)))
+        .mapToObj(id ->
+            RecordJson.parse(
+                "{\"kind\":\"n\",\"key\":\"k\",\"op\":\"add\",\"value\":%d,\"id\":%d}"
+                    .formatted(amount, id)))
         .toList();
   }
 

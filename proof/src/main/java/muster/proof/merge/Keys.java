@@ -45,4 +45,9 @@ public record Keys(String kind, String text, boolean exact) {
     return new Keys(
         in.text(FieldRecord.MAX_KIND_BYTES), in.text(FieldRecord.MAX_KEY_BYTES), in.bool());
   }
+
+  /** Whether this is one key, and the series has another that looks like it. */
+  public boolean resembles(Series series) {
+    return exact && !contains(series) && Spelling.alike(this, series);
+  }
 }

@@ -42,6 +42,18 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * What the values of these keys leave out or count twice, each as a {@link Report}: records that
+   * lost their request id to a different one, and batches that two units added. For one exact key,
+   * also reports that an older one of their unit hides, and the values of look-alike keys.
+   */
+  record Doubts(Keys keys, Page page) implements Query {
+    @Override
+    public Doubts with(Page other) {
+      return new Doubts(keys, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -74,6 +86,7 @@ public sealed interface Query {
       case History history -> history.keys().write(out.u8(1));
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
       case Overruled overruled -> overruled.keys().write(out.u8(3));
+      case Doubts doubts -> doubts.keys().write(out.u8(4));
     }
     page().write(out);
   }
@@ -85,6 +98,7 @@ public sealed interface Query {
       case 1 -> new History(Keys.read(in), Page.read(in));
       case 2 -> new Unit(in.i64(), in.varint(), Page.read(in));
       case 3 -> new Overruled(Keys.read(in), Page.read(in));
+      case 4 -> new Doubts(Keys.read(in), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /** The first rows of an answer, as {@link Merge} gathers them: one more than the page can hold. */
 final class Rows {
@@ -31,8 +32,11 @@ final class Rows {
   private final Set<RecordId> superseded = new HashSet<>();
   private final Set<RecordId> overruled = new HashSet<>();
 
+  private final @Nullable DoubtedRecords doubted;
+
   Rows(Query query) {
     this.query = query;
+    this.doubted = query instanceof Query.Doubts doubts ? new DoubtedRecords(doubts.keys()) : null;
     this.page = new PageBuilder(query);
   }
 
@@ -41,8 +45,14 @@ final class Rows {
       case Query.Values values -> values.keys().contains(Series.of(record));
       case Query.History history -> history.keys().contains(Series.of(record));
       case Query.Overruled lost -> record.op() == Op.SET && lost.keys().contains(Series.of(record));
+      case Query.Doubts(Keys keys, _) ->
+          keys.contains(Series.of(record)) || keys.resembles(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
+  }
+
+  boolean listsClashes() {
+    return doubted != null;
   }
 
   Report report(RecordId id, FieldRecord record) {
@@ -56,9 +66,16 @@ final class Rows {
     }
   }
 
-  /** Takes a selected record. Those of one unit come in id order. */
-  void add(Report report, List<Integer> branches) {
-    boolean merging = query instanceof Query.Values || query instanceof Query.Overruled;
+  /**
+   * Takes a selected record. Those of one unit come in id order.
+   *
+   * @param clashes whether it loses its request id to a different record
+   */
+  void add(Report report, List<Integer> branches, boolean clashes) {
+    if (doubted != null && doubted.add(report, branches, clashes)) {
+      return;
+    }
+    boolean merging = !(query instanceof Query.History || query instanceof Query.Unit);
     if (merging && report.status() != Report.Status.COUNTED) {
       return;
     }
@@ -84,6 +101,11 @@ final class Rows {
   }
 
   Answer answer() {
+    if (doubted != null) {
+      for (Report report : doubted.reports(superseded)) {
+        rows.put(page.placeOf(report.series(), report.id()), new Listed(report));
+      }
+    }
     for (Row row : rows.values()) {
       switch (row) {
         case Listed(Report report) ->

@@ -20,6 +20,7 @@ final class UnitMerge {
   private record Seen(
       RecordId id,
       String requestId,
+      long digest,
       List<RecordId> supersedes,
       @Nullable Report selected,
       List<Integer> branches) {}
@@ -32,6 +33,7 @@ final class UnitMerge {
   private final Set<Entry> includingCutOff = new HashSet<>();
   private final TreeMap<RecordId, Seen> undecided = new TreeMap<>();
   private final Set<String> requestIds = new HashSet<>();
+  private final FirstUses firstUses = new FirstUses();
 
   UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, Rows rows) {
     this.unit = unit;
@@ -61,7 +63,9 @@ final class UnitMerge {
     }
     RecordId id = new RecordId(unit, after.size() - 1, after.root());
     Report report = selected ? rows.report(id, record) : null;
-    Seen seen = new Seen(id, record.requestId(), record.supersedes(), report, new ArrayList<>(1));
+    long digest = rows.listsClashes() && !record.requestId().isEmpty() ? Retries.digest(record) : 0;
+    Seen seen =
+        new Seen(id, record.requestId(), digest, record.supersedes(), report, new ArrayList<>(1));
     undecided.computeIfAbsent(id, _ -> seen).branches().add(branch);
     if (cutOff == null && entries.size() == 1) {
       // Nothing that comes later can change what a lone, unrevoked branch has counted so far.
@@ -87,8 +91,13 @@ final class UnitMerge {
       if (status == Status.COUNTED) {
         rows.supersede(unit, seen.supersedes());
       }
+      boolean clashes =
+          status != Status.EXCLUDED
+              && rows.listsClashes()
+              && !seen.requestId().isEmpty()
+              && firstUses.clashes(seen.requestId(), seen.digest(), seen.branches());
       if (seen.selected() != null) {
-        rows.add(seen.selected().marked(status, false), seen.branches());
+        rows.add(seen.selected().marked(status, false), seen.branches(), clashes);
       }
     }
     undecided.clear();

@@ -269,6 +269,63 @@ class MergeTest {
     return pages;
   }
 
+  @Test
+  void aRecordThatLosesItsIdToADifferentOneIsInDoubtUntilItIsSuperseded() {
+    TestLog retried = log(U0, add("a", "1", "x"), add("a", "1", "x"));
+    TestLog lost = log(retried, add("b", "-90", "x"));
+    TestLog restored = log(U0, add("c", "5", "y"), add("b", "-7", "x"));
+
+    assertThat(doubts("a", lost)).isEmpty();
+    assertThat(doubts("b", lost)).containsExactly("b -90");
+    assertThat(doubts("b", retried, restored)).containsExactly("b -7");
+    assertThat(doubts("b", log(lost, record("b", Op.ADD, "-90", 7, "z", lastId(lost))))).isEmpty();
+  }
+
+  @Test
+  void aReportThatAnOlderOneHidesIsInDoubtUntilANewerOneComes() {
+    TestLog hidden = log(U0, set("closed", 9), set("flooded", 4), set("open", 5));
+
+    assertThat(doubts("road", hidden)).containsExactly("road closed");
+    assertThat(doubts("road", log(hidden, set("open", 10)))).isEmpty();
+    assertThat(doubts("road", hidden, log(U1, set("open", 6, lastId(hidden))))).isEmpty();
+  }
+
+  @Test
+  void rowsThatTwoUnitsImportedAreInDoubtInAnyOrder() {
+    String batch = "import:0123456789abcdef:";
+    TestLog first = log(U0, add("a", "1", batch + 0), add("b", "2", batch + 1));
+    TestLog second = log(U1, add("b", "2", batch + 0), add("a", "1", batch + 1));
+
+    assertThat(doubts("a", first)).isEmpty();
+    assertThat(doubts("a", first, second)).containsExactly("a 1", "a 1");
+  }
+
+  @Test
+  void keysThatDifferOnlyInFormSpacingOrCaseLookAlike() {
+    String key = "L\u00e9og\u00e2ne-1";
+    for (String alike :
+        List.of(
+            "Le\u0301oga\u0302ne-1",
+            "L\u00c9OG\u00c2NE-1",
+            " L\u00e9og\u00e2ne\u00a0- 1\n",
+            "L\u00e9og\u200b\u00e2ne\u2013\uff11")) {
+      assertThat(doubts(key, log(U0, add(key, "1", ""), add(alike, "2", ""))))
+          .containsExactly(alike + " 2");
+    }
+    assertThat(doubts(key, log(U0, add(key + "0", "2", "")))).isEmpty();
+  }
+
+  private List<String> doubts(String key, TestLog... logs) {
+    return merge(new Query.Doubts(Keys.one("k", key), Page.FIRST), logs).results().stream()
+        .map(row ->
+            row.series().key()
+                + " "
+                + (row instanceof Report report
+                    ? report.content().valueText()
+                    : ((Result.Sum) row).total()))
+        .toList();
+  }
+
   private Answer merge(Query query, TestLog... logs) {
     Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), roster);
     for (TestLog log : logs) {

@@ -1,0 +1,85 @@
+package muster.proof.merge;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Report.Status;
+
+/** Gathers the records that a {@link Query.Doubts} lists under its own keys. */
+final class DoubtedRecords {
+  private record BranchValue(Series series, long unit, int branch) {}
+
+  /** The counted records of one branch that have the highest position, and the highest time. */
+  private record Ends(Report last, Report newest) {}
+
+  private record Batch(Series series, String content) {}
+
+  private record UnitBatch(long unit, Batch batch) {}
+
+  private final Keys keys;
+  private final List<Report> clashing = new ArrayList<>();
+  private final Map<BranchValue, Ends> ends = new HashMap<>();
+  private final Map<UnitBatch, Report> firstOfBatch = new HashMap<>();
+
+  DoubtedRecords(Keys keys) {
+    this.keys = keys;
+  }
+
+  /** Takes records of one unit in id order, and says whether this one is of the keys. */
+  boolean add(Report report, List<Integer> branches, boolean clashes) {
+    if (!keys.contains(report.series())) {
+      return false;
+    }
+    if (report.status() != Status.EXCLUDED) {
+      addStanding(report, branches, clashes);
+    }
+    return true;
+  }
+
+  private void addStanding(Report report, List<Integer> branches, boolean clashes) {
+    Series series = report.series();
+    long unit = report.id().unit();
+    if (clashes) {
+      clashing.add(report);
+    }
+    String content = SharedIds.contentOf(series.op(), report.requestId());
+    if (content != null) {
+      firstOfBatch.putIfAbsent(new UnitBatch(unit, new Batch(series, content)), report);
+    }
+    if (keys.exact() && series.op() == Op.SET && report.status() == Status.COUNTED) {
+      for (int branch : branches) {
+        ends.merge(
+            new BranchValue(series, unit, branch),
+            new Ends(report, report),
+            (before, now) ->
+                before.newest().timeMillis() > report.timeMillis()
+                    ? new Ends(report, before.newest())
+                    : now);
+      }
+    }
+  }
+
+  /** In no order, and some perhaps twice. */
+  List<Report> reports(Set<RecordId> superseded) {
+    List<Report> found = new ArrayList<>(clashing);
+    for (Ends branch : ends.values()) {
+      if (!branch.newest().content().equals(branch.last().content())
+          && !superseded.contains(branch.last().id())) {
+        found.add(branch.newest());
+      }
+    }
+    Map<Batch, List<Report>> batches = new HashMap<>();
+    firstOfBatch.forEach((of, first) -> {
+      if (first.status() == Status.COUNTED && !superseded.contains(first.id())) {
+        batches.computeIfAbsent(of.batch(), _ -> new ArrayList<>()).add(first);
+      }
+    });
+    batches.values().stream().filter(firsts -> firsts.size() > 1).forEach(found::addAll);
+    found.removeIf(report -> superseded.contains(report.id()));
+    return found;
+  }
+}

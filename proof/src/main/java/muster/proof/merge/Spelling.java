@@ -1,0 +1,57 @@
+package muster.proof.merge;
+
+import java.text.Normalizer;
+import java.util.Locale;
+
+/** Says which kinds and keys a person would take for the same. */
+public final class Spelling {
+  private Spelling() {}
+
+  /** Whether they differ only in Unicode form, spacing, case, or the style of a dash or quote. */
+  public static boolean alike(Keys keys, Series series) {
+    return fold(keys.kind()).equals(fold(series.kind()))
+        && fold(keys.text()).equals(fold(series.key()));
+  }
+
+  /** The one spelling that look-alike texts share. It is part of the definition of an answer. */
+  public static String fold(String text) {
+    if (isFolded(text)) {
+      return text;
+    }
+    String visible = plain(text);
+    String lower = nfkc(visible).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
+    return plain(nfkc(lower));
+  }
+
+  private static boolean isFolded(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c <= ' ' || c > '~' || (c >= 'A' && c <= 'Z')) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static String nfkc(String text) {
+    return Normalizer.normalize(text, Normalizer.Form.NFKC);
+  }
+
+  /** Drops what cannot be seen, and leaves one kind of dash and of apostrophe. */
+  private static String plain(String text) {
+    StringBuilder kept = new StringBuilder(text.length());
+    for (int i = 0, c; i < text.length(); i += Character.charCount(c)) {
+      c = text.codePointAt(i);
+      switch (Character.getType(c)) {
+        case Character.CONTROL,
+            Character.FORMAT,
+            Character.SPACE_SEPARATOR,
+            Character.LINE_SEPARATOR,
+            Character.PARAGRAPH_SEPARATOR -> {}
+        case Character.DASH_PUNCTUATION -> kept.append('-');
+        default -> kept.appendCodePoint("‘’ʼ".indexOf(c) >= 0 ? '\'' : c);
+      }
+    }
+    return kept.toString();
+  }
+}
