@@ -18,6 +18,8 @@ import picocli.CommandLine.Parameters;
     name = "check",
     description = "Check a run's histories against every promise, and write its report.")
 public final class CheckCommand implements Callable<Integer> {
+  private static final String PAGE = "report.html";
+
   @Parameters(
       paramLabel = "DIR",
       arity = "1..*",
@@ -33,17 +35,28 @@ public final class CheckCommand implements Callable<Integer> {
 
   /** Writes the report into the first folder, prints its summary, and returns the exit code. */
   public static int check(List<Path> folders, Output output) throws IOException {
-    RunFiles files = RunFiles.read(folders);
     output.progress("Checking the history.");
+    return print(writeReport(folders), folders.getFirst(), output);
+  }
+
+  /** Judges the histories in these folders, and writes the report into the first. */
+  public static Report writeReport(List<Path> folders) throws IOException {
+    RunFiles files = RunFiles.read(folders);
     Report report =
         Figures.of(Run.judge(files.scenario(), files.histories()), files.historyBytes());
-    Path page = folders.getFirst().resolve("report.html");
+    Path page = folders.getFirst().resolve(PAGE);
     new ObjectMapper()
         .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .writerWithDefaultPrettyPrinter()
         .writeValue(page.resolveSibling("report.json").toFile(), report);
     Files.writeString(page, Page.of(report));
     Files.writeString(page.resolveSibling("stages.svg"), StagePlots.file(report));
+    return report;
+  }
+
+  /** Prints the summary of the report in that folder, and returns the exit code. */
+  public static int print(Report report, Path folder, Output output) {
+    Path page = folder.resolve(PAGE);
     output.result(report, Summary.text(report) + "Plots are in " + page + ", beside report.json.");
     return report.violations().isEmpty() ? Exit.DONE : Exit.FAILED;
   }

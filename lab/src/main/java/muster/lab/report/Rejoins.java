@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param heldShare for each second, how much the returning hubs held of all that they had to fetch
  */
-record Rejoins(
+public record Rejoins(
     List<Rejoin> hubs,
     Report.Quantiles othersBeforeMs,
     Report.Quantiles othersDuringMs,
@@ -24,7 +24,7 @@ record Rejoins(
    * @param timesMinimum its time, over the time that its downlink needs for those payloads alone
    * @param timesMissing all the wire bytes that it received, over {@code missingBytes}
    */
-  record Rejoin(
+  public record Rejoin(
       String hub,
       double atS,
       double seconds,

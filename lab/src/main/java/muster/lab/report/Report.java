@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code report.json}; docs/history-checker.md defines each field. A figure is null
  * if there was nothing to measure.
  */
-record Report(
+public record Report(
     int version,
     String scenario,
     long seed,
@@ -46,24 +46,25 @@ record Report(
     List<Second> series) {
   static final int VERSION = 1;
 
-  record Broken(String kind, long count, List<String> examples) {}
+  public record Broken(String kind, long count, List<String> examples) {}
 
-  record Records(long made, long saved, long lost, long setAside, long preloaded) {}
+  public record Records(long made, long saved, long lost, long setAside, long preloaded) {}
 
-  record Quantiles(@Nullable Double p50, @Nullable Double p99, @Nullable Double max, int count) {}
+  public record Quantiles(
+      @Nullable Double p50, @Nullable Double p99, @Nullable Double max, int count) {}
 
   /** The work that was due once the rate had reached its last point, which leaves out a warm-up. */
-  record Steady(
+  public record Steady(
       int fromS, Quantiles ackMs, Quantiles reportToProofMs, @Nullable Double hubCpuUsPerRecord) {}
 
-  record CatchUp(String hub, double atS, long records, double seconds, boolean finished) {}
+  public record CatchUp(String hub, double atS, long records, double seconds, boolean finished) {}
 
-  record Reads(long due, long setAside, long failed, Map<String, Long> failures) {}
+  public record Reads(long due, long setAside, long failed, Map<String, Long> failures) {}
 
   /** What came of the {@code sample} reads, how long they took, and what full stripes cost. */
-  record Sampled(Map<String, Long> outcomes, Quantiles ms, Quantiles fullStripePercent) {}
+  public record Sampled(Map<String, Long> outcomes, Quantiles ms, Quantiles fullStripePercent) {}
 
-  record Checked(
+  public record Checked(
       long proofs,
       long answers,
       long equalFrontierAnswers,
@@ -74,7 +75,7 @@ record Report(
       List<Integer> unfinishedMachines) {}
 
   /** From one event to the next. Its shares set nothing aside. */
-  record Window(
+  public record Window(
       double fromS,
       double toS,
       String after,
@@ -84,7 +85,7 @@ record Report(
       @Nullable Double completeShare) {}
 
   /** Records and reads by the second in which they were due; {@code saved} by when it happened. */
-  record Second(
+  public record Second(
       int s,
       long made,
       long saved,

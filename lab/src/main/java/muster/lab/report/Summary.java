@@ -9,7 +9,7 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A report in words, for the terminal and for the page. */
-final class Summary {
+public final class Summary {
   /** One line of the summary. */
   record Row(String name, String text) {}
 
@@ -40,6 +40,29 @@ final class Summary {
     }
     rows(report).forEach(row -> text.append("  %-17s%s\n".formatted(row.name(), row.text())));
     return text.toString();
+  }
+
+  /** The figures that tell one run of a sweep from another. */
+  public static String line(Report report) {
+    Report.Quantiles proofs = report.reportToProofMs();
+    return "%s: %s, proof %s/%s ms, worst 10 s %s, ack %s/%s, complete %s, wire %s, catch-up %s s"
+        .formatted(
+            report.scenario(),
+            report.violations().isEmpty()
+                ? "PASS"
+                : "FAIL " + report.violations().stream().map(Report.Broken::kind).toList(),
+            number(proofs.p50()),
+            number(proofs.p99()),
+            number(report.worstTenSecondsP99Ms()),
+            number(report.ackMs().p50()),
+            number(report.ackMs().p99()),
+            percent(report.completeShare()),
+            number(report.wireBytesPerPayloadByte()),
+            number(
+                report.catchUp().stream()
+                    .map(Report.CatchUp::seconds)
+                    .max(Double::compare)
+                    .orElse(null)));
   }
 
   static List<Row> rows(Report report) {

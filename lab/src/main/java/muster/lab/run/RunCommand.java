@@ -149,6 +149,13 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private RunPlan plan(Scenario scenario) throws IOException {
+    Set<Outside> outside =
+        spread == null || spread.outside == null ? Set.of() : Set.copyOf(spread.outside);
+    if (!scenario.bottlenecks().isEmpty() && !outside.contains(Outside.LINKS)) {
+      throw CommandFailure.badInput(
+          "Separate processes cannot emulate a link that they share.",
+          "Play this file with muster sim, or shape the links yourself and say --outside links.");
+    }
     Placement placement = spread == null ? Placement.ONE_MACHINE : Placement.read(spread.hosts);
     int machine = spread == null ? 0 : spread.index;
     CommandFailure.requireWithin("--index", machine, 0, placement.hosts().size() - 1);
@@ -169,6 +176,6 @@ public final class RunCommand implements Callable<Integer> {
         placement,
         machine,
         firstPort,
-        spread == null || spread.outside == null ? Set.of() : Set.copyOf(spread.outside));
+        outside);
   }
 }

@@ -1,5 +1,6 @@
 package muster.lab.run;
 
+import muster.lab.draw.DrawCommand;
 import muster.lab.gather.GatherCommand;
 import muster.lab.gather.SendCommand;
 import muster.lab.report.CheckCommand;
@@ -9,5 +10,11 @@ import picocli.CommandLine.Command;
 @Command(
     name = "scenario",
     description = "Run a cluster under load and faults, and check it against every promise.",
-    subcommands = {RunCommand.class, SendCommand.class, GatherCommand.class, CheckCommand.class})
+    subcommands = {
+      DrawCommand.class,
+      RunCommand.class,
+      SendCommand.class,
+      GatherCommand.class,
+      CheckCommand.class
+    })
 public final class ScenarioCommand {}

@@ -85,7 +85,7 @@ final class EventList {
       case RESTART -> new Action.Restart(startDisk(event.get("disk"), event.get("at_s").millis()));
       case PAUSE -> new Action.Pause();
       case PARTITION ->
-          new Action.Partition(sides(event.get("sides"), sets), event.get("one_way").flag());
+          new Action.Partition(sides(event.get("sides"), 1000, sets), event.get("one_way").flag());
       case HEAL -> new Action.Heal();
       case LINK -> new Action.Relink(linkChange(event));
       case LIE -> lie(event, sets);
@@ -111,8 +111,8 @@ final class EventList {
     };
   }
 
-  private static List<Nodes> sides(Field list, NodeSets sets) {
-    List<Nodes> sides = list.items(2, 1000).stream().map(side -> side.nodes(sets)).toList();
+  static List<Nodes> sides(Field list, int most, NodeSets sets) {
+    List<Nodes> sides = list.items(2, most).stream().map(side -> side.nodes(sets)).toList();
     Set<NodeId> seen = new HashSet<>();
     for (Nodes side : sides) {
       for (NodeId node : side.all()) {

@@ -20,6 +20,7 @@ public record Scenario(
     List<Kind> kinds,
     List<Read> reads,
     List<LinkEntry> links,
+    List<Bottleneck> bottlenecks,
     List<Preload> preloads,
     List<Event> events) {
 
@@ -54,6 +55,9 @@ public record Scenario(
 
   /** One entry of {@code links}. */
   public record LinkEntry(Nodes on, Link.Change change) {}
+
+  /** A link of this size each way, which all traffic between two sets of nodes shares. */
+  public record Bottleneck(Nodes one, Nodes other, double mbit) {}
 
   /** Records written before the run, by those units, while only those hubs were in contact. */
   public record Preload(long records, List<Integer> units, List<Integer> hubs) {}
@@ -91,7 +95,7 @@ public record Scenario(
     return firstHomes(hubs, hubSkew, units);
   }
 
-  static List<Integer> firstHomes(int hubs, double hubSkew, int units) {
+  public static List<Integer> firstHomes(int hubs, double hubSkew, int units) {
     Skew weights = new Skew(hubs, hubSkew);
     return IntStream.range(0, units).mapToObj(i -> weights.itemAt(i * GOLDEN_STEP % 1)).toList();
   }

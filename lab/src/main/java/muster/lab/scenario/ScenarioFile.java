@@ -89,6 +89,7 @@ public final class ScenarioFile {
         "kinds",
         "reads",
         "links",
+        "bottlenecks",
         "preload",
         "events");
     if (top.get("version").whole(0, Integer.MAX_VALUE) != 1) {
@@ -118,6 +119,7 @@ public final class ScenarioFile {
         kinds,
         top.get("reads").items(0, MAX_LIST).stream().map(read -> read(read, sets, kinds)).toList(),
         top.get("links").items(0, MAX_LIST).stream().map(link -> link(link, sets)).toList(),
+        top.get("bottlenecks").items(0, MAX_LIST).stream().map(it -> bottleneck(it, sets)).toList(),
         top.get("preload").items(0, MAX_LIST).stream().map(load -> preload(load, sets)).toList(),
         EventList.read(top.get("events"), sets));
   }
@@ -186,6 +188,13 @@ public final class ScenarioFile {
   private static LinkEntry link(Field link, NodeSets sets) {
     link.only(EventList.concat(List.of("on"), EventList.LINK_FIELDS));
     return new LinkEntry(link.get("on").nodes(sets), EventList.linkChange(link));
+  }
+
+  private static Scenario.Bottleneck bottleneck(Field bottleneck, NodeSets sets) {
+    bottleneck.only("between", "mbit");
+    List<Nodes> sides = EventList.sides(bottleneck.get("between"), 2, sets);
+    return new Scenario.Bottleneck(
+        sides.get(0), sides.get(1), bottleneck.get("mbit").number(0.001, 1_000_000));
   }
 
   private static Preload preload(Field preload, NodeSets sets) {

@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.lab.scenario.SeedRange;
 import muster.lab.timed.PlayOptions;
+import muster.lab.timed.SweepCommand;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,9 +20,11 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster sim}. */
-@Command(name = "sim", description = "Simulate clusters under faults. A seed always replays.")
+@Command(
+    name = "sim",
+    description = "Simulate clusters under faults. A seed always replays.",
+    subcommands = SweepCommand.class)
 public final class SimCommand implements Callable<Integer> {
-  private static final Pattern RANGE = Pattern.compile("([0-9]{1,15})(?:\\.\\.([0-9]{1,15}))?");
   private static final int MAX_FAILURES = 1_000;
 
   private record Failure(long seed, String cause) {}
@@ -61,22 +63,16 @@ public final class SimCommand implements Callable<Integer> {
   }
 
   private int runSeeds() {
-    Matcher range = RANGE.matcher(seeds);
-    long first = range.matches() ? Long.parseLong(range.group(1)) : 1;
-    long last =
-        !range.matches() ? 0 : range.group(2) == null ? first : Long.parseLong(range.group(2));
-    if (last < first) {
-      throw CommandFailure.badInput(seeds + " is no range of seeds.", "Write it like 1..500.");
-    }
+    SeedRange range = SeedRange.parse(seeds);
     Marks marks = new Marks();
-    LongStream all = LongStream.rangeClosed(first, last);
+    LongStream all = range.stream();
     List<Failure> failures =
         (trace ? all : all.parallel())
             .mapToObj(seed -> run(seed, marks))
             .flatMap(Optional::stream)
             .limit(MAX_FAILURES)
             .toList();
-    Summary summary = new Summary(last - first + 1, failures, marks.counts());
+    Summary summary = new Summary(range.count(), failures, marks.counts());
     output.result(summary, describe(summary));
     return failures.isEmpty() ? Exit.DONE : Exit.FAILED;
   }

@@ -19,8 +19,10 @@ enum Cost {
   COMMIT(400_000),
   RECORD_COMMITTED(3_000),
   /** The index, sampling and the garbage collector, which no write or proof waits for. */
-  RECORD_UPKEEP(18_000),
+  RECORD_UPKEEP(24_000),
   PROOF_BYTE(30),
+  /** Encoding a proof for a reader, and sending it. */
+  REPLY_BYTE(25),
   /** Taking a request, and signing the reply. */
   READ(400_000);
 

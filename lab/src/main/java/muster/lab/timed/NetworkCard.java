@@ -30,7 +30,7 @@ final class NetworkCard {
     private long worstQueueNanos;
 
     /** When the packet has passed; {@link EventQueue#NEVER} if the queue is full. */
-    private long pass(long nowNanos, int wireBytes) {
+    long pass(long nowNanos, int wireBytes) {
       if (cap.isBookedPast(nowNanos + MAX_QUEUE_NANOS)) {
         droppedPackets++;
         return EventQueue.NEVER;
@@ -55,7 +55,8 @@ final class NetworkCard {
     void arriving(Computer from, byte[] datagram, long readyNanos);
   }
 
-  private record Departure(Computer to, long arrivalNanos, Runnable arrive) {}
+  /** Something on its way. A signal has no bytes. */
+  record Departure(Computer to, long arrivalNanos, int wireBytes, Runnable arrive) {}
 
   final Direction up = new Direction();
   final Direction down = new Direction();
@@ -108,18 +109,33 @@ final class NetworkCard {
     long arrivalNanos =
         Math.max(lastArrivalNanos[path], sentNanos + delayNanos(link) + jitterNanos);
     lastArrivalNanos[path] = arrivalNanos;
-    departures.add(new Departure(to, arrivalNanos, () -> to.card.arrive(computer, datagram)));
+    departures.add(
+        new Departure(
+            to,
+            arrivalNanos,
+            HEADER_BYTES + datagram.length,
+            () -> to.card.arrive(computer, datagram)));
   }
 
   /** Has something happen at another computer after the link's delay, with no queue or loss. */
   void signal(Computer to, Runnable there) {
-    departures.add(new Departure(to, computer.nanos() + delayNanos(link), there));
+    departures.add(new Departure(to, computer.nanos() + delayNanos(link), 0, there));
   }
 
   /** Hands over what has been sent. No computer may be advancing meanwhile. */
-  void flush() {
-    departures.forEach(each -> each.to.at(each.arrivalNanos, each.arrive));
+  void flush(List<SharedLink> bottlenecks) {
+    departures.forEach(each -> handOver(each, bottlenecks));
     departures.clear();
+  }
+
+  private void handOver(Departure departure, List<SharedLink> bottlenecks) {
+    for (SharedLink bottleneck : bottlenecks) {
+      if (departure.wireBytes > 0 && bottleneck.carries(computer.id, departure.to.id)) {
+        bottleneck.add(departure);
+        return;
+      }
+    }
+    departure.to.at(departure.arrivalNanos, departure.arrive);
   }
 
   private void arrive(Computer from, byte[] datagram) {

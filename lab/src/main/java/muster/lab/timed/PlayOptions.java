@@ -1,16 +1,12 @@
 package muster.lab.timed;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.cli.cluster.BudgetOptions;
-import muster.client.disk.FolderDisk;
-import muster.lab.history.History;
-import muster.lab.history.HistoryFile;
 import muster.lab.report.CheckCommand;
+import muster.lab.report.Report;
 import muster.lab.scenario.BadScenarioException;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.ScenarioFile;
@@ -39,23 +35,7 @@ public final class PlayOptions {
       description = "Use this many threads (default: 4). The run is the same.")
   private int threads = 4;
 
-  @Option(
-      names = "--cpu-factor",
-      paramLabel = "X",
-      description = "Make each step of a hub take X times as long (default: 1).")
-  private double cpuFactor = Hardware.MEASURED.cpuFactor();
-
-  @Option(
-      names = "--disk-mb-s",
-      paramLabel = "X",
-      description = "What a hub's disk writes in a second (default: 200).")
-  private double diskMegabytes = Hardware.MEASURED.diskMegabytesPerSecond();
-
-  @Option(
-      names = "--sync-ms",
-      paramLabel = "X",
-      description = "What a hub's disk takes for each sync (default: 1).")
-  private double syncMillis = Hardware.MEASURED.syncMillis();
+  @Mixin private HardwareOptions hardware;
 
   /** Plays the file, checks the run, and returns the exit code. */
   public int play(Path file, Output output) throws IOException {
@@ -72,38 +52,16 @@ public final class PlayOptions {
     } catch (BadScenarioException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "docs/scenarios.md has the format.");
     }
-    TimedRun run = new TimedRun(scenario, budget.quorum(scenario.hubs()), hardware());
-    Files.createDirectories(out);
-    if (!HistoryFile.in(out).isEmpty()) {
-      throw CommandFailure.badInput(
-          out + " holds an earlier run.", "Name another --out folder, or delete that one.");
-    }
-    History history =
-        run.play(
-            threads,
+    Playback playback = new Playback(budget.quorum(scenario.hubs()), hardware.hardware(), threads);
+    Report report =
+        playback.play(
+            text,
+            out,
             second -> {
               if (second > 0 && second % PROGRESS_SECONDS == 0) {
                 output.progress("Simulated " + second + " s.");
               }
             });
-    Files.writeString(out.resolve("scenario.json"), text);
-    try (HistoryFile written = HistoryFile.create(FolderDisk.at(out), history.origin())) {
-      written.append(history.observations());
-    }
-    run.writeTraces(out);
-    return CheckCommand.check(List.of(out), output);
-  }
-
-  private Hardware hardware() {
-    if (!(cpuFactor >= 0
-        && cpuFactor <= 1e3
-        && diskMegabytes >= 1e-3
-        && syncMillis >= 0
-        && syncMillis <= 1e5)) {
-      throw CommandFailure.badInput(
-          "No hub has such hardware.",
-          "Give --cpu-factor from 0 to 1000, --disk-mb-s from 0.001, and --sync-ms from 0 to 100000.");
-    }
-    return new Hardware(cpuFactor, diskMegabytes, syncMillis);
+    return CheckCommand.print(report, out, output);
   }
 }

@@ -14,6 +14,15 @@ final class Processor implements SignatureMemo.Observer {
   /** A hub remembers that a signature has passed for as long as it keeps the message. */
   private static final int RECENT_CHECKS = 1 << 15;
 
+  /** A sleeping thread of a busy virtual machine runs this long after it is woken, on average. */
+  private static final long MEAN_WAKE_NANOS = 500_000;
+
+  /** The collector stops every thread, once for about this many records. */
+  private static final int RECORDS_FOR_EACH_PAUSE = 10_000;
+
+  private static final long LEAST_PAUSE_NANOS = 7 * Computer.MILLI;
+  private static final long MEAN_EXTRA_PAUSE_NANOS = 10 * Computer.MILLI;
+
   /** A thread of the running program. It does its tasks in order, each for what it is charged. */
   final class Worker {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -25,7 +34,8 @@ final class Processor implements SignatureMemo.Observer {
       tasks.add(task);
       if (!scheduled) {
         scheduled = true;
-        computer.later(freeNanos, work);
+        boolean asleep = freeNanos < computer.nanos();
+        computer.later(asleep ? computer.nanos() + around(MEAN_WAKE_NANOS) : freeNanos, work);
       }
     }
 
@@ -35,6 +45,10 @@ final class Processor implements SignatureMemo.Observer {
     }
 
     private void work() {
+      if (computer.nanos() < pausedUntilNanos) {
+        computer.later(pausedUntilNanos, work);
+        return;
+      }
       working = true;
       if (freeNanos < computer.nanos()) {
         charge(Cost.WAKE, 1);
@@ -70,6 +84,7 @@ final class Processor implements SignatureMemo.Observer {
   private boolean working;
   private long taskNanos;
   private long usedNanos;
+  private long pausedUntilNanos = Long.MIN_VALUE;
 
   Processor(Computer computer, int cores, double factor) {
     this.computer = computer;
@@ -98,6 +113,20 @@ final class Processor implements SignatureMemo.Observer {
       taskNanos += nanos;
       usedNanos += nanos;
     }
+  }
+
+  /** The garbage of this many records may set the collector off. */
+  void discard(long records) {
+    if (computer.random.nextInt(RECORDS_FOR_EACH_PAUSE) < records) {
+      pausedUntilNanos =
+          computer.nanos()
+              + (long) (LEAST_PAUSE_NANOS * Math.min(1, factor))
+              + around(MEAN_EXTRA_PAUSE_NANOS);
+    }
+  }
+
+  private long around(long meanNanos) {
+    return (long) (computer.random.nextExponential() * (double) meanNanos * Math.min(1, factor));
   }
 
   /** How long the running task has taken so far. */

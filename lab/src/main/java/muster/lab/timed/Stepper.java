@@ -7,6 +7,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import muster.lab.scenario.Scenario;
 
 /**
  * Advances all computers together, in steps too short for a packet to arrive in the step that sent
@@ -18,11 +19,16 @@ final class Stepper implements AutoCloseable {
   private static final long MIN_SHARED_STEP_NANOS = Computer.MILLI;
 
   private final List<Computer> computers;
+  private final List<SharedLink> bottlenecks = new ArrayList<>();
   private final int helpers;
   private final ExecutorService pool =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("sim-", 0).daemon().factory());
 
-  Stepper(List<Computer> computers, int threads) {
+  Stepper(List<Computer> computers, Scenario scenario, int threads) {
+    for (Scenario.Bottleneck each : scenario.bottlenecks()) {
+      bottlenecks.add(new SharedLink(each.one(), each.other(), each.mbit()));
+      bottlenecks.add(new SharedLink(each.other(), each.one(), each.mbit()));
+    }
     this.computers = computers;
     this.helpers = threads - 1;
   }
@@ -32,6 +38,7 @@ final class Stepper implements AutoCloseable {
     List<Computer> due = new ArrayList<>();
     for (long fromNanos = firstNanos(); fromNanos < untilNanos; fromNanos = firstNanos()) {
       long toNanos = Math.min(untilNanos, fromNanos + stepNanos);
+      bottlenecks.forEach(bottleneck -> bottleneck.advance(toNanos));
       due.clear();
       for (Computer computer : computers) {
         if (computer.nextNanos() < toNanos) {
@@ -39,7 +46,7 @@ final class Stepper implements AutoCloseable {
         }
       }
       step(due, toNanos, stepNanos < MIN_SHARED_STEP_NANOS ? 0 : Math.min(helpers, due.size() - 1));
-      due.forEach(computer -> computer.card.flush());
+      due.forEach(computer -> computer.card.flush(bottlenecks));
     }
   }
 
@@ -61,6 +68,9 @@ final class Stepper implements AutoCloseable {
     long first = EventQueue.NEVER;
     for (Computer computer : computers) {
       first = Math.min(first, computer.nextNanos());
+    }
+    for (SharedLink bottleneck : bottlenecks) {
+      first = Math.min(first, bottleneck.nextNanos());
     }
     return first;
   }

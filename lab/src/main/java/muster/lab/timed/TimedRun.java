@@ -78,7 +78,7 @@ public final class TimedRun {
         ReadPlan.of(scenario, setting.script().workload(), upTo(scenario.hubs())).stream()
             .collect(Collectors.groupingBy(ReadPlan.Planned::hub));
     hubs.forEach(hub -> hub.clients.plan(reads.getOrDefault(hub.computer.id.index(), List.of())));
-    try (Stepper stepper = new Stepper(computers, threads)) {
+    try (Stepper stepper = new Stepper(computers, scenario, threads)) {
       List<Timeline.Step> steps = setting.script().timeline().steps();
       long lastStepMillis = steps.isEmpty() ? 0 : steps.getLast().atMillis();
       long busyMillis = Math.max(scenario.durationMillis(), lastStepMillis) + 1_000;

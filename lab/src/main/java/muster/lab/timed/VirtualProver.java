@@ -55,7 +55,7 @@ final class VirtualProver {
 
   /** Answers from the proof that ordinary reads share. */
   void recent(Consumer<Reply> reader) {
-    api.run(() -> answer(builder.newest(), true, reader));
+    api.run(() -> answer(builder.newest(), true, false, reader));
   }
 
   /** Waits for a proof that is current as of now, and holds this many of that unit's records. */
@@ -66,22 +66,27 @@ final class VirtualProver {
         node.accept(new Event.Challenge(challenge));
       }
       var met = builder.meeting(new Need(computer.now(), unit, size, challenge));
-      answer(met, true, reader);
+      answer(met, true, true, reader);
       computer.later(
           computer.nanos() + waitNanos,
           () -> {
             if (met.cancel(false)) {
-              answer(builder.newest(), false, reader);
+              answer(builder.newest(), false, true, reader);
             }
           });
     });
   }
 
-  private void answer(CompletableFuture<SharedProof> proof, boolean met, Consumer<Reply> reader) {
+  private void answer(
+      CompletableFuture<SharedProof> proof,
+      boolean met,
+      boolean withProof,
+      Consumer<Reply> reader) {
     Runnable reply =
         () -> {
           computer.processor.charge(Cost.READ, 1);
           Reply labelled = label(proof.join().claim(), met);
+          computer.processor.charge(Cost.REPLY_BYTE, withProof ? labelled.proof().size() : 0);
           api.then(() -> reader.accept(labelled));
         };
     if (proof.isDone()) {

@@ -233,6 +233,7 @@ final class VirtualReplica implements Replica {
     disk.firstStart = false;
     unsyncedBytes -= bytes;
     events.accept(new Event.Synced(disk.mark));
+    computer.processor.discard(records);
     upkeep.run(() -> computer.processor.charge(Cost.RECORD_UPKEEP, records));
     committing = false;
     commitAt(turnNanos);
