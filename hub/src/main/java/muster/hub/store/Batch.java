@@ -3,11 +3,15 @@ package muster.hub.store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
+import muster.protocol.replica.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +25,7 @@ final class Batch {
   private final List<FieldRecord> records = new ArrayList<>();
   private final List<Consumer<Contents>> effects = new ArrayList<>();
   private final List<Long> restored = new ArrayList<>();
+  private final SequencedMap<Extent, Bytes> extents = new LinkedHashMap<>();
   private int[] offsets = new int[16];
   private int dataBytes;
   private long mark;
@@ -36,6 +41,11 @@ final class Batch {
 
   synchronized void add(Write write, List<FieldRecord> added, Consumer<Contents> effect) {
     write.write(table);
+    if (write instanceof Write.Note(String name, Bytes value)
+        && value != null
+        && name.equals(Write.EXTENT_NAME)) {
+      extents.put(new Extent(address, table.size() - value.length(), value.length()), value);
+    }
     effects.add(effect);
     for (FieldRecord record : added) {
       if (records.size() == offsets.length) {
@@ -64,6 +74,14 @@ final class Batch {
     }
     int index = Arrays.binarySearch(offsets, 0, records.size(), (int) (recordAddress - address));
     return index < 0 ? null : records.get(index);
+  }
+
+  synchronized Extent lastExtent() {
+    return extents.lastEntry().getKey();
+  }
+
+  synchronized @Nullable Bytes extent(Extent extent) {
+    return extents.get(extent);
   }
 
   synchronized int byteSize() {

@@ -5,7 +5,9 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import muster.proof.codec.Bytes;
 import muster.proof.log.FieldRecord;
+import muster.protocol.replica.Extent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,11 @@ final class RecordCache {
     Map.Entry<Long, Batch> batch = batches.floorEntry(address);
     FieldRecord record = batch == null ? null : batch.getValue().recordAt(address);
     return record == null ? restored(address) : record;
+  }
+
+  @Nullable Bytes find(Extent extent) {
+    Batch batch = batches.get(extent.batch());
+    return batch == null ? null : batch.extent(extent);
   }
 
   /** The good copy of a damaged record, until it is back on disk. */

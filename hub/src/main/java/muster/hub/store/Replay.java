@@ -115,6 +115,7 @@ final class Replay {
           recordAddress += append.dataBytes();
         }
         case Write.Forget forget -> fits = forget(forget);
+        case Write.Note note when note.name().equals(Write.EXTENT_NAME) -> {}
         case Write.Note note -> contents.setNote(note);
         case Write.ClearDoubt clear -> contents.clearDoubt(clear);
         case Write.Restore _ -> {}

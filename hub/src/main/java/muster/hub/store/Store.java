@@ -17,6 +17,7 @@ import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.replica.Extent;
 import muster.protocol.replica.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class Store implements Replica, Closeable {
   private final Parts parts;
   private final Contents live;
   private final WriteQueue queue;
+  private final Extents extents;
   private final Durable durable;
   private final Reserve reserve;
   private final Committer committer;
@@ -45,6 +47,7 @@ public final class Store implements Replica, Closeable {
     this.parts = parts;
     live = parts.live;
     queue = new WriteQueue(parts, found.point().address(), found.point().mark());
+    extents = new Extents(parts, queue);
     durable = new Durable(live.copy(), found.point());
     reserve = new Reserve(parts);
     committer = new Committer(parts, queue, durable, reserve);
@@ -245,12 +248,24 @@ public final class Store implements Replica, Closeable {
   @Override
   public void putNote(String name, @Nullable Bytes value) {
     Write.Note note = new Write.Note(name, value);
+    require(!name.equals(Write.EXTENT_NAME), "a note needs a name");
     require(
         name.getBytes(StandardCharsets.UTF_8).length <= Write.MAX_NOTE_NAME_BYTES,
         "a note's name holds at most 1 KiB");
     require(value == null || value.length() <= Write.MAX_NOTE_BYTES, "a note holds at most 4 MiB");
     require(live.notesBytesWith(note) <= MAX_NOTES_BYTES, "all notes hold at most 96 MiB");
     add(note, contents -> contents.setNote(note));
+  }
+
+  @Override
+  public Extent putExtent(byte[] content) {
+    require(content.length + Checksum.BYTES <= Write.MAX_NOTE_BYTES, "an extent holds under 4 MiB");
+    return extents.write(content);
+  }
+
+  @Override
+  public byte @Nullable [] extent(Extent extent) {
+    return extents.read(extent);
   }
 
   @Override

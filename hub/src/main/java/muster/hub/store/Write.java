@@ -15,6 +15,9 @@ sealed interface Write {
   int MAX_NOTE_BYTES = 4 << 20;
   int MAX_NOTE_NAME_BYTES = 1024;
 
+  /** A note with this name is one of the {@link Extents}. */
+  String EXTENT_NAME = "";
+
   int APPEND = 1;
   int RESTORE = 2;
   int FORGET = 3;

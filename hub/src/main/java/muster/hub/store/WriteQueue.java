@@ -48,12 +48,14 @@ final class WriteQueue {
    * later to the durable ones.
    *
    * @param effectIn works out the effect, given the batch that the write is about to join
+   * @return that batch
    */
-  void add(Write write, List<FieldRecord> records, Function<Batch, Consumer<Contents>> effectIn) {
+  Batch add(Write write, List<FieldRecord> records, Function<Batch, Consumer<Contents>> effectIn) {
     boolean begins;
+    Batch batch;
     synchronized (this) {
       begins = open == null;
-      Batch batch = open == null ? new Batch(endAddress) : open;
+      batch = open == null ? new Batch(endAddress) : open;
       Consumer<Contents> effect = effectIn.apply(batch);
       batch.add(write, records, effect);
       batch.reach(++mark, pages.count());
@@ -70,6 +72,7 @@ final class WriteQueue {
     if (begins) {
       onNewBatch.run();
     }
+    return batch;
   }
 
   /** The batch to commit next. It takes no more writes, and stays first until it is committed. */

@@ -12,6 +12,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
+import muster.protocol.replica.Extent;
 import muster.protocol.replica.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +90,16 @@ final class WatchedReplica implements Replica {
   @Override
   public void putNote(String name, @Nullable Bytes value) {
     real.putNote(name, value);
+  }
+
+  @Override
+  public Extent putExtent(byte[] content) {
+    return real.putExtent(content);
+  }
+
+  @Override
+  public byte @Nullable [] extent(Extent extent) {
+    return real.extent(extent);
   }
 
   @Override

@@ -15,6 +15,7 @@ import muster.proof.log.UnitId;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
+import muster.protocol.replica.Extent;
 import muster.protocol.replica.Replica;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,7 @@ final class VirtualReplica implements Replica {
     final List<List<Branch>> logs;
 
     final Map<String, Bytes> notes = new TreeMap<>();
+    final List<byte[]> extents = new ArrayList<>();
     long mark;
     boolean firstStart;
 
@@ -48,6 +50,7 @@ final class VirtualReplica implements Replica {
         copy.logs.add(log.stream().<Branch>map(it -> ((VirtualBranch) it).reopened()).toList());
       }
       copy.notes.putAll(notes);
+      copy.extents.addAll(extents);
       copy.mark = mark;
       copy.firstStart = firstStart;
       return copy;
@@ -148,6 +151,17 @@ final class VirtualReplica implements Replica {
     write(
         image -> image.notes.compute(name, (_, _) -> value),
         RUN_FRAME_BYTES + (value == null ? 0 : value.toArray().length));
+  }
+
+  @Override
+  public Extent putExtent(byte[] content) {
+    write(image -> image.extents.add(content), RUN_FRAME_BYTES + (long) content.length);
+    return new Extent(0, memory.extents.size() - 1, content.length);
+  }
+
+  @Override
+  public byte[] extent(Extent extent) {
+    return memory.extents.get(extent.offset());
   }
 
   @Override

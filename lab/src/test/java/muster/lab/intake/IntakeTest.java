@@ -31,7 +31,6 @@ class IntakeTest {
   private static final ClusterPlan PLAN =
       ClusterPlan.of(ClusterPlan.loopback(1, 1), 4, 0, 0).withSecret(Hash.ZERO, 0);
   private static final FieldRecord SMALL = record(10);
-  private static final FieldRecord MEGABYTE = record(1_000_000);
 
   private final Turn turn = new Turn(new Moment(0, 0));
   private final Ledger ledger;
@@ -88,37 +87,6 @@ class IntakeTest {
     Outcome outcome = intake.accept(new Run(1, second.before(), second.records(), Seal.of(forged)));
 
     assertThat(outcome).isEqualTo(Outcome.UNSIGNED);
-  }
-
-  @Test
-  void unitsThatFloodTheRoomBeyondAGapLeaveSomeForOthers() {
-    assertThat(flood(0)).isBetween(20, 23);
-    assertThat(flood(1)).isBetween(13, 16);
-
-    assertThat(intake.accept(run(2, 1, MEGABYTE))).isEqualTo(Outcome.GAP);
-    assertThat(intake.parked(id(0))).hasSizeGreaterThanOrEqualTo(20);
-  }
-
-  @Test
-  void aUnitThatKeepsComingBackToAHubFarBehindIsRefusedOnlyForAWhile() {
-    for (int start : new int[] {10, 20, 30, 40}) {
-      assertThat(intake.accept(run(0, start, SMALL))).isEqualTo(Outcome.GAP);
-    }
-    assertThat(intake.accept(run(0, 50, SMALL))).isNull();
-
-    turn.begin(new Moment(10_000_000_000L, 10_000));
-
-    assertThat(intake.accept(run(0, 50, SMALL))).isEqualTo(Outcome.GAP);
-    assertThat(intake.parked(id(0))).hasSize(5);
-  }
-
-  /** Sends large runs beyond a gap until one is refused, and says how many were kept. */
-  private int flood(int unit) {
-    int kept = 0;
-    while (intake.accept(run(unit, kept + 1, MEGABYTE)) == Outcome.GAP) {
-      kept++;
-    }
-    return kept;
   }
 
   /** One more record of a log that has nothing but copies of it. */

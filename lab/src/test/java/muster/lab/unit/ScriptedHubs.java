@@ -73,7 +73,8 @@ final class ScriptedHubs {
         branches.stream()
             .filter(branch -> branch.holds(log) && branch.records.size() > log.size())
             .map(branch -> Seal.of(branch.head).at(branch.tree(), log.size()))
-            .toList());
+            .toList(),
+        List.of());
   }
 
   static Receipts receipts(Entry entry, List<Integer> signers) {

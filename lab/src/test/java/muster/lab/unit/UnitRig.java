@@ -224,7 +224,9 @@ final class UnitRig {
       reply(
           id,
           nowMillis,
-          script.behind ? new HubMessage.Welcome(List.of(), List.of()) : hubs.welcome(hello.log()));
+          script.behind
+              ? new HubMessage.Welcome(List.of(), List.of(), List.of())
+              : hubs.welcome(hello.log()));
       reply(id, nowMillis, new Message.StandingBody(ScriptedHubs.SOUND));
     } else if (message instanceof Flushing) {
       reply(id, nowMillis, new HubMessage.Pace(script.paceBytesPerSecond));

@@ -316,6 +316,7 @@ public final class HubNode implements Node {
       announcer.stir();
       busyUntilMillis = turn.millis() + SLOW_CHORES_MILLIS;
     }
+    intake.resume();
     signer.synced();
     desk.synced();
     ingestion.synced();

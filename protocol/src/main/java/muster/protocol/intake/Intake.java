@@ -18,6 +18,7 @@ import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
+import muster.protocol.wire.HubMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Checks runs against their units' signed heads, and adds what is new to the replica. */
@@ -25,12 +26,16 @@ public final class Intake {
   /** Past this, records from peers are dropped, and pulled again once the disk has caught up. */
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
+  /** Kept runs are in no hurry, and must not be why units are paused. */
+  private static final double RESUME_PRESSURE = 0.25;
+
   /** The records {@code [from, to)} of some log. */
   public record Span(long from, long to) {}
 
   private final Replica replica;
   private final Ledger ledger;
   private final Parking parking;
+  private final KeptRuns kept;
   private final Turn turn;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private boolean writable = true;
@@ -42,7 +47,8 @@ public final class Intake {
     this.replica = replica;
     this.ledger = ledger;
     this.turn = turn;
-    this.parking = new Parking(replica, turn);
+    this.parking = new Parking(turn);
+    this.kept = new KeptRuns(replica, ledger, turn);
   }
 
   public void setWritable(boolean writable) {
@@ -77,7 +83,7 @@ public final class Intake {
   }
 
   public long keptBytes() {
-    return parking.keptBytes();
+    return kept.bytes();
   }
 
   public Map<Integer, Heard> heard() {
@@ -138,9 +144,10 @@ public final class Intake {
    * Takes a run from its own unit, after {@link #hear} of its head. It has its peaks, so it can be
    * checked and kept even beyond a gap.
    *
-   * @return {@code GAP} if it is kept beyond a gap, and null if there is no room for that
+   * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
    */
   public @Nullable Outcome accept(Run run) {
+    long wastedBefore = wastedMicros;
     Outcome outcome = addUnasked(run);
     if (outcome != Outcome.GAP && outcome != Outcome.MISMATCH) {
       return outcome;
@@ -152,7 +159,14 @@ public final class Intake {
         && isPastLimit(run.unit(), ledger.written(run.unit()).size() + 1)) {
       return Outcome.FORK_REFUSED;
     }
-    return parking.keep(run) ? Outcome.GAP : null;
+    long keptBefore = kept.bytes();
+    if (!kept.keep(run)) {
+      return null;
+    }
+    if (kept.bytes() != keptBefore) {
+      wastedMicros = wastedBefore;
+    }
+    return Outcome.GAP;
   }
 
   /** Notes that a unit has been heard from, and says whether it really signed this head. */
@@ -168,22 +182,46 @@ public final class Intake {
     return true;
   }
 
-  /** Lets go of a run that was kept beyond a gap, now that enough other hubs hold it. */
+  /** Lets go of runs that were kept beyond a gap, once enough other hubs hold the last of them. */
   public void saved(Entry entry) {
-    parking.removeIf(entry.unit(), parked -> parked.run().head().entry().equals(entry));
+    kept.release(entry);
   }
 
-  /** What waits beyond a gap, in order of start. */
+  /** What has been accepted from a unit beyond a gap, in order of start. It may be unsynced. */
+  public List<HubMessage.Kept> kept(long unit) {
+    return kept.of(unit).stream()
+        .map(chain -> new HubMessage.Kept(chain.base().size(), chain.tip()))
+        .toList();
+  }
+
+  /**
+   * The first records that keep a unit's log here from reaching an entry, or null if all of them
+   * are here. A rival branch may part from this hub's anywhere.
+   */
+  public @Nullable Span gapBefore(Entry entry) {
+    Entry start = kept.startOf(entry);
+    long held = ledger.writtenSize(entry.unit());
+    return ledger.hasWritten(start) ? null : new Span(held < start.size() ? held : 0, start.size());
+  }
+
+  /** What waits beyond a gap, in no order. */
   public List<Span> parked(long unit) {
     List<Span> spans = new ArrayList<>();
-    for (Parking.Parked parked : parking.of(unit)) {
-      spans.add(new Span(parked.run().start(), parked.run().end()));
-    }
+    parking.of(unit).forEach(run -> spans.add(new Span(run.start(), run.end())));
+    kept.of(unit).forEach(chain -> spans.add(new Span(chain.base().size(), chain.tip().size())));
     return spans;
+  }
+
+  /** Joins more of what was kept to logs whose gaps have closed. Call it after each sync. */
+  public void resume() {
+    if (pressure() < RESUME_PRESSURE) {
+      kept.nextSlice().forEach(this::unpark);
+    }
   }
 
   public void expire() {
     parking.expire();
+    resume();
   }
 
   private boolean addOrPark(Run run) {
@@ -267,16 +305,10 @@ public final class Intake {
     return Outcome.ADDED;
   }
 
-  /** One pass is enough: runs are in order of start, and each can only lengthen the log. */
   private void unpark(long unit) {
-    // A kept run that does not fit is of a branch that has yet to arrive.
-    parking.removeReached(
-        unit,
-        () -> ledger.writtenSize(unit),
-        parked -> {
-          Outcome outcome = splice(parked.run(), _ -> false);
-          return outcome.holds() || outcome == Outcome.FORK_REFUSED || parked.note() == null;
-        });
+    do {
+      parking.release(unit, () -> ledger.writtenSize(unit), run -> splice(run, _ -> false));
+    } while (kept.joinNext(unit, run -> splice(run, _ -> false)));
   }
 
   private void mend(Run run) {

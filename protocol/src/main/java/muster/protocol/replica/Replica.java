@@ -68,6 +68,15 @@ public interface Replica {
   /** Replaces a note, or removes it if {@code value} is null. A note holds at most 4 MiB. */
   void putNote(String name, @Nullable Bytes value);
 
+  /**
+   * Writes bytes that take no memory once they are durable, up to a little under 4 MiB. They are
+   * never deleted, and only the result leads to them.
+   */
+  Extent putExtent(byte[] content);
+
+  /** The bytes of an extent, or null if they are damaged. It may wait for the disk. */
+  byte @Nullable [] extent(Extent extent);
+
   /** The mark of the last write. When the store has just been opened, that write is durable. */
   long mark();
 

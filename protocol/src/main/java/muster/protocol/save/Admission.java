@@ -1,6 +1,8 @@
 package muster.protocol.save;
 
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import muster.proof.log.Run;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
@@ -29,6 +31,9 @@ public final class Admission {
   /** Long enough to pull what was dropped meanwhile. */
   private static final long LOAD_LASTS_MILLIS = 3_000;
 
+  /** Other hubs usually save a unit's records beyond this hub's gap well within this time. */
+  private static final long GAP_PATIENCE_MILLIS = 1_000;
+
   private final Ledger ledger;
   private final Intake intake;
   private final Bundler bundler;
@@ -39,6 +44,10 @@ public final class Admission {
   private final FlushBudget flushes;
   private final SaveWindow window;
   private final Gathering gathering;
+
+  /** For each unit that has had nothing saved since it met a gap here, when that was. */
+  private final Map<Long, Long> gapAtMillis = new HashMap<>();
+
   private long strainedUntilMillis = Long.MIN_VALUE;
   private long loadedUntilMillis = Long.MIN_VALUE;
   private boolean canSave;
@@ -64,11 +73,28 @@ public final class Admission {
 
   /** Whether the unit's next message should wait. */
   boolean pauses(Session session) {
-    return hasHadItsShare(session) || intake.pressure() > PAUSE_AT_PRESSURE || bundler.isBackedUp();
+    return intake.pressure() > PAUSE_AT_PRESSURE
+        || hasHadItsShare(session)
+        || (bundler.isBackedUp() && !isUnsavable(session));
+  }
+
+  /** Whether the run just taken should go to the other hubs now. If not, they pull it later. */
+  boolean pushes(Session session, boolean wantsReceipts) {
+    boolean useless =
+        wantsReceipts && isBehindGap(session) && session.unsavedBytes() > window.shareBytes();
+    return !isUnsavable(session) || !(useless || bundler.isBackedUp());
+  }
+
+  void metGap(Session session) {
+    gapAtMillis.putIfAbsent(session.unit, turn.millis());
   }
 
   void pace(Session session) {
-    session.send(new HubMessage.Pace(flushes.paceFor(session)));
+    session.send(
+        new HubMessage.Pace(
+            isUnsavable(session)
+                ? FlushBudget.UNLIMITED_BYTES_PER_SECOND
+                : flushes.paceFor(session)));
   }
 
   /** Counts a run that now waits to be saved. */
@@ -81,6 +107,10 @@ public final class Admission {
   }
 
   void tick(Collection<Session> sessions) {
+    for (Session session : sessions) {
+      gapAtMillis.computeIfPresent(
+          session.unit, (_, at) -> session.savedAtMillis() >= at ? null : at);
+    }
     long reachable = peers.all().stream().filter(Peer::reachable).count();
     if (weather.strain().isWidespread()
         || weather.uplinkCongested()
@@ -127,8 +157,18 @@ public final class Admission {
     return turn.millis() < loadedUntilMillis;
   }
 
-  /** In a partition nothing gets saved, and the hub must go on accepting all the same. */
   private boolean hasHadItsShare(Session session) {
-    return canSave && window.isFullFor(session, isLoaded());
+    return !isUnsavable(session) && window.isFullFor(session, isLoaded());
+  }
+
+  /** Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back. */
+  private boolean isUnsavable(Session session) {
+    return !canSave || isBehindGap(session);
+  }
+
+  /** It stays so when this hub's gap closes, as the other hubs may have one too. */
+  private boolean isBehindGap(Session session) {
+    Long sinceMillis = gapAtMillis.get(session.unit);
+    return sinceMillis != null && turn.millis() - sinceMillis > GAP_PATIENCE_MILLIS;
   }
 }

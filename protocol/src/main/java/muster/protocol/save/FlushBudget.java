@@ -15,7 +15,7 @@ final class FlushBudget {
   private static final double CLUSTER_BYTES_PER_SECOND = 6e6;
 
   private static final double MIN_BYTES_PER_SECOND = 1e3;
-  private static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
+  static final long UNLIMITED_BYTES_PER_SECOND = 10_000_000_000L;
   private static final double GROW = 1.15;
   private static final double SHRINK = 0.7;
 

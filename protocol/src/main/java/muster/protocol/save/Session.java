@@ -86,6 +86,10 @@ final class Session {
     }
   }
 
+  long savedAtMillis() {
+    return savedAtMillis;
+  }
+
   long unsavedBytes() {
     return unsavedBytes;
   }

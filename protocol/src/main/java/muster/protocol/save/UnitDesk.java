@@ -218,7 +218,7 @@ public final class UnitDesk {
     if (admission.isCrowded()) {
       session.send(new HubMessage.Crowded());
     }
-    session.send(new HubMessage.Welcome(tips, ahead));
+    session.send(new HubMessage.Welcome(tips, ahead, intake.kept(session.unit)));
   }
 
   private void append(Session session, UnitMessage.Append append) {
@@ -244,9 +244,12 @@ public final class UnitDesk {
     bundler.heartbeat(run.head());
     if (ledger.hasWritten(entry)) {
       acknowledge(session, entry);
+    } else if (intake.kept(session.unit).stream().anyMatch(kept -> kept.tip().equals(entry))) {
+      acknowledge(session, entry);
+      askToFill(session, entry);
     } else if (!wantsReceipts && ledger.roster().lastForcedEpoch() > 0) {
       // A forced change may have left the unit with the only copy of records that were saved.
-      askToFill(session, entry.size());
+      askToFill(session, entry);
     }
     if (wantsReceipts && entry.size() > 0) {
       session.savedSize = Math.min(session.savedSize, entry.size() - 1);
@@ -264,7 +267,7 @@ public final class UnitDesk {
     int branches = ledger.written(session.unit).size();
     Outcome outcome = intake.accept(run.withBefore(before));
     if (outcome == null) {
-      session.refuse(Cause.BUSY, "this hub is too far behind to keep more; use another hub");
+      session.refuse(Cause.BUSY, "this log has too many gaps at this hub; use another hub");
       return;
     }
     switch (outcome) {
@@ -291,21 +294,25 @@ public final class UnitDesk {
       await(session, entry);
       admission.took(session, run);
     }
-    if (outcome != Outcome.HELD) {
+    if (outcome == Outcome.GAP) {
+      admission.metGap(session);
+    }
+    if (outcome != Outcome.HELD && admission.pushes(session, wantsReceipts)) {
       bundler.push(wantsReceipts ? session : null, run.withBefore(null));
-    } else if (wantsReceipts) {
+    } else if (outcome == Outcome.HELD && wantsReceipts) {
       bundler.ask(session, entry);
     }
     if (outcome == Outcome.GAP) {
-      askToFill(session, run.start());
+      askToFill(session, entry);
     }
   }
 
-  private void askToFill(Session session, long to) {
-    if (turn.millis() - session.fillAtMillis > FILL_EVERY_MILLIS) {
+  private void askToFill(Session session, Entry entry) {
+    boolean due = turn.millis() - session.fillAtMillis > FILL_EVERY_MILLIS;
+    Intake.Span gap = due ? intake.gapBefore(entry) : null;
+    if (gap != null) {
       session.fillAtMillis = turn.millis();
-      long held = ledger.writtenSize(session.unit);
-      session.send(new HubMessage.Fill(held < to ? held : 0, to));
+      session.send(new HubMessage.Fill(gap.from(), gap.to()));
     }
   }
 

@@ -141,8 +141,9 @@ final class Session {
     return doubted.size() > before;
   }
 
+  /** A hub asks again while a fill is under way, which must not send it back to its start. */
   void fill(Fill fill) {
-    fillFrom = Math.max(fill.from(), log.keptFrom());
+    fillFrom = Math.max(fill.from(), fillFrom < fillTo ? fillFrom : log.keptFrom());
     fillTo = Math.min(fill.to(), log.queued().size());
   }
 

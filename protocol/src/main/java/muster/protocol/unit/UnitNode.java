@@ -288,9 +288,10 @@ public final class UnitNode {
     Peaks queued = log.queued();
     Peaks tip = tipAhead(welcome.ahead(), queued);
     Peaks held = tip != null ? queued : longestPrefix(welcome.tips());
-    if (held != null) {
-      session.begin(held, now);
-      accepted = Math.max(accepted, held.size());
+    accepted = Math.max(accepted, held == null ? 0 : held.size());
+    Peaks resumed = withKept(held, welcome.kept());
+    if (resumed != null) {
+      session.begin(resumed, now);
     }
     session.startBacklog(now);
     if (tip != null) {
@@ -318,6 +319,20 @@ public final class UnitNode {
         Peaks own = log.peaksAt(tip.size());
         longest = own != null && own.root().equals(tip.root()) ? own : longest;
       }
+    }
+    return longest;
+  }
+
+  /** The same, with what the hub keeps beyond a gap if that leaves no unsaved record out. */
+  private @Nullable Peaks withKept(@Nullable Peaks held, List<HubMessage.Kept> kept) {
+    Peaks longest = held;
+    for (HubMessage.Kept each : kept.subList(0, Math.min(kept.size(), Roster.MAX_BRANCHES))) {
+      long size = longest == null ? log.saved() : longest.size();
+      Peaks own =
+          each.from() <= size && each.tip().size() > size
+              ? longestPrefix(List.of(each.tip()))
+              : null;
+      longest = own == null ? longest : own;
     }
     return longest;
   }

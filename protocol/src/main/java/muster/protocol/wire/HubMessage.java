@@ -29,11 +29,24 @@ public sealed interface HubMessage extends Message {
    * @param tips each branch of the unit's log on this hub
    * @param ahead for each branch that goes on from the unit's log, a seal at the unit's size. Its
    *     tail takes a restored unit's peaks up to the head.
+   * @param kept what the hub has accepted beyond a gap, in order of start, and need not be sent
+   *     again
    */
-  record Welcome(List<Entry> tips, List<Seal> ahead) implements HubMessage {
+  record Welcome(List<Entry> tips, List<Seal> ahead, List<Kept> kept) implements HubMessage {
     @Override
     public void write(Encoder out) {
-      out.list(tips, Entry::write).list(ahead, Seal::write);
+      out.list(tips, Entry::write).list(ahead, Seal::write).list(kept, Kept::write);
+    }
+  }
+
+  /** A log's records from a position up to an entry. */
+  record Kept(long from, Entry tip) {
+    static Kept read(Decoder in) {
+      return new Kept(in.varint(), Entry.read(in));
+    }
+
+    void write(Encoder out) {
+      tip.write(out.varint(from));
     }
   }
 

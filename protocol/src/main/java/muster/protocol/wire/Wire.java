@@ -139,7 +139,11 @@ public final class Wire {
       case 2 -> new Hello(Entry.read(in), Entry.read(in));
       case 3 -> Append.read(in);
       case 4 -> new RosterUpdate(Run.read(in));
-      case 5 -> new Welcome(in.list(MAX_ITEMS, Entry::read), in.list(MAX_ITEMS, Seal::read));
+      case 5 ->
+          new Welcome(
+              in.list(MAX_ITEMS, Entry::read),
+              in.list(MAX_ITEMS, Seal::read),
+              in.list(MAX_ITEMS, HubMessage.Kept::read));
       case 6 -> new Accepted(Entry.read(in));
       case 7 -> Receipts.read(in);
       case 8 -> new Fill(in.varint(), in.varint());

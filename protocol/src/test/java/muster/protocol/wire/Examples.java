@@ -76,7 +76,8 @@ final class Examples {
         new LineMessage.Switched(),
         new LineMessage.Hold(true),
         new HubMessage.RosterUpdate(RUN.withBefore(null)),
-        new HubMessage.Welcome(List.of(ENTRY), List.of(SEAL)),
+        new HubMessage.Welcome(
+            List.of(ENTRY), List.of(SEAL), List.of(new HubMessage.Kept(1, ENTRY))),
         new HubMessage.Accepted(ENTRY),
         new HubMessage.Receipts(300, 1, 4, PATH, List.of(RECEIPT, RECEIPT, other)),
         new HubMessage.Fill(3, Long.MAX_VALUE),
