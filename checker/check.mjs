@@ -6,19 +6,20 @@ import { Roster } from './roster.mjs';
 import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs';
 
 /**
- * Judges the bytes of a proof file, given the cluster id and perhaps the challenge sent to the hub.
+ * Judges the bytes of a proof file, given the cluster id, and perhaps the challenge sent to the hub
+ * and a pinned entry of the roster.
  * Returns `{valid: false, reason}`, or `{valid: true}` with what the proof shows.
  */
-export function check(data, cluster, challenge = null) {
+export function check(data, cluster, challenge = null, pin = null) {
   try {
-    return judge(parse(data, proofFile), cluster, challenge);
+    return judge(parse(data, proofFile), cluster, challenge, pin);
   } catch (error) {
     if (error instanceof Invalid) return { valid: false, reason: error.message };
     throw error;
   }
 }
 
-function judge({ proof, reads }, cluster, challenge) {
+function judge({ proof, reads }, cluster, challenge, pin) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
   demand(ascends(proof.entries, entryOrder), 'the entries are out of order');
   const logs = logsOf(proof.entries);
@@ -29,10 +30,18 @@ function judge({ proof, reads }, cluster, challenge) {
   const shown = { root: stateRoot(proof.entries), ...currency(context, calls, challenge) };
   const hub = checkAttestations(context, reads, shown, challenge);
   const labels = reads.map(({ label }) => label);
+  const status = ['provisional', 'historical', 'complete'].find((label) => labels.includes(label));
+  const retired = context.signers.some((branch) => branch.hasRetired(hub.key));
+  if (pin) checkPin(context, pin, status, retired);
+  const called = new Set(calls.map(({ unit }) => unit));
+  const lacked = [...context.roster.units].filter(([id, { cutOff }]) => cutOff && called.has(id));
   return {
     valid: true,
-    status: ['provisional', 'historical', 'complete'].find((label) => labels.includes(label)),
+    status,
     hub: hub.name,
+    signer_retired: retired,
+    roster_pinned: pin !== null,
+    lacked_cut_offs: lacked.map(([, { name }]) => name),
     root: hex(shown.root),
     current: shown.current,
     as_of_ms: shown.asOf === null ? null : Number(shown.asOf),
@@ -62,7 +71,7 @@ function checkRoster({ cluster, entries, branches }, logs) {
     const matches = (end) => end.size === BigInt(records.length) && end.root.equals(root);
     demand(matches(tip) || matches(tip.head), "a roster's records do not hash to its entry");
     const roster = new Roster(records.slice(0, Number(tip.size)));
-    return { tip, roster, hubs: new Roster(records).hubs };
+    return { tip, roster, carried: new Roster(records) };
   });
   const abandons = ({ roster }, { tip }) => roster.abandoned.some((x) => entryOrder(x, tip) === 0);
   const chosen = folded.find((one) => folded.every((other) => other === one || abandons(one, other)));
@@ -70,8 +79,8 @@ function checkRoster({ cluster, entries, branches }, logs) {
     units.size + 1 === logs.size && [...units.keys()].every((id) => logs.has(id));
   const taken = (chosen ? [chosen] : folded).find(hasTheUnits);
   demand(taken, "the frontier's units are not those of the roster");
-  const signers = (chosen ? [chosen] : folded).map(({ hubs }) => hubs);
-  return { roster: taken.roster, hubs: taken.hubs, signers, forked: !chosen };
+  const signers = (chosen ? [chosen] : folded).map(({ carried }) => carried);
+  return { roster: taken.roster, hubs: taken.carried.hubs, folded, signers, forked: !chosen };
 }
 
 function checkHeads({ cluster, entries, logs, roster }) {
@@ -175,7 +184,7 @@ function checkAttestations({ cluster, hash, roster, signers }, reads, shown, cha
   const id = reads[0].hub;
   const signedAll = ({ key }) =>
     reads.every((read) => read.hub === id && signedAs('attestation', cluster, key, read));
-  const hub = signers.flatMap((hubs) => hubs[id] ?? []).find(signedAll);
+  const hub = signers.flatMap(({ hubs }) => hubs[id] ?? []).find(signedAll);
   demand(hub, 'the attestations are not signed by one enrolled hub');
   for (const { proofHash, stateRoot: root, label, ageMillis, query, answer, answerHash } of reads) {
     demand(proofHash.equals(hash) && root.equals(shown.root), 'an attestation is of another proof');
@@ -188,4 +197,10 @@ function checkAttestations({ cluster, hash, roster, signers }, reads, shown, cha
     demand(!challenge || shown.afterChallenge, 'it is labeled complete, but not after the challenge');
   }
   return hub;
+}
+
+function checkPin({ folded }, pin, status, retired) {
+  const hasIt = ({ roster, carried }) => (status === 'complete' ? roster : carried).hasPrefix(pin);
+  demand(folded.some(hasIt), 'it lacks the pinned roster');
+  demand(!retired, 'it is signed by a retired hub');
 }

@@ -5,6 +5,9 @@ import { createHash } from 'node:crypto';
 /** The file breaks a rule of the format. */
 export class Invalid extends Error {}
 
+/** The one complaint that more input could mend. */
+export const ENDS_EARLY = 'the data ends early';
+
 export function demand(condition, complaint) {
   if (!condition) throw new Invalid(complaint);
 }
@@ -44,7 +47,7 @@ export class Reader {
   }
 
   raw(length) {
-    demand(length <= this.#data.length - this.#at, 'the data ends early');
+    demand(length <= this.#data.length - this.#at, ENDS_EARLY);
     return this.#data.subarray(this.#at, (this.#at += length));
   }
 

@@ -149,11 +149,17 @@ function read(r) {
   return { ...attestation, answer: r.bytes() };
 }
 
-export function proofFile(r) {
+/** A proof file, with its proof still as bytes. */
+export function envelope(r) {
   demand(r.raw(8).toString('latin1') === 'MUSTERPF', 'this is not a proof file');
   r.version();
   const proofBytes = r.bytes(64 * MIB);
   const reads = r.list(65536, read);
   demand(reads.length > 0, 'there is no attestation');
+  return { proofBytes, reads };
+}
+
+export function proofFile(r) {
+  const { proofBytes, reads } = envelope(r);
   return { proof: { ...parse(proofBytes, proof), hash: sha256(proofBytes) }, reads };
 }

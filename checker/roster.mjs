@@ -59,6 +59,11 @@ export class Roster {
     return logRoot(this.leaves.slice(0, Number(size))).equals(root);
   }
 
+  hasRetired(hubKey) {
+    const id = this.hubs.findIndex((each) => each.key.equals(hubKey));
+    return id >= 0 && !this.epoch.inService.includes(id);
+  }
+
   #apply({ kind, blob }) {
     demand(kind === 'roster', 'a record of log 0 is not of the kind roster');
     const [method, fields] = parse(blob, (r) => {

@@ -1,29 +1,21 @@
 #!/usr/bin/env node
 // The command line. The exit codes are those of `muster verify`.
-import { readFileSync, statSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import { check } from './check.mjs';
-import { MAX_FILE_BYTES } from './parse.mjs';
+import { Invalid } from './codec.mjs';
+import { hashFromHex, readProofFile, readTrust } from './input.mjs';
 
-const USAGE = 'Usage: node verify.mjs FILE --trust trust.json [--challenge HEX] [--json]';
+const USAGE = 'Usage: node verify.mjs FILE --trust trust.json|CLUSTER_ID [--challenge HEX] [--json]';
 
-function hashFromHex(text, what) {
-  if (!/^[0-9a-f]{64}$/i.test(text)) throw new Error(`${what} is not 64 hexadecimal digits.`);
-  return Buffer.from(text, 'hex');
-}
-
-function readInput() {
+function readOptions() {
   const [text, flag] = [{ type: 'string' }, { type: 'boolean' }];
   const options = { trust: text, challenge: text, json: flag, help: flag };
   const { values, positionals } = parseArgs({ options, allowPositionals: true });
   if (values.help) return null;
   if (positionals.length !== 1 || !values.trust) throw new Error('Name one file, and --trust.');
-  const trust = JSON.parse(readFileSync(values.trust, 'utf8'));
-  if (trust?.version !== 1) throw new Error(`${values.trust} is not a trust file of version 1.`);
-  if (statSync(positionals[0]).size > MAX_FILE_BYTES) throw new Error('The file is over 1 GiB.');
   return {
-    data: readFileSync(positionals[0]),
-    cluster: hashFromHex(trust.cluster, 'The cluster id'),
+    ...readTrust(values.trust),
+    file: positionals[0],
     challenge: values.challenge === undefined ? null : hashFromHex(values.challenge, 'The challenge'),
     json: values.json,
   };
@@ -34,32 +26,43 @@ function describe(verdict) {
   const asOf = new Date(verdict.as_of_ms).toJSON();
   return [
     `Valid, and labeled ${verdict.status} by hub ${JSON.stringify(verdict.hub)}.`,
+    verdict.signer_retired && 'That hub IS RETIRED, and its key can sign any answer.',
+    !verdict.roster_pinned && 'No roster is pinned: if the hubs have changed since, retired keys could have made this proof.',
     `State root: ${verdict.root}`,
     verdict.current ? `Current as of ${asOf}, by the witnesses' clocks.` : 'Not shown to be current.',
     verdict.after_challenge && 'Current as of your challenge, by no clock.',
     verdict.unaccounted.length > 0 && `Logs unaccounted for: ${verdict.unaccounted.length}.`,
+    verdict.lacked_cut_offs.length > 0 && `Revoked units whose cut-off is not shown: ${verdict.lacked_cut_offs.length}.`,
     verdict.roster_forked && 'The roster is forked.',
     verdict.forced && 'A change of hubs was forced, so older records may have been lost.',
-    'Not checked: that the hub holds the records, and that an answer follows from them.',
+    'Not checked: that the hub holds the records, that an answer follows from them, and any decision.',
   ].filter(Boolean).join('\n');
 }
 
-function main() {
-  let input;
+function judge({ file, cluster, challenge, pin }) {
   try {
-    input = readInput();
+    return check(readProofFile(file), cluster, challenge, pin);
   } catch (error) {
-    console.error(`error: ${error.message}\n${USAGE}`);
-    return 2;
+    if (error instanceof Invalid) return { valid: false, reason: error.message };
+    throw error;
   }
-  if (!input) {
+}
+
+function main() {
+  const options = readOptions();
+  if (!options) {
     console.log(USAGE);
     return 0;
   }
-  const verdict = check(input.data, input.cluster, input.challenge);
-  console.log(input.json ? JSON.stringify(verdict) : describe(verdict));
+  const verdict = judge(options);
+  console.log(options.json ? JSON.stringify(verdict) : describe(verdict));
   if (!verdict.valid) return 1;
   return verdict.status === 'provisional' ? 3 : 0;
 }
 
-process.exitCode = main();
+try {
+  process.exitCode = main();
+} catch (error) {
+  console.error(`error: ${error.message}\n${USAGE}`);
+  process.exitCode = 2;
+}

@@ -46,17 +46,31 @@ async function assertBothSay(expected, data, trust) {
   assert.equal(our.valid, their.valid);
   if (!our.valid) return assert.match(our.reason, expected);
   assert.equal(our.status, expected);
-  for (const field of ['status', 'root', 'forced']) assert.equal(our[field], their[field], field);
+  for (const field of ['status', 'root', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
   assert.equal(our.as_of_ms, their.as_of ? Date.parse(their.as_of) : null);
 }
 
 test('made-up proofs', IN_PARALLEL, async (t) => {
-  const trust = save(JSON.stringify({ version: 1, cluster: hex(GENESIS.leaf) }));
+  const cluster = hex(GENESIS.leaf);
   await Promise.all(CASES.map(([name, expected, alter]) => t.test(name, () => {
     const proof = goodProof();
     alter(proof);
-    return assertBothSay(expected, forge(proof), trust);
+    const roster = proof.pin && { size: Number(proof.pin.size), root: hex(proof.pin.root) };
+    return assertBothSay(expected, forge(proof), roster ? save(JSON.stringify({ version: 1, cluster, roster })) : cluster);
   })));
+});
+
+test('endless files are refused by their start', IN_PARALLEL, async () => {
+  const good = save(forge(goodProof()));
+  for (const checker of [[process.execPath, VERIFY], [MUSTER, 'verify']]) {
+    const script = 'cat "$0" /dev/zero | "$@" /dev/stdin';
+    for (const [start, reason] of [['/dev/null', /not a .*proof file/], [good, /left over|extra bytes/]]) {
+      const { code, out, errors } = await run('sh', '-c', script, start, ...checker, '--trust', hex(GENESIS.leaf));
+      assert.equal(code, 1, errors);
+      assert.match(out, reason);
+    }
+    assert.equal((await run(...checker, good, '--trust', '/dev/zero')).code, 2);
+  }
 });
 
 async function proofsOfRealHubs(cluster) {

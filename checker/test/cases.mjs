@@ -38,6 +38,10 @@ const cut = (size) => (p) => (p.logs[2].cuts = [size]);
 const cutBranchAt = (size) => (p) => (p.logs[0].cuts = [size]);
 const ADD_HUB = changeHubs({ add: ['h4'], crashes: 2 });
 
+const RETIRE_H3 = changeHubs({ add: ['h4'], retire: [3] });
+const pinned = (...changes) => (p) => (p.pin = entryOf('authority', leavesOf([...ROSTER, ...changes])));
+const signedByRetired = both(grow(RETIRE_H3), settle(1), read({ hub: 3 }));
+
 export const CHALLENGE = sha256('challenge');
 
 /** h0 takes the challenge, its next inventory is its witness, and the others echo the first. */
@@ -95,6 +99,16 @@ export const CASES = [
   ['a resolved fork, signed by a hub of the abandoned branch', /one enrolled hub/, both(grow(setMaxAge(8), resolveFork([...ROSTER, ADD_HUB])), cutBranchAt(5), fork(ADD_HUB), read({ hub: 4, label: 1 }))],
   ['a signer that was enrolled since', 'historical', both(rosterAhead(ADD_HUB), read({ hub: 4, label: 2 }))],
   ['a witness that was enrolled since is ignored', 'complete', both(rosterAhead(ADD_HUB), (p) => p.witnesses.push({ ...p.witnesses[0], hub: 4, signer: 'h0' }))],
+
+  ['the pinned roster', 'complete', pinned()],
+  ['a roster past the pinned one', 'complete', both(grow(setMaxAge(9000)), pinned())],
+  ['a roster from before the pinned one', /pinned/, pinned(RETIRE_H3)],
+  ['a roster on another branch than the pinned one', /pinned/, both(grow(setMaxAge(9000)), pinned(RETIRE_H3))],
+  ['a pinned roster that a complete proof only carries', /pinned/, both(rosterAhead(ADD_HUB), pinned(ADD_HUB))],
+  ['a pinned roster that a historical proof carries', 'historical', both(rosterAhead(ADD_HUB), pinned(ADD_HUB), read({ label: 2 }))],
+  ['a pin on an abandoned branch', 'complete', both(grow(setMaxAge(8), resolveFork([...ROSTER, ADD_HUB])), cutBranchAt(5), fork(ADD_HUB), pinned(ADD_HUB))],
+  ['a retired signer', 'complete', signedByRetired],
+  ['a retired signer, with a pin', /retired/, both(signedByRetired, pinned(RETIRE_H3))],
 
   ['an anchor', 'complete', anchored],
   ['an anchor with other parts', /nonce/, both(anchored, (p) => p.anchor.parts.reverse())],

@@ -39,6 +39,9 @@ final class RosterRevoke extends SigningCommand {
       description = "If the log has forked: the start of the root of the branch to keep.")
   private String root = "";
 
+  @Option(names = "--unsaved", description = "Sign a cut-off that few hubs are shown to hold.")
+  private boolean unsaved;
+
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     UnitInfo unit = own.unitNamed(name);
@@ -62,8 +65,25 @@ final class RosterRevoke extends SigningCommand {
               .formatted(name));
     }
     Entry cutOff = cutOff(records, unit, keep);
-    List<String> preview = new RevocationPreview(records, unit, cutOff).lines();
-    return new Draft(own, List.of(new RosterChange.Revoke(cutOff)), preview);
+    List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());
+    if (keep > 0) {
+      notes.addAll(warnUnlessSaved(CutOffCopies.of(cutOff, sources, own)));
+    }
+    return new Draft(own, List.of(new RosterChange.Revoke(cutOff)), notes);
+  }
+
+  private List<String> warnUnlessSaved(CutOffCopies copies) {
+    if (copies.areTooFew() && !unsaved) {
+      throw CommandFailure.failed(
+          copies.text() + " Nothing was signed.",
+          "Use a hub that is complete, or a listing made with --fresh, or give a smaller --keep."
+              + " --unsaved signs it anyway.");
+    }
+    return copies.showItSaved()
+        ? List.of()
+        : List.of(
+            copies.text()
+                + " Should the hubs lack it, `decide` refuses this unit's values until you revoke it again.");
   }
 
   private Entry cutOff(UnitListing records, UnitInfo unit, long size) throws IOException {

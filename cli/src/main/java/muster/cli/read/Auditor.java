@@ -16,6 +16,7 @@ import muster.proof.check.Audit;
 import muster.proof.check.AuditSource;
 import muster.proof.check.Checker;
 import muster.proof.check.RecordProof;
+import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -40,22 +41,15 @@ final class Auditor {
     this.output = output;
   }
 
-  static Verdict.Valid passed(Verdict verdict) {
-    return switch (verdict) {
-      case Verdict.Valid valid -> valid;
-      case Verdict.Invalid(String reason) -> throw new MalformedException(reason);
-    };
-  }
-
   /** The verdict on a new proof that follows a nonce; null if the hub signs nothing just now. */
-  Verdict.@Nullable Valid challenge(Checker checker) throws IOException {
+  Verdict.@Nullable Valid challenge(Checker checker, Trust trust) throws IOException {
     Hash nonce = Hash.random(random);
     Reading reading = hub.prove(ReadOptions.RECENT.withFresh(CHALLENGE_WAIT).withChallenge(nonce));
     if (reading.evidence() == null) {
       return null;
     }
     try {
-      return passed(checker.check(Evidence.toFile(List.of(reading.evidence())), nonce));
+      return trust.require(checker.check(Evidence.toFile(List.of(reading.evidence())), nonce));
     } catch (MalformedException e) {
       throw new MalformedException("the hub's reply to a challenge fails: " + e.getMessage());
     }
@@ -63,15 +57,19 @@ final class Auditor {
 
   Verdict.Valid spot(Verdict.Valid checked) throws IOException {
     try (AuditedHub source = hub.auditSource()) {
-      return passed(Audit.spot(checked, new Watched(source), Audit.DEFAULT_SAMPLES, random));
+      return Audit.spot(checked, new Watched(source), Audit.DEFAULT_SAMPLES, random).orThrow();
     }
   }
 
-  Verdict.Valid full(Verdict.Valid checked, ProofFile file, @Nullable Frontier audited)
+  Verdict.Valid full(
+      Verdict.Valid checked,
+      ProofFile file,
+      @Nullable Frontier audited,
+      List<Audit.Enclosed> enclosed)
       throws IOException {
     Frontier skipped = Objects.requireNonNullElse(audited, Frontier.of(List.of()));
     try (AuditedHub source = hub.auditSource()) {
-      return passed(Audit.since(checked, file, new Watched(source), skipped));
+      return Audit.since(checked, file, new Watched(source), skipped, enclosed).orThrow();
     }
   }
 

@@ -11,21 +11,16 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.write.Courier;
+import muster.cli.write.CourierLog;
 import muster.cli.write.Delivery;
 import muster.cli.write.Sent;
-import muster.cli.write.Spool;
-import muster.client.NodeFolder;
-import muster.client.decision.Decider;
 import muster.client.decision.Decision;
-import muster.client.decision.DecisionRecord;
-import muster.client.decision.Item;
-import muster.client.decision.Requirement;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
-import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiJson;
-import muster.proof.codec.MalformedException;
-import muster.proof.log.FieldRecord;
-import muster.proof.merge.Keys;
+import muster.client.read.HubClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,8 +35,8 @@ public final class DecideCommand implements Callable<Integer> {
   @Parameters(paramLabel = "UNITDIR", description = "The dispatcher's folder.")
   private Path unit;
 
-  @Option(names = "--hub", required = true, paramLabel = "HUB", description = Hubs.DESCRIPTION)
-  private Path hub;
+  @Option(names = "--hub", paramLabel = "HUB", description = Hubs.DESCRIPTION)
+  private @Nullable Path hub;
 
   @Option(names = "--ref", required = true, paramLabel = "REF", description = "Such as TRUCK-17.")
   private String ref;
@@ -49,11 +44,19 @@ public final class DecideCommand implements Callable<Integer> {
   @Option(
       names = "--require",
       paramLabel = "KIND:KEY:FIELD=VALUE",
-      description = "Such as road:R12:state=open, or supply:d3/water:>=100. May be repeated.")
+      description =
+          "Such as road:R12:state=open, road:R12:@age<=6h or supply:d3/water:>=100. May be repeated.")
   private List<String> requirements = new ArrayList<>();
 
   @Option(names = "--read", paramLabel = "KIND:KEY", description = "Put this value on record too.")
   private List<String> reads = new ArrayList<>();
+
+  @Option(
+      names = "--take",
+      paramLabel = "KIND:KEY=N",
+      description =
+          "Require this much stock, and on a go or an override subtract it. May be repeated.")
+  private List<String> takes = new ArrayList<>();
 
   @Option(
       names = "--override",
@@ -75,66 +78,48 @@ public final class DecideCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Terms terms = terms();
     CurrencyOptions.checkedWait(fresh);
-    NodeFolder folder = NodeFolder.open(unit);
-    try (Courier courier = delivery.courier(unit, output);
-        Spool spool = new Spool(unit)) {
-      Decider.Outcome outcome = decide(terms, folder);
-      spool.add(record(outcome, folder));
-      Span span = courier.append(spool);
+    try (Courier courier = delivery.courier(unit, output)) {
+      Dispatcher.Recorded recorded =
+          new Dispatcher(unit, new CourierLog(courier)).decide(terms, this::openHub, fresh);
       // The verdict is shown once it is on this unit's disk: a truck need not wait for receipts.
       if (!output.json()) {
-        DecisionText.lines(outcome, Instant.now()).forEach(output::line);
+        DecisionText.lines(recorded.ruling(), Instant.now()).forEach(output::line);
         output.out().flush();
       }
-      return finish(outcome, delivery.await(courier, span.from(), span.to()));
+      return finish(recorded.ruling(), delivery.await(courier, recorded.from(), recorded.to()));
+    } catch (IdInUseException e) {
+      throw CommandFailure.badInput(
+          String.valueOf(e.getMessage()),
+          "Nothing was recorded. Another truck needs another --ref.");
     }
   }
 
   private Terms terms() {
-    if (ref.isBlank() || (override != null && override.isBlank())) {
-      throw CommandFailure.badInput(
-          "--ref and --override cannot be blank.", "Name the decision, and give a real reason.");
+    if (hub == null && override == null) {
+      throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");
     }
     try {
-      return new Terms(
-          Keys.one(Decision.KIND, ref).text(),
-          requirements.stream().map(Requirement::parse).toList(),
-          reads.stream().map(Item::parse).toList(),
-          override);
+      return Terms.parse(ref, requirements, reads, takes, override);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");
     }
   }
 
-  /** A dispatcher must be able to put an override on record when no hub answers. */
-  private Decider.Outcome decide(Terms terms, NodeFolder folder) throws IOException {
-    try {
-      return Hubs.use(hub, client -> new Decider(folder.cluster()).decide(terms, client, fresh));
-    } catch (IOException e) {
-      return Decider.unread(terms, String.valueOf(e.getMessage()));
+  private HubClient openHub() throws IOException {
+    if (hub == null) {
+      throw new IOException("No hub was asked.");
     }
+    return Hubs.use(hub, client -> client);
   }
 
-  private static FieldRecord record(Decider.Outcome outcome, NodeFolder folder) throws IOException {
-    try {
-      return DecisionRecord.of(outcome, folder.cluster(), folder.key(), System.currentTimeMillis());
-    } catch (MalformedException e) {
-      throw CommandFailure.failed(
-          "No decision was made: with its proof and answers it is over a record's 1 MiB.",
-          "Read fewer or smaller values.");
-    }
-  }
-
-  private int finish(Decider.Outcome outcome, Sent sent) throws IOException {
+  private int finish(Ruling ruling, Sent sent) throws IOException {
     if (output.json()) {
-      var json = DecisionText.json(outcome);
-      json.put("unit", sent.status().unit()).put("seq", sent.from()).put("state", sent.state());
-      output.out().println(ApiJson.MAPPER.writeValueAsString(json));
+      output.out().println(ApiJson.MAPPER.writeValueAsString(DecisionText.json(ruling, sent)));
     } else {
       output.line("Recorded by " + sent.summary());
     }
     int saving = sent.warnUnlessSaved(output);
-    return switch (outcome.decision().verdict()) {
+    return switch (ruling.decision().verdict()) {
       case Decision.GO -> saving;
       case Decision.OVERRIDE -> saving == Exit.FAILED ? saving : Exit.OVERRIDDEN;
       default -> Exit.FAILED;

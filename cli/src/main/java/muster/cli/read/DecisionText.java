@@ -4,23 +4,41 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import muster.client.decision.Decider;
+import muster.cli.write.Sent;
 import muster.client.decision.Decision;
+import muster.client.decision.Ruling;
 import muster.client.read.ApiJson;
 import muster.client.read.Words;
 
-/** A decision as {@code decide} and {@code verify} show it. */
-final class DecisionText {
+/** A decision as {@code decide}, {@code verify} and a unit's API show it. */
+public final class DecisionText {
+  private static final int MAX_OVERRULED_LINES = 20;
+
+  private static final String DECLARED_LOSS =
+      "The authority forced a change of hubs, so records saved before it may be missing.";
+
   private DecisionText() {}
 
-  static ObjectNode json(Decider.Outcome outcome) {
-    ObjectNode json = ApiJson.MAPPER.valueToTree(outcome.decision());
-    json.putArray("results").addAll(outcome.results());
-    return json;
+  /** With how far its record has got. */
+  public static ObjectNode json(Ruling ruling, Sent sent) {
+    return json(ruling)
+        .put("unit", sent.status().unit())
+        .put("seq", sent.from())
+        .put("state", sent.state());
   }
 
-  static List<String> lines(Decider.Outcome outcome, Instant now) {
-    Decision decision = outcome.decision();
+  static ObjectNode json(Ruling ruling) {
+    ObjectNode json = ApiJson.MAPPER.valueToTree(ruling.decision());
+    if (json.remove("unheard") instanceof ObjectNode unheard) {
+      json.setAll(unheard);
+    }
+    json.putArray("results").addAll(ruling.results());
+    json.putArray("overruled").addAll(ruling.overruled());
+    return ruling.followsDeclaredLoss() ? json.put("declared_loss", DECLARED_LOSS) : json;
+  }
+
+  static List<String> lines(Ruling ruling, Instant now) {
+    Decision decision = ruling.decision();
     List<String> lines = new ArrayList<>();
     lines.add(
         switch (decision.verdict()) {
@@ -30,14 +48,33 @@ final class DecisionText {
           default -> "NO-GO: " + decision.ref();
         });
     ResultText text = new ResultText(now);
-    outcome.results().forEach(result -> lines.addAll(text.lines(result)));
+    ruling.results().forEach(result -> lines.addAll(text.lines(result)));
+    ruling.overruled().stream()
+        .limit(MAX_OVERRULED_LINES)
+        .forEach(
+            report -> lines.add("Overruled by another unit: " + text.lines(report).getFirst()));
+    if (ruling.overruled().size() > MAX_OVERRULED_LINES) {
+      lines.add("More reports were overruled; --json lists them all.");
+    }
     if (decision.ageMillis() != null) {
       lines.add(
           "copy complete at %s, checked %s before deciding"
               .formatted(decision.hub(), Words.duration(decision.ageMillis())));
     }
+    Decision.Unheard unheard = decision.unheard();
+    if (unheard != null) {
+      lines.addAll(
+          ReadingText.unheard(unheard.silent(), unheard.silentCount(), unheard.unoffered()));
+    }
+    if (ruling.followsDeclaredLoss()) {
+      lines.add(DECLARED_LOSS);
+    }
     String lead = decision.override() == null ? "Not met: " : "Overridden: ";
     decision.unmet().forEach(unmet -> lines.add(lead + unmet.what() + ": " + unmet.why()));
+    if (decision.tookStock()) {
+      lines.add("Taken: " + String.join(", ", decision.take()));
+      lines.add("Another unit that decides before this is saved can take the same stock.");
+    }
     return lines;
   }
 }

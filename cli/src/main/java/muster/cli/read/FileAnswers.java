@@ -12,7 +12,6 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
-import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -56,18 +55,13 @@ final class FileAnswers {
     return questions.stream().map(question -> describe(question, names)).toList();
   }
 
-  /** The records that {@code decide} made, going by their kind and their having a blob. */
-  List<Report> decisions() {
-    List<Report> found = new ArrayList<>();
-    for (Result result : results) {
-      if (result instanceof Result.Log log) {
-        found.addAll(log.reports());
-      } else if (result instanceof Report report) {
-        found.add(report);
-      }
-    }
-    found.removeIf(r -> !r.series().kind().equals(Decision.KIND) || r.content().blobLength() == 0);
-    return found;
+  /** Whether it asks about the kind {@code decision}. */
+  boolean asksForDecisions() {
+    return questions.stream()
+        .anyMatch(question ->
+            (question instanceof Query.Values values && values.keys().kind().equals(Decision.KIND))
+                || (question instanceof Query.History history
+                    && history.keys().kind().equals(Decision.KIND)));
   }
 
   private static String describe(Query query, Names names) {

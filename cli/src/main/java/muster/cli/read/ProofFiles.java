@@ -1,6 +1,7 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,9 @@ public final class ProofFiles {
     }
     MalformedException.require(
         Files.size(file) <= ProofFile.MAX_BYTES, "a proof file may be at most 1 GiB");
-    return ProofFile.fromBytes(Files.readAllBytes(file));
+    try (InputStream in = Files.newInputStream(file)) {
+      return ProofFile.read(in);
+    }
   }
 
   public static Frontier frontierOf(Path file) throws IOException {

@@ -29,16 +29,21 @@ final class ReadingText {
           default -> "PROVISIONAL: the copy at " + reading.hub() + " may lack saved records";
         });
     lines.addAll(warnings(reading));
-    if (!reading.silent().isEmpty()) {
+    List<String> unoffered = reading.unoffered().stream().map(Reading.Range::text).toList();
+    lines.addAll(unheard(reading.silent(), reading.silent().size(), unoffered));
+    return lines;
+  }
+
+  /** News that may not have reached any hub. {@code silent} may be only the first names. */
+  static List<String> unheard(List<String> silent, int silentCount, List<String> unoffered) {
+    List<String> lines = new ArrayList<>();
+    if (silentCount > 0) {
       lines.add(
           "%s silent, and may have news: %s"
-              .formatted(
-                  Words.count(reading.silent().size(), "unit"), Words.some(reading.silent())));
+              .formatted(Words.count(silentCount, "unit"), Words.some(silent, silentCount)));
     }
-    if (!reading.unoffered().isEmpty()) {
-      lines.add(
-          "Signed by a unit, but at no hub yet: "
-              + Words.some(reading.unoffered().stream().map(Reading.Range::text).toList()));
+    if (!unoffered.isEmpty()) {
+      lines.add("Signed by a unit, but at no hub yet: " + Words.some(unoffered));
     }
     return lines;
   }

@@ -8,13 +8,16 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
+import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.TrustFile;
 import muster.client.read.ApiJson;
 import muster.client.read.Words;
 import muster.proof.check.Checker;
+import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
@@ -32,8 +35,18 @@ public final class VerifyCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "What `prove -o` or `query -o` wrote.")
   private Path path;
 
-  @Option(names = "--trust", required = true, paramLabel = "FILE", description = "trust.json.")
-  private Path trust;
+  @Option(
+      names = "--trust",
+      required = true,
+      paramLabel = "TRUST",
+      description = "A trust.json, or the cluster id itself.")
+  private String trusted;
+
+  @Option(
+      names = "--pin",
+      description =
+          "If all holds, write this roster into trust.json, which then refuses older ones.")
+  private boolean pin;
 
   @Option(
       names = "--max-age",
@@ -66,10 +79,11 @@ public final class VerifyCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "--full needs --audit, and --since needs --full.", "Add --audit HUB --full.");
     }
-    Checker checker = new Checker(TrustFile.read(trust), Stream::parallel);
-    VerifyReport report = new VerifyReport(Instant.now());
+    Trust trust = trust();
+    Instant now = Instant.now();
+    VerifyReport report = new VerifyReport(now);
     try {
-      int exitCode = verify(checker, report);
+      int exitCode = verify(trust, report, now);
       print(report, true);
       return exitCode;
     } catch (MalformedException e) {
@@ -79,33 +93,63 @@ public final class VerifyCommand implements Callable<Integer> {
     }
   }
 
-  private int verify(Checker checker, VerifyReport report) throws IOException {
-    ProofFile file = ProofFiles.read(path);
-    Verdict.Valid valid = Auditor.passed(checker.check(file));
-    report.claims(valid);
-    if (maxAge != null) {
-      requireRecent(valid.currency().asOfMillis(), maxAge);
+  private Trust trust() throws IOException {
+    if (!trusted.matches("\\p{XDigit}{64}")) {
+      return TrustFile.readTrust(Path.of(trusted));
     }
-    if (hub != null) {
-      valid = audit(hub, checker, valid, file, report);
+    if (pin) {
+      throw CommandFailure.badInput(
+          "--pin needs a file to write to.", "Give --trust a trust.json.");
+    }
+    return new Trust(Hash.fromHex(trusted), null);
+  }
+
+  private int verify(Trust trust, VerifyReport report, Instant now) throws IOException {
+    Checker checker = new Checker(trust.cluster(), Stream::parallel);
+    ProofFile file = ProofFiles.read(path);
+    Verdict.Valid offline = trust.require(checker.check(file));
+    report.claims(offline);
+    report.roster(offline, trust);
+    if (maxAge != null) {
+      requireRecent(offline.currency().asOfMillis(), maxAge);
     }
     FileAnswers answers = new FileAnswers(file);
+    FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
+    Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
+    Verdict.Valid valid =
+        hub == null
+            ? offline
+            : Hubs.use(
+                hub,
+                client -> {
+                  Auditor auditor = new Auditor(client, output);
+                  report.challenge(auditor.challenge(checker, trust), offline);
+                  return full
+                      ? auditor.full(offline, file, skipped, decisions.proofs())
+                      : auditor.spot(offline);
+                });
     report.audit(valid, answers);
-    report.decisions(answers.decisions(), valid.roster(), checker);
+    new DecisionReport(report, valid, now).add(decisions, answers.asksForDecisions());
+    MalformedException.require(decisions.allHold(), "a decision in it does not hold");
+    if (pin) {
+      pin(trust, valid);
+    }
     return valid.label() == Label.PROVISIONAL ? Exit.NOT_YET : Exit.DONE;
   }
 
-  private Verdict.Valid audit(
-      Path audited, Checker checker, Verdict.Valid valid, ProofFile file, VerifyReport report)
-      throws IOException {
-    Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
-    return Hubs.use(
-        audited,
-        client -> {
-          Auditor auditor = new Auditor(client, output);
-          report.challenge(auditor.challenge(checker), valid);
-          return full ? auditor.full(valid, file, skipped) : auditor.spot(valid);
-        });
+  /** A complete proof has the earlier pin in its frontier, so a pin never moves back. */
+  private void pin(Trust trust, Verdict.Valid proof) throws IOException {
+    if (proof.label() != Label.COMPLETE || proof.hasRetired(proof.hub())) {
+      throw CommandFailure.failed(
+          "Nothing was pinned: --pin needs a complete proof from a hub in service.",
+          "Get one with `muster prove HUB --fresh 5s -o FILE`.");
+    }
+    try (NewFile file = new NewFile(Path.of(trusted))) {
+      file.out().write(TrustFile.encode(new Trust(trust.cluster(), proof.roster().entry())));
+      file.commit();
+    }
+    output.progress(
+        "Pinned " + Words.count(proof.roster().size(), "roster record") + " in " + trusted + ".");
   }
 
   /** A time far ahead is as little use as one far behind: some clock is wrong. */

@@ -7,23 +7,19 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import muster.client.decision.Decider;
-import muster.client.decision.Decision;
-import muster.client.decision.DecisionRecord;
 import muster.client.read.ApiJson;
 import muster.client.read.Names;
 import muster.client.read.ResultJson;
 import muster.client.read.Words;
 import muster.proof.check.Audit;
-import muster.proof.check.Checker;
 import muster.proof.check.Currency;
 import muster.proof.check.Findings;
+import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
-import muster.proof.codec.Bytes;
-import muster.proof.codec.MalformedException;
 import muster.proof.file.Label;
-import muster.proof.merge.Report;
+import muster.proof.log.Entry;
 import muster.proof.merge.Result;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +50,35 @@ final class VerifyReport {
       lines.removeFirst();
     }
     lines.addFirst("INVALID: " + reason + ".");
+  }
+
+  /** Adds a sentence to the first line, which may be all that is read. */
+  void warn(String sentence) {
+    if (!lines.getFirst().contains(sentence)) {
+      lines.set(0, lines.getFirst() + " " + sentence);
+    }
+  }
+
+  void roster(Verdict.Valid proof, Trust trust) {
+    Entry roster = proof.roster().entry();
+    Entry pin = trust.roster();
+    json.putObject("roster").put("size", roster.size()).put("root", roster.root().hex());
+    json.put("roster_pinned", pin != null).put("signer_retired", false);
+    fact(
+        "Roster",
+        "%s, %s",
+        Words.count(roster.size(), "record"),
+        pin == null
+            ? "not pinned: if the hubs have changed since, retired keys could have made this proof"
+            : "and it has the " + pin.size() + " pinned");
+    signer(proof.hub(), proof);
+  }
+
+  private void signer(HubInfo signer, Verdict.Valid witness) {
+    if (witness.hasRetired(signer)) {
+      json.put("signer_retired", true);
+      warn(signer.name() + " IS RETIRED, and its key can sign any answer.");
+    }
   }
 
   void claims(Verdict.Valid proof) {
@@ -93,15 +118,29 @@ final class VerifyReport {
       json.put("as_of", asOf.toString()).put("age_ms", ageMillis);
       String age = ageMillis < 0 ? "ahead of this machine's clock" : Words.ago(ageMillis);
       fact("Current", "as of %s (%s), by the clocks of %d witnesses", asOf, age, witnesses);
+      if (ageMillis > names.roster().maxAgeMillis()) {
+        warn("That was " + Words.ago(ageMillis) + ".");
+      }
     }
     if (currency.forced()) {
       fact("Forced", "the authority forced a change of hubs; records from before may be missing");
+    }
+    List<String> lacked = names.units(currency.lackedCutOffs());
+    lacked.forEach(json.putArray("lacked_cut_offs")::add);
+    if (!lacked.isEmpty()) {
+      fact(
+          "Cut-off",
+          "not shown for %s, so a thief's records below it may count",
+          Words.some(lacked));
     }
   }
 
   void challenge(Verdict.@Nullable Valid reply, Verdict.Valid file) {
     boolean current = reply != null && reply.label() == Label.COMPLETE;
     ObjectNode challenge = json.putObject("challenge").put("current", current);
+    if (reply != null) {
+      signer(file.hub(), reply);
+    }
     if (reply == null || !current) {
       fact("Challenge", "the hub cannot show that it is current now");
       return;
@@ -157,50 +196,15 @@ final class VerifyReport {
             ? "recomputed from the records"
             : "signed by the hub, not recomputed (--audit HUB --full does that)",
         answers.whole() ? "" : "; SOME PAGES ARE NOT IN THIS FILE");
+    if (!answers.whole()) {
+      warn("Its answer is CUT SHORT.");
+    }
     ResultJson render = new ResultJson(proof.roster(), false);
     ArrayNode results = json.putArray("results");
     List<Result> shown = answers.results().stream().limit(MAX_RESULTS).toList();
     shown.forEach(result -> results.add(render.of(result)));
-    if (answers.decisions().isEmpty()) {
+    if (!answers.asksForDecisions()) {
       values(results);
-    }
-  }
-
-  /** Throws {@link MalformedException} after reporting on all, if any does not hold. */
-  void decisions(List<Report> records, Roster roster, Checker checker) {
-    ArrayNode decisions = json.put("override", false).putArray("decisions");
-    int failed = 0;
-    for (Report record : records) {
-      String unit = new Names(roster).unit(record.id().unit());
-      Instant time = Instant.ofEpochMilli(record.timeMillis());
-      String title = record.series().key() + " by " + unit + " at " + time;
-      Bytes blob = record.content().blob();
-      if (blob == null) {
-        fact("Decision", "%s: not checked; fetch it with `query --kind decision -o`", title);
-        continue;
-      }
-      ObjectNode item = decisions.addObject().put("unit", unit).put("time", time.toString());
-      try {
-        decision(title, DecisionRecord.check(record, blob, roster, checker), item);
-      } catch (MalformedException e) {
-        failed++;
-        item.put("ref", record.series().key()).put("valid", false).put("reason", e.getMessage());
-        fact("Decision", "%s: INVALID, since %s", title, String.valueOf(e.getMessage()));
-      }
-    }
-    if (!json.path("override").asBoolean()) {
-      fact("Override", "none%s", records.size() > decisions.size() ? " in what was checked" : "");
-    }
-    MalformedException.require(failed == 0, "a decision in it does not hold");
-  }
-
-  private void decision(String title, Decider.Outcome outcome, ObjectNode item) {
-    Decision decision = outcome.decision();
-    item.put("valid", true).setAll(DecisionText.json(outcome));
-    fact("Decision", "%s: signed by that unit, and it follows from its own proof", title);
-    DecisionText.lines(outcome, now).forEach(line -> fact("", "%s", line));
-    if (decision.override() != null) {
-      json.put("override", true);
     }
   }
 
@@ -217,7 +221,7 @@ final class VerifyReport {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a dependency of its own.
-  private void fact(String name, String format, Object... values) {
+  void fact(String name, String format, Object... values) {
     lines.add(String.format("%-10s %s", name, String.format(Locale.ROOT, format, values)));
   }
 }

@@ -14,11 +14,12 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.NodeFolder;
-import muster.client.decision.Decider;
 import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
-import muster.client.decision.Requirement;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
+import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.Question;
@@ -27,6 +28,7 @@ import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.AfterEach;
@@ -139,27 +141,18 @@ class DecideTest {
   @Test
   void aGoThatDoesNotFollowFromItsProofFailsTheAudit() throws Exception {
     NodeFolder dispatcher = NodeFolder.open(cluster.folder.unit(2));
-    var terms = new Terms("T", List.of(Requirement.parse("road:R12:state=open")), List.of(), null);
-    Decider.Outcome real =
-        new Decider(dispatcher.cluster()).decide(terms, cluster.client(0), RunningCluster.PATIENCE);
-    Decision no = real.decision();
-    var go =
-        new Decision(
-            Decision.GO,
-            "T",
-            no.status(),
-            no.hub(),
-            no.root(),
-            no.ageMillis(),
-            no.require(),
-            no.read(),
-            List.of(),
-            null);
-    var forged = new Decider.Outcome(go, real.file(), real.results());
+    var terms = Terms.parse("T", List.of("road:R12:state=open"), List.of(), List.of(), null);
+    var unwritten = new Dispatcher(dispatcher.path(), _ -> new Outbox.Span(Peaks.EMPTY, 1));
+    Ruling real =
+        unwritten.decide(terms, () -> cluster.client(0), RunningCluster.PATIENCE).ruling();
+    ObjectNode value = ApiJson.MAPPER.valueToTree(real.decision());
+    value.put("verdict", Decision.GO).putArray("unmet");
+    Decision go = ApiJson.MAPPER.convertValue(value, Decision.class);
+    var forged = new Ruling(go, real.timeMillis(), real.grounds(), List.of(), List.of());
     NodeFolder stranger = NodeFolder.open(cluster.folder.unit(3));
     try (Unit unit = Unit.open(dispatcher.path())) {
-      unit.append(DecisionRecord.of(forged, dispatcher.cluster(), dispatcher.key(), 1));
-      unit.append(DecisionRecord.of(real, dispatcher.cluster(), stranger.key(), 2));
+      unit.append(DecisionRecord.of(forged, dispatcher.cluster(), dispatcher.key()));
+      unit.append(DecisionRecord.of(real, dispatcher.cluster(), stranger.key()));
       unit.flush(Duration.ofSeconds(60));
     }
 

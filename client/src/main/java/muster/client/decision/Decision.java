@@ -1,17 +1,23 @@
 package muster.client.decision;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
+import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The value of a record of kind {@code decision}.
  *
  * @param verdict {@code go}, {@code no-go} or {@code override}
- * @param status the label of the read, or {@code unread} if no hub gave a valid proof
+ * @param status the label of the read, or {@code unread} if no hub gave a proof that would do
  * @param ageMillis the age that the hub attested for a complete read
+ * @param take the stock that was asked for, which all but a no-go has taken
  * @param unmet what stood in the way: for an override, exactly what was overridden
  * @param override the dispatcher's reason, if there was something to override
+ * @param unheard null if nothing was read, and in records of version 1
  */
 public record Decision(
     String verdict,
@@ -22,37 +28,61 @@ public record Decision(
     @JsonProperty("age_ms") @Nullable Long ageMillis,
     List<String> require,
     List<String> read,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> take,
     List<Unmet> unmet,
-    @Nullable String override) {
+    @Nullable String override,
+    @Nullable Unheard unheard) {
 
   public static final String KIND = "decision";
   public static final String GO = "go";
   public static final String NO_GO = "no-go";
   public static final String OVERRIDE = "override";
 
-  /** The condition that every decision has. */
+  /** The conditions that every decision has. */
   public static final String COMPLETE_READ = "a complete read";
+
+  public static final String A_REQUIREMENT = "a requirement";
 
   /** A condition that failed, and why, in words. */
   public record Unmet(String what, String why) {}
 
+  /**
+   * News that may not have reached any hub. It is the hub's word, and blocks nothing.
+   *
+   * @param silent the first of the silent units, starting with those whose reports were read
+   * @param unoffered the first of the ranges that a unit signed and no hub offers
+   */
+  public record Unheard(int silentCount, List<String> silent, List<String> unoffered) {
+    public Unheard {
+      silent = List.copyOf(silent);
+      unoffered = List.copyOf(unoffered);
+    }
+  }
+
   public Decision {
     require = List.copyOf(require);
     read = List.copyOf(read);
+    take = List.copyOf(Objects.requireNonNullElse(take, List.of()));
     unmet = List.copyOf(unmet);
   }
 
-  Terms terms() {
-    return new Terms(
-        ref,
-        require.stream().map(Requirement::parse).toList(),
-        read.stream().map(Item::parse).toList(),
-        override);
+  /** Null if the text is no decision. */
+  static @Nullable Decision parse(byte[] value) {
+    try {
+      return ApiJson.MAPPER.readValue(value, Decision.class);
+    } catch (IOException _) {
+      return null;
+    }
   }
 
-  /** Leaves out the explanations, whose wording may change between releases. */
+  public boolean tookStock() {
+    return !take.isEmpty() && !NO_GO.equals(verdict);
+  }
+
+  /** Leaves out what an auditor cannot work out, and wording that may change between releases. */
   Decision withoutWords() {
     List<Unmet> bare = unmet.stream().map(one -> new Unmet(one.what, "")).toList();
-    return new Decision(verdict, ref, status, hub, root, ageMillis, require, read, bare, override);
+    return new Decision(
+        verdict, ref, status, hub, root, ageMillis, require, read, take, bare, override, null);
   }
 }

@@ -1,6 +1,7 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ApiJson;
 import muster.proof.check.Checker;
@@ -26,91 +27,128 @@ import muster.proof.roster.Roster;
  * signs, so that an auditor needs neither that log nor the word of the hub that served the record.
  */
 public final class DecisionRecord {
-  private static final int VERSION = 1;
+  /** What the key and the fixed fields of a record and its blob can take. */
+  private static final int OVERHEAD_BYTES = 2_048;
+
+  private static final int ROOM_BYTES = FieldRecord.MAX_BYTES - OVERHEAD_BYTES;
 
   private DecisionRecord() {}
 
-  /** Throws {@link MalformedException} if the proof and its answers do not fit one record. */
-  public static FieldRecord of(
-      Decider.Outcome outcome, Hash cluster, SigningKey key, long timeMillis) throws IOException {
-    byte[] value = ApiJson.MAPPER.writeValueAsBytes(outcome.decision());
-    byte[] file = outcome.file() == null ? new byte[0] : outcome.file().toBytes();
-    Encoder blob = new Encoder(file.length + 128).u8(VERSION);
-    key.sign(message(cluster, timeMillis, value, file)).write(blob);
+  /** The decision's record, and then its {@link ProofParts} if the proof does not fit in it. */
+  public static List<FieldRecord> of(Ruling ruling, Hash cluster, SigningKey key)
+      throws IOException {
+    Decision decision = ruling.decision();
+    byte[] value = ApiJson.MAPPER.writeValueAsBytes(decision);
+    if (value.length > ROOM_BYTES) {
+      // The words come from a hub, which must not be able to keep an override off the record.
+      value = ApiJson.MAPPER.writeValueAsBytes(decision.withoutWords());
+    }
+    Occasion occasion = new Occasion(Occasion.LATEST_VERSION, ruling.timeMillis());
+    byte[] file = ruling.grounds() == null ? new byte[0] : ruling.grounds().file().toBytes();
+    List<FieldRecord> records = new ArrayList<>();
+    Encoder blob = new Encoder().u8(occasion.version());
+    key.sign(message(cluster, occasion, value, file)).write(blob);
+    if (value.length + file.length <= ROOM_BYTES) {
+      blob.varint(0).raw(file);
+    } else {
+      records.addAll(ProofParts.split(file, decision.ref(), occasion.timeMillis()));
+      blob.varint(records.size()).hash(Hash.of(file));
+    }
+    records.addFirst(
+        record(
+            decision.ref(), requestId(decision), occasion.timeMillis(), value, blob.toByteArray()));
+    return records;
+  }
+
+  /** A unit refuses another record under a used id, so no ref takes stock twice. */
+  private static String requestId(Decision decision) {
+    return decision.tookStock()
+        ? "take:" + Hash.of(Bytes.utf8(decision.ref()).toArray()).hex()
+        : "";
+  }
+
+  static FieldRecord record(
+      String ref, String requestId, long timeMillis, byte[] value, byte[] blob) {
     return FieldRecord.of(
-        Decision.KIND,
-        outcome.decision().ref(),
-        Op.LOG,
-        timeMillis,
-        "",
-        List.of(),
-        value,
-        blob.raw(file).toByteArray());
+        Decision.KIND, ref, Op.LOG, timeMillis, requestId, List.of(), value, blob);
   }
 
   /**
    * Checks the signature and the proof, and decides again.
    *
-   * @param blob the record's blob
+   * @param record read with its blob
    * @param roster any roster that has the dispatcher on it
    * @throws MalformedException saying what does not hold
    */
-  public static Decider.Outcome check(Report record, Bytes blob, Roster roster, Checker checker) {
-    Decoder in = new Decoder(blob.toArray());
-    in.version(VERSION, "the decision");
-    Signature signature = Signature.read(in);
-    byte[] file = in.raw(in.remaining());
-    byte[] value = record.content().value().toArray();
-    VerifyingKey key = roster.keyOf(record.id().unit());
+  public static Ruling check(Report record, ProofParts parts, Roster roster, Checker checker) {
     MalformedException.require(
-        key != null
-            && key.verifies(message(roster.cluster(), record.timeMillis(), value, file), signature),
+        record.content().blobLength() > 0, "it has no proof, so `muster decide` did not make it");
+    Bytes blob = record.content().blob();
+    if (blob == null) {
+      throw new MalformedException(
+          "its proof is not in this file; fetch it with `query --kind decision -o`");
+    }
+    Decoder in = new Decoder(blob.toArray());
+    Occasion occasion = new Occasion(in.u8(), record.timeMillis());
+    MalformedException.require(
+        occasion.version() >= 1 && occasion.version() <= Occasion.LATEST_VERSION,
+        "it has the unknown version " + occasion.version());
+    Signature signature = Signature.read(in);
+    int partCount = occasion.isFirstVersion() ? 0 : in.count(ProofParts.MAX_PARTS);
+    long unit = record.id().unit();
+    byte[] file =
+        partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
+    in.end();
+    byte[] value = record.content().value().toArray();
+    VerifyingKey key = roster.keyOf(unit);
+    MalformedException.require(
+        key != null && key.verifies(message(roster.cluster(), occasion, value, file), signature),
         "the dispatcher did not sign it");
-    Decision recorded = parse(value);
-    Decider.Outcome again = decideAgain(recorded, file, checker);
+    Decision recorded = Decision.parse(value);
+    if (recorded == null) {
+      throw new MalformedException("its value is not a decision");
+    }
+    Ruling again = decideAgain(termsOf(recorded), occasion, file, checker);
     MalformedException.require(
         record.series().key().equals(recorded.ref())
             && again.decision().withoutWords().equals(recorded.withoutWords()),
         "it does not follow from its own proof");
-    return new Decider.Outcome(recorded, again.file(), again.results());
+    return again.with(recorded);
   }
 
-  private static Decider.Outcome decideAgain(Decision recorded, byte[] bytes, Checker checker) {
-    Terms terms;
+  private static Terms termsOf(Decision recorded) {
     try {
-      terms = recorded.terms();
+      return Terms.of(
+          recorded.ref(),
+          recorded.require(),
+          recorded.read(),
+          recorded.take(),
+          recorded.override());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("its terms do not parse: " + e.getMessage());
     }
+  }
+
+  private static Ruling decideAgain(Terms terms, Occasion occasion, byte[] bytes, Checker checker) {
     if (bytes.length == 0) {
-      return Decider.unread(terms, "");
+      return Ruling.unread(terms, occasion, "");
     }
     ProofFile file = ProofFile.fromBytes(bytes);
     return switch (checker.check(file)) {
       case Verdict.Invalid(String reason) ->
           throw new MalformedException("its proof is not valid: " + reason);
-      case Verdict.Valid valid -> Decider.outcome(terms, new Terms.Checked(file, valid), List.of());
+      case Verdict.Valid valid -> Ruling.of(terms, occasion, new Grounds(file, valid), "", null);
     };
   }
 
-  private static Decision parse(byte[] value) {
-    try {
-      Decision decision = ApiJson.MAPPER.readValue(value, Decision.class);
-      if (decision != null) {
-        return decision;
-      }
-    } catch (IOException e) {
-      // Refused below, like a value of null.
-    }
-    throw new MalformedException("its value is not a decision");
-  }
-
-  private static byte[] message(Hash cluster, long timeMillis, byte[] value, byte[] file) {
-    return Domain.DECISION
-        .begin(cluster)
-        .i64(timeMillis)
-        .hash(Hash.of(value))
-        .hash(Hash.of(file))
-        .toByteArray();
+  /** The version is signed, so that no hub can have a decision judged by earlier rules. */
+  private static byte[] message(Hash cluster, Occasion occasion, byte[] value, byte[] file) {
+    Encoder out =
+        Domain.DECISION
+            .begin(cluster)
+            .i64(occasion.timeMillis())
+            .hash(Hash.of(value))
+            .hash(Hash.of(file));
+    return (occasion.isFirstVersion() ? out : out.u8(occasion.version())).toByteArray();
   }
 }

@@ -3,23 +3,34 @@ package muster.client.decision;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import muster.client.input.DurationText;
 import muster.client.read.ApiJson;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Result;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A condition on one key, such as {@code road:R12:state=open} or {@code supply:d3/water:>=100}.
  * Whatever is absent, is contested or cannot be compared does not meet it.
  *
- * @param field a field of the value; empty for the whole value
+ * @param field a field of the value; empty for the whole value, and {@code @age} with a duration
+ *     for the age of its newest report
  */
 public record Requirement(Item item, String field, String comparison, String expected) {
+  private static final String AGE = "@age";
   private static final Pattern FORM =
       Pattern.compile("([^:]+:.+?):([^:=!<>]*)(!=|>=|<=|=|>|<)([^=<>].*)");
+
+  /**
+   * Text that is surely a number, as in an imported row. "1.420" may mean thousands, and is not.
+   */
+  private static final Pattern PLAIN_NUMBER =
+      Pattern.compile("-?(?![1-9][0-9]{0,2}\\.[0-9]{3}$)(0|[1-9][0-9]{0,99})(\\.[0-9]{1,100})?");
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Requirement parse(String text) {
@@ -30,8 +41,10 @@ public record Requirement(Item item, String field, String comparison, String exp
     }
     var parsed =
         new Requirement(Item.parse(form.group(1)), form.group(2), form.group(3), form.group(4));
-    if (parsed.isOrdering() && parsed.expectedNumber() == null) {
-      throw new IllegalArgumentException("'" + text + "' needs a number after " + form.group(3));
+    if (parsed.isOrdering() && parsed.expectedNumber() == null && parsed.maxAge() == null) {
+      throw new IllegalArgumentException(
+          "'%s' needs a number after %s. A limit on a report's age is written like @age<=6h"
+              .formatted(text, form.group(3)));
     }
     return parsed;
   }
@@ -40,11 +53,8 @@ public record Requirement(Item item, String field, String comparison, String exp
     return item.text() + ":" + field + comparison + expected;
   }
 
-  /** Why the key's answer does not meet this; null if it does. */
-  @Nullable String objection(@Nullable Answer answer) {
-    if (answer == null) {
-      return "it could not be read";
-    }
+  /** Why the key's answer does not meet this at that time; null if it does. */
+  @Nullable String objection(Answer answer, Occasion occasion) {
     if (answer.results().isEmpty()) {
       return "nobody has reported it";
     }
@@ -56,14 +66,31 @@ public record Requirement(Item item, String field, String comparison, String exp
       if (values.isEmpty()) {
         return "it is a log, which has no single value";
       }
-      for (JsonNode value : values) {
-        JsonNode found = field.isEmpty() ? value : value.path(field);
-        if (!isMetBy(found)) {
-          return "it " + describe(found);
-        }
+      Duration maxAge = maxAge();
+      String objection =
+          maxAge == null
+              ? objectionTo(values, occasion)
+              : ReportAge.objection(result, maxAge, occasion.timeMillis());
+      if (objection != null) {
+        return objection;
       }
     }
     return answer.next() == null ? null : "its answer is too long to judge";
+  }
+
+  private @Nullable String objectionTo(List<JsonNode> values, Occasion occasion) {
+    for (JsonNode value : values) {
+      JsonNode found = field.isEmpty() ? value : value.path(field);
+      if (!isMetBy(found, occasion)) {
+        return "it " + describe(found);
+      }
+    }
+    return null;
+  }
+
+  /** Null unless this is a limit on age. */
+  private @Nullable Duration maxAge() {
+    return field.equals(AGE) && comparison.startsWith("<") ? DurationText.parse(expected) : null;
   }
 
   private static List<JsonNode> valuesOf(Result result) {
@@ -75,11 +102,17 @@ public record Requirement(Item item, String field, String comparison, String exp
     return result instanceof Result.Sum sum ? List.of(new BigIntegerNode(sum.total())) : List.of();
   }
 
-  private boolean isMetBy(JsonNode found) {
+  private boolean isMetBy(JsonNode found, Occasion occasion) {
     BigDecimal number = expectedNumber();
+    boolean writtenNumber =
+        !occasion.isFirstVersion()
+            && found.isTextual()
+            && PLAIN_NUMBER.matcher(found.asText().strip()).matches();
     int order;
     if (found.isNumber() && number != null) {
       order = found.decimalValue().compareTo(number);
+    } else if (writtenNumber && number != null) {
+      order = new BigDecimal(found.asText().strip()).compareTo(number);
     } else if ((found.isTextual() || found.isBoolean()) && !isOrdering()) {
       order = found.asText().compareTo(expected);
     } else {
@@ -88,13 +121,19 @@ public record Requirement(Item item, String field, String comparison, String exp
     return switch (comparison) {
       case "=" -> order == 0;
       // Doubt means no: "Closed" is not surely "closed", and not surely something else.
-      case "!=" -> order != 0 && !found.asText().strip().equalsIgnoreCase(expected.strip());
+      case "!=" -> order != 0 && !looksLikeExpected(found.asText(), occasion);
       case ">" -> order > 0;
       case ">=" -> order >= 0;
       case "<" -> order < 0;
       case "<=" -> order <= 0;
       default -> false;
     };
+  }
+
+  private boolean looksLikeExpected(String text, Occasion occasion) {
+    return occasion.isFirstVersion()
+        ? text.strip().equalsIgnoreCase(expected.strip())
+        : Spelling.fold(text).equals(Spelling.fold(expected));
   }
 
   private String describe(JsonNode found) {

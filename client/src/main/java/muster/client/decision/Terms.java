@@ -2,10 +2,12 @@ package muster.client.decision;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.proof.check.Verdict;
 import muster.proof.file.Label;
-import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,37 +18,92 @@ import org.jspecify.annotations.Nullable;
  * @param override a reason to go ahead even if the answer is no
  */
 public record Terms(
-    String ref, List<Requirement> requirements, List<Item> reads, @Nullable String override) {
+    String ref,
+    List<Requirement> requirements,
+    List<Item> reads,
+    List<Take> takes,
+    @Nullable String override) {
 
-  /** A proof file that has passed the checker. */
-  record Checked(ProofFile file, Verdict.Valid verdict) {}
+  /** Little enough that a decision which quotes them twice, escaped, still fits a record. */
+  static final int MAX_CHARS = 65_536;
 
-  List<Item> items() {
-    return Stream.concat(requirements.stream().map(Requirement::item), reads.stream())
+  /** Reads terms as users write them. Throws {@link IllegalArgumentException} with advice. */
+  public static Terms parse(
+      String ref,
+      List<String> require,
+      List<String> read,
+      List<String> take,
+      @Nullable String override) {
+    if (ref.isBlank() || (override != null && override.isBlank())) {
+      throw new IllegalArgumentException("The ref and the reason for an override cannot be blank");
+    }
+    Stream<String> texts = Stream.of(require, read, take).flatMap(List::stream);
+    if (Stream.concat(texts, Stream.ofNullable(override)).mapToLong(String::length).sum()
+        > MAX_CHARS) {
+      throw new IllegalArgumentException(
+          "A decision's terms may have at most 65,536 characters in all");
+    }
+    Terms terms = of(Keys.one(Decision.KIND, ref).text(), require, read, take, override);
+    if (terms.takes.stream().map(Take::item).distinct().count() < take.size()) {
+      throw new IllegalArgumentException("A key is taken from twice; give one amount for it");
+    }
+    return terms;
+  }
+
+  /** Without the limits, which earlier decisions need not have kept. */
+  static Terms of(
+      String ref,
+      List<String> require,
+      List<String> read,
+      List<String> take,
+      @Nullable String override) {
+    return new Terms(
+        ref,
+        require.stream().map(Requirement::parse).toList(),
+        read.stream().map(Item::parse).toList(),
+        take.stream().map(Take::parse).toList(),
+        override);
+  }
+
+  /** The keys that can block a go. */
+  List<Item> judged() {
+    return Stream.concat(
+            requirements.stream().map(Requirement::item), takes.stream().map(Take::item))
         .distinct()
         .toList();
   }
 
+  List<Item> items() {
+    return Stream.concat(judged().stream(), reads.stream()).distinct().toList();
+  }
+
   /**
-   * The decision that follows from these terms and this evidence, and from nothing else, so that an
+   * The decision that follows from these terms and these grounds, and from nothing else, so that an
    * auditor arrives at the same one.
    *
    * @param advice what the hub, or the failure to reach it, says of an incomplete read
    */
-  Decision decide(@Nullable Checked evidence, List<String> advice) {
-    Verdict.Valid proof = evidence == null ? null : evidence.verdict();
+  Decision decide(
+      @Nullable Grounds grounds,
+      Occasion occasion,
+      String advice,
+      Decision.@Nullable Unheard unheard) {
+    Verdict.Valid proof = grounds == null ? null : grounds.verdict();
     boolean complete = proof != null && proof.label() == Label.COMPLETE;
     List<Decision.Unmet> unmet = new ArrayList<>();
-    if (!complete) {
-      unmet.add(new Decision.Unmet(Decision.COMPLETE_READ, String.join(" ", advice)));
+    note(unmet, Decision.COMPLETE_READ, complete ? null : advice);
+    if (requirements.isEmpty() && takes.isEmpty() && !occasion.isFirstVersion()) {
+      note(unmet, Decision.A_REQUIREMENT, "none was given, so nothing was checked");
     }
-    for (Requirement requirement : requirements) {
-      String objection =
-          requirement.objection(
-              evidence == null ? null : requirement.item().answerIn(evidence.file()));
-      if (objection != null) {
-        unmet.add(new Decision.Unmet(requirement.text(), objection));
-      }
+    Occasion now = new Occasion(occasion.version(), latestKnownTime(occasion, proof));
+    for (Requirement one : requirements) {
+      note(
+          unmet,
+          one.text(),
+          objection(one.item(), grounds, occasion, answer -> one.objection(answer, now)));
+    }
+    for (Take one : takes) {
+      note(unmet, one.text(), objection(one.item(), grounds, occasion, one::objection));
     }
     String refusal = override == null ? Decision.NO_GO : Decision.OVERRIDE;
     return new Decision(
@@ -58,7 +115,33 @@ public record Terms(
         proof != null && complete ? proof.ageMillis() : null,
         requirements.stream().map(Requirement::text).toList(),
         reads.stream().map(Item::text).toList(),
+        takes.stream().map(Take::text).toList(),
         unmet,
-        unmet.isEmpty() ? null : override);
+        unmet.isEmpty() ? null : override,
+        unheard);
+  }
+
+  private static void note(List<Decision.Unmet> unmet, String what, @Nullable String why) {
+    if (why != null) {
+      unmet.add(new Decision.Unmet(what, why));
+    }
+  }
+
+  /** A dispatcher's slow clock must not make an old report look young. */
+  private static long latestKnownTime(Occasion occasion, Verdict.@Nullable Valid proof) {
+    Long asOfMillis = proof == null ? null : proof.currency().asOfMillis();
+    return asOfMillis == null ? occasion.timeMillis() : Math.max(asOfMillis, occasion.timeMillis());
+  }
+
+  private static @Nullable String objection(
+      Item item,
+      @Nullable Grounds grounds,
+      Occasion occasion,
+      Function<Answer, @Nullable String> test) {
+    if (grounds == null) {
+      return "it could not be read";
+    }
+    String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item);
+    return doubt != null ? doubt : test.apply(grounds.values(item));
   }
 }

@@ -13,6 +13,7 @@ import muster.client.outbox.Frame.Body;
 import muster.client.outbox.Frame.Header;
 import muster.client.outbox.Frame.Marks;
 import muster.client.outbox.Segment.Place;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
@@ -57,8 +58,8 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  /** The sizes of a log that is not open. */
-  public record Sizes(long queued, long saved) {}
+  /** The sizes of a log that is not open, and its root at {@code queued}. */
+  public record Sizes(long queued, long saved, Hash root) {}
 
   private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved) {
     this.disk = disk;
@@ -104,7 +105,8 @@ public final class Outbox implements UnitLog, Closeable {
   /** Looks at an outbox without changing it, even while another process has it open. */
   public static Sizes peek(Disk disk, long unit) throws IOException {
     Recovery found = Recovery.of(disk, unit);
-    return new Sizes(found.size(), found.saved());
+    Peaks log = found.end() == null ? Peaks.EMPTY : found.end().log();
+    return new Sizes(log.size(), found.saved(), log.root());
   }
 
   /** Sets an outbox with nothing unsaved to go on from a log that is saved elsewhere. */

@@ -37,8 +37,13 @@ public final class Words {
 
   /** The first few names, and how many more there are. */
   public static String some(List<String> names) {
+    return some(names, names.size());
+  }
+
+  /** The same, where {@code names} are only the first of {@code count}. */
+  public static String some(List<String> names, int count) {
     int shown = Math.min(names.size(), MAX_NAMES);
     return String.join(", ", names.subList(0, shown))
-        + (shown < names.size() ? " and " + (names.size() - shown) + " more" : "");
+        + (shown < count ? " and " + (count - shown) + " more" : "");
   }
 }

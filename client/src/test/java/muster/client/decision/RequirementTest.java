@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequirementTest {
+  private static final Occasion NOW = new Occasion(2, 0);
   private static final Requirement OPEN = Requirement.parse("road:R12:state=open");
 
   @ParameterizedTest
@@ -45,27 +46,34 @@ class RequirementTest {
           tons>=7.5     | {"tons":7.50}        | true
           tons>7.5      | {"tons":7.5}         | false
           tons<10       | {"tons":9}           | true
-          tons<=10      | {"tons":"1"}         | false
+          tons<=10      | {"tons":"1"}         | true
+          tons>=100     | {"tons":"1200.5"}    | true
+          tons<=10      | {"tons":"1.420"}     | false
+          tons<=10      | {"tons":"1,420"}     | false
+          tons<=10      | {"tons":"1 or so"}   | false
+          tons!=0       | {"tons":"0.0"}       | false
+          state!=fermé  | {"state":"ferme\\u0301"} | false
           at=12:30      | {"at":"12:30"}       | true
           """)
   void onlyAComparableValueMeetsIt(String condition, String value, boolean met) {
-    assertThat(Requirement.parse("road:R:12:" + condition).objection(set(value)) == null)
+    assertThat(Requirement.parse("road:R:12:" + condition).objection(set(value), NOW) == null)
         .isEqualTo(met);
   }
 
   @Test
   void aContestedKeyMeetsNothingEvenIfEveryCandidateWould() {
-    assertThat(OPEN.objection(set("{\"state\":\"closed\"}", "{\"state\":\"open\"}")))
+    assertThat(OPEN.objection(set("{\"state\":\"closed\"}", "{\"state\":\"open\"}"), NOW))
         .contains("contested");
-    assertThat(OPEN.objection(set("{\"state\":\"open\",\"why\":\"dry\"}", "{\"state\":\"open\"}")))
+    assertThat(
+            OPEN.objection(
+                set("{\"state\":\"open\",\"why\":\"dry\"}", "{\"state\":\"open\"}"), NOW))
         .contains("contested", "muster resolve", "--override");
-    assertThat(OPEN.objection(set("{\"state\":\"open\"}", "{\"state\":\"open\"}"))).isNull();
+    assertThat(OPEN.objection(set("{\"state\":\"open\"}", "{\"state\":\"open\"}"), NOW)).isNull();
   }
 
   @Test
-  void anAbsentOrUnreadKeyMeetsNothing() {
-    assertThat(OPEN.objection(new Answer(List.of(), null))).contains("nobody");
-    assertThat(OPEN.objection(null)).contains("not be read");
+  void anAbsentKeyMeetsNothing() {
+    assertThat(OPEN.objection(new Answer(List.of(), null), NOW)).contains("nobody");
   }
 
   @Test
@@ -73,8 +81,8 @@ class RequirementTest {
     var part = new Part(1, new BigInteger("9007199254740993"), 1, 0, 0);
     var sum =
         new Answer(List.of(new Result.Sum(new Series("s", "k", Op.ADD), List.of(part))), null);
-    assertThat(Requirement.parse("s:k:>9007199254740992").objection(sum)).isNull();
-    assertThat(Requirement.parse("s:k:>9007199254740993").objection(sum)).isNotNull();
+    assertThat(Requirement.parse("s:k:>9007199254740992").objection(sum, NOW)).isNull();
+    assertThat(Requirement.parse("s:k:>9007199254740993").objection(sum, NOW)).isNotNull();
   }
 
   @ParameterizedTest
@@ -84,10 +92,20 @@ class RequirementTest {
         "road:state=open",
         "road:R12:state=",
         "road:R12:state==open",
-        "s:k:>many"
+        "s:k:>many",
+        "s:k:@age>6h",
+        "s:k:age<=6h"
       })
   void anUnclearRequirementIsRefused(String text) {
     assertThatThrownBy(() -> Requirement.parse(text)).hasMessageContaining(text);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"21600000,", "21600001,6 h ago", "-300000,", "-300001,future"})
+  void aReportMeetsALimitOnAgeUnlessItIsOlderOrDatedAhead(long nowMillis, String objection) {
+    String found =
+        Requirement.parse("road:R12:@age<=6h").objection(set("1"), new Occasion(2, nowMillis));
+    assertThat(String.valueOf(found)).contains(String.valueOf(objection));
   }
 
   private static Answer set(String... values) {

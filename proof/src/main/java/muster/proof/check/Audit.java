@@ -4,22 +4,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
-import muster.proof.file.Attestation;
-import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Merge;
-import muster.proof.merge.Query;
 import muster.proof.tree.Peaks;
 
 /**
@@ -34,6 +33,11 @@ public final class Audit {
 
   /** One at a time, the default samples would take 37 s over a round trip of 80 ms. */
   private static final int SAMPLES_AT_ONCE = 16;
+
+  /**
+   * A checked file inside the audited one, such as a decision's, and what to call it if it fails.
+   */
+  public record Enclosed(String name, ProofFile file, Verdict.Valid verdict) {}
 
   private record Pick(Entry entry, long position) {}
 
@@ -81,11 +85,22 @@ public final class Audit {
   public static Verdict since(
       Verdict.Valid checked, ProofFile file, AuditSource source, Frontier audited)
       throws IOException {
+    return since(checked, file, source, audited, List.of());
+  }
+
+  /** The same, which also recomputes the answers of enclosed files, from the same stream. */
+  public static Verdict since(
+      Verdict.Valid checked,
+      ProofFile file,
+      AuditSource source,
+      Frontier audited,
+      List<Enclosed> enclosed)
+      throws IOException {
     if (!file.proof().frontier().equals(checked.frontier())) {
       throw new IllegalArgumentException("the verdict is on another file");
     }
     try {
-      return checked.with(new Audit(checked, source).stream(file, audited));
+      return checked.with(new Audit(checked, source).stream(file, audited, enclosed));
     } catch (MalformedException e) {
       return Checker.invalid(e);
     }
@@ -129,35 +144,43 @@ public final class Audit {
     }
   }
 
-  private Findings stream(ProofFile file, Frontier audited) throws IOException {
-    Map<Entry, Peaks> starts = new LinkedHashMap<>();
-    long skipped = 0;
+  private Findings stream(ProofFile file, Frontier audited, List<Enclosed> enclosed)
+      throws IOException {
+    Map<Entry, Peaks> starts = new HashMap<>();
     for (Entry entry : checked.frontier().entries()) {
-      Peaks start = resumeAt(entry, audited);
-      starts.put(entry, start);
-      skipped += start.size();
+      starts.put(entry, resumeAt(entry, audited));
     }
-    List<Attestation> answered =
-        skipped > 0
-            ? List.of()
-            : file.reads().stream()
-                .map(Attested::attestation)
-                .filter(Attestation::hasQuery)
-                .toList();
-    List<Merge> merges = new ArrayList<>();
-    for (Attestation attestation : answered) {
-      Query query = Query.decode(attestation.query().toArray());
-      merges.add(new Merge(query, checked.frontier(), checked.roster()));
+    long skipped = starts.values().stream().mapToLong(Peaks::size).sum();
+    List<Recount> recounts = new ArrayList<>();
+    recounts.add(new Recount("the file", checked, skipped > 0 ? List.of() : file.reads()));
+    if (skipped == 0) {
+      enclosed.forEach(one -> recounts.add(new Recount(one.name, one.verdict, one.file.reads())));
     }
-    for (Map.Entry<Entry, Peaks> start : starts.entrySet()) {
-      streamLog(start.getKey(), start.getValue(), merges);
+    Set<Long> units = new LinkedHashSet<>();
+    recounts.forEach(one -> one.frontier().entries().forEach(entry -> units.add(entry.unit())));
+    for (long unit : units) {
+      for (List<Entry> prefixes : chains(unit, recounts)) {
+        streamLog(prefixes, starts.getOrDefault(prefixes.getLast(), Peaks.EMPTY), recounts);
+      }
     }
-    for (int i = 0; i < merges.size(); i++) {
-      MalformedException.require(
-          merges.get(i).finish().hash().equals(answered.get(i).answer()),
-          "the records give another answer than the one that the hub signed");
-    }
-    return new Findings.Full(served, skipped, merges.size());
+    recounts.forEach(Recount::requireSameAnswers);
+    return new Findings.Full(served, skipped, recounts.getFirst().answerCount());
+  }
+
+  /**
+   * The unit's entries in all the frontiers, in lists that one stream serves, shortest first. Only
+   * a log that no frontier shows as forked or revoked is sure to be a single chain.
+   */
+  private static List<List<Entry>> chains(long unit, List<Recount> recounts) {
+    List<Entry> entries =
+        recounts.stream()
+            .flatMap(recount -> recount.frontier().entriesOf(unit).stream())
+            .distinct()
+            .sorted(Comparator.comparingLong(Entry::size))
+            .toList();
+    return recounts.stream().allMatch(recount -> recount.hasOneBranchOf(unit))
+        ? List.of(entries)
+        : entries.stream().map(List::of).toList();
   }
 
   /** The peaks of the longest audited entry that is a prefix of this one. */
@@ -174,19 +197,34 @@ public final class Audit {
     return longest;
   }
 
-  private void streamLog(Entry entry, Peaks start, List<Merge> merges) throws IOException {
+  private void streamLog(List<Entry> prefixes, Peaks start, List<Recount> recounts)
+      throws IOException {
+    Entry longest = prefixes.getLast();
     Peaks peaks = start;
-    while (peaks.size() < entry.size()) {
-      List<FieldRecord> batch = source.records(entry, peaks.size(), entry.size());
-      if (batch.isEmpty() || batch.size() > entry.size() - peaks.size()) {
-        throw lacks(entry, peaks.size());
+    while (peaks.size() < longest.size()) {
+      long from = peaks.size();
+      List<FieldRecord> batch = source.records(longest, from, longest.size());
+      if (batch.isEmpty() || batch.size() > longest.size() - from) {
+        throw lacks(longest, from);
       }
-      peaks = extended(entry, peaks, FieldRecord.leafHashes(batch));
+      Peaks before = peaks;
+      peaks = extended(longest, peaks, FieldRecord.leafHashes(batch));
       served += batch.size();
-      for (Merge merge : merges) {
-        batch.forEach(record -> merge.add(entry, record));
+      for (Entry prefix : prefixes) {
+        int count = Math.clamp(prefix.size() - from, 0, batch.size());
+        List<FieldRecord> within = batch.subList(0, count);
+        if (count > 0 && from + count == prefix.size()) {
+          requireRoot(
+              prefix,
+              count == batch.size() ? peaks : before.appendAll(FieldRecord.leafHashes(within)));
+        }
+        recounts.forEach(recount -> recount.add(prefix, within));
       }
     }
+    requireRoot(longest, peaks);
+  }
+
+  private void requireRoot(Entry entry, Peaks peaks) {
     if (!peaks.root().equals(entry.root())) {
       throw new MalformedException(
           "the records served for " + nameOf(entry) + " are not those that it signed");
@@ -196,6 +234,9 @@ public final class Audit {
   /** A proof shows only of a log's shortest entries that none is a prefix of another. */
   private Peaks extended(Entry entry, Peaks from, List<Hash> leaves) {
     List<Entry> branches = checked.frontier().entriesOf(entry.unit());
+    if (!branches.contains(entry)) {
+      return from.appendAll(leaves);
+    }
     long end = Math.min(entry.size() - 1, from.size() + leaves.size());
     Peaks peaks = from;
     int taken = 0;

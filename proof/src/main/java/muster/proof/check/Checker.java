@@ -102,7 +102,15 @@ public final class Checker {
       ageMillis = Math.max(ageMillis, attestation.ageMillis());
     }
     return new Verdict.Valid(
-        hub, label, ageMillis, first.timeMillis(), roster, proof.frontier(), currency, null);
+        hub,
+        label,
+        ageMillis,
+        first.timeMillis(),
+        roster,
+        proof.rosters().carried(),
+        proof.frontier(),
+        currency,
+        null);
   }
 
   private Examined examine(ProofContents proof) {

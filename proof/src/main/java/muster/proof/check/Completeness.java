@@ -33,8 +33,9 @@ final class Completeness {
    * @param roster the one that governs the frontier
    * @param signing those whose hubs may sign for it: the same branch, as far as the proof carries
    *     it, or every branch while the authority has not chosen
+   * @param carried every branch, as far as the proof carries it
    */
-  record Rosters(Roster roster, List<Roster> signing, boolean forked) {}
+  record Rosters(Roster roster, List<Roster> signing, List<Roster> carried, boolean forked) {}
 
   private record Signed(Head head, VerifyingKey key) {}
 
@@ -70,7 +71,7 @@ final class Completeness {
     requireNoEntryIsAPrefix(proof);
     boolean forked = Roster.choose(branches) == null;
     return new Rosters(
-        roster, forked ? carried : List.of(carried.get(branches.indexOf(roster))), forked);
+        roster, forked ? carried : List.of(carried.get(branches.indexOf(roster))), carried, forked);
   }
 
   /** Folds a branch only once the authority is known to have signed it. */

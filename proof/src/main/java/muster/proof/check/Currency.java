@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param witnesses the hubs whose inventories count
  * @param forced whether the authority ever forced a change of hubs, so that records saved before it
  *     may be missing
+ * @param lackedCutOffs the revoked units whose cut-off the frontier is not shown to include, so
+ *     that a thief's records may count
  */
 public record Currency(
     @Nullable Long asOfMillis,
@@ -22,13 +24,15 @@ public record Currency(
     List<Integer> witnesses,
     int needed,
     boolean rosterForked,
-    boolean forced) {
+    boolean forced,
+    List<Long> lackedCutOffs) {
 
   public boolean isShown() {
     return asOfMillis != null;
   }
 
   Currency withoutChallenge() {
-    return new Currency(asOfMillis, false, unaccounted, witnesses, needed, rosterForked, forced);
+    return new Currency(
+        asOfMillis, false, unaccounted, witnesses, needed, rosterForked, forced, lackedCutOffs);
   }
 }

@@ -165,7 +165,11 @@ final class RollCall {
         counted.stream().sorted().toList(),
         needed,
         rosterForked,
-        roster.lastForcedEpoch() > 0);
+        roster.lastForcedEpoch() > 0,
+        roster.units().stream()
+            .filter(unit -> unit.revoked() && !closed.get(UnitId.ordinal(unit.id())))
+            .map(UnitInfo::id)
+            .toList());
   }
 
   /** By ordinal, the revoked logs whose cut-off the frontier includes. They need no witness. */

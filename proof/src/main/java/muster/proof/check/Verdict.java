@@ -1,5 +1,7 @@
 package muster.proof.check;
 
+import java.util.List;
+import muster.proof.codec.MalformedException;
 import muster.proof.file.Label;
 import muster.proof.log.Frontier;
 import muster.proof.roster.HubInfo;
@@ -8,6 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What a check found. */
 public sealed interface Verdict {
+  /** Throws {@link MalformedException} with the reason, if the file is invalid. */
+  default Valid orThrow() {
+    return switch (this) {
+      case Valid valid -> valid;
+      case Invalid(String reason) -> throw new MalformedException(reason);
+    };
+  }
+
   /** The file proves nothing. The reason may quote text from it. */
   record Invalid(String reason) implements Verdict {}
 
@@ -18,6 +28,7 @@ public sealed interface Verdict {
    * @param label complete only if every attestation says so, and then the evidence bears it out
    * @param ageMillis the largest age that the hub attested; its word alone
    * @param timeMillis the hub's clock at its first attestation; its word alone
+   * @param rosterBranches one for each entry of log 0, and perhaps longer than that entry
    * @param audit what an audit found; null if the hub has not been asked for records
    */
   record Valid(
@@ -26,6 +37,7 @@ public sealed interface Verdict {
       long ageMillis,
       long timeMillis,
       Roster roster,
+      List<Roster> rosterBranches,
       Frontier frontier,
       Currency currency,
       @Nullable Findings audit)
@@ -36,8 +48,17 @@ public sealed interface Verdict {
       return audit instanceof Findings.Full full && full.answersRecomputed() > 0;
     }
 
+    /** Whether this proof's roster has taken that hub out of service. */
+    public boolean hasRetired(HubInfo other) {
+      Roster chosen = Roster.choose(rosterBranches);
+      return (chosen == null ? rosterBranches : List.of(chosen))
+          .stream()
+              .anyMatch(b -> b.hubWithKey(other.key()) != null && !b.quorum().contains(other.id()));
+    }
+
     Valid with(Findings findings) {
-      return new Valid(hub, label, ageMillis, timeMillis, roster, frontier, currency, findings);
+      return new Valid(
+          hub, label, ageMillis, timeMillis, roster, rosterBranches, frontier, currency, findings);
     }
   }
 }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link Encoder} writes, and refuses every other spelling. Not thread-safe. */
 public final class Decoder {
+  /** The one problem that more input could mend. */
+  public static final String ENDS_EARLY = "the data ends too early";
+
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -144,7 +147,7 @@ public final class Decoder {
 
   /** Passes over {@code length} bytes and returns the offset at which they start. */
   public int skip(int length) {
-    MalformedException.require(length >= 0 && length <= remaining(), "the data ends too early");
+    MalformedException.require(length >= 0 && length <= remaining(), ENDS_EARLY);
     int start = position;
     position += length;
     return start;

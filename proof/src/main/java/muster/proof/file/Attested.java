@@ -11,7 +11,7 @@ import muster.proof.codec.Encoder;
  */
 public record Attested(Attestation attestation, Bytes answer) {
   public static Attested read(Decoder in) {
-    return new Attested(Attestation.read(in), Bytes.read(in, in.remaining()));
+    return new Attested(Attestation.read(in), Bytes.read(in, ProofFile.MAX_BYTES));
   }
 
   public void write(Encoder out) {

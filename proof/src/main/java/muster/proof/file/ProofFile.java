@@ -1,5 +1,7 @@
 package muster.proof.file;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,7 @@ public record ProofFile(Proof proof, List<Attested> reads) {
 
   private static final byte[] MAGIC = "MUSTERPF".getBytes(StandardCharsets.US_ASCII);
   private static final int VERSION = 1;
+  private static final int FIRST_READ_BYTES = 1 << 20;
 
   public ProofFile {
     reads = List.copyOf(reads);
@@ -34,6 +37,28 @@ public record ProofFile(Proof proof, List<Attested> reads) {
   public static ProofFile fromBytes(byte[] bytes) {
     MalformedException.require(bytes.length <= MAX_BYTES, "a proof file may be at most 1 GiB");
     return Decoder.whole(bytes, ProofFile::read);
+  }
+
+  /** Reads on only while what has come could start a proof file, so a wrong one costs little. */
+  public static ProofFile read(InputStream in) throws IOException {
+    byte[] bytes = new byte[0];
+    for (int wanted = FIRST_READ_BYTES;
+        ;
+        wanted = Math.min(bytes.length, MAX_BYTES + 1 - bytes.length)) {
+      byte[] more = in.readNBytes(wanted);
+      bytes = Arrays.copyOf(bytes, bytes.length + more.length);
+      System.arraycopy(more, 0, bytes, bytes.length - more.length, more.length);
+      if (more.length < wanted) {
+        return fromBytes(bytes);
+      }
+      try {
+        fromBytes(bytes);
+      } catch (MalformedException e) {
+        if (!Decoder.ENDS_EARLY.equals(e.getMessage())) {
+          throw e;
+        }
+      }
+    }
   }
 
   public static ProofFile read(Decoder in) {

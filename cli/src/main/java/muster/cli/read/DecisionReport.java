@@ -1,0 +1,133 @@
+package muster.cli.read;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import muster.client.decision.Grounds;
+import muster.client.decision.Ruling;
+import muster.client.read.Names;
+import muster.client.read.Words;
+import muster.proof.check.Verdict;
+import muster.proof.merge.Report;
+import muster.proof.roster.Roster;
+
+/** Adds a file's decisions to what {@code verify} reports. */
+final class DecisionReport {
+  private final VerifyReport report;
+  private final Verdict.Valid proof;
+  private final Instant now;
+
+  /** {@code proof} is the verdict on the whole file, after any audit. */
+  DecisionReport(VerifyReport report, Verdict.Valid proof, Instant now) {
+    this.report = report;
+    this.proof = proof;
+    this.now = now;
+  }
+
+  void add(FileDecisions decisions, boolean asked) {
+    ArrayNode items = report.json().put("override", false).putArray("decisions");
+    decisions.findings().forEach(finding -> add(finding, items.addObject()));
+    report.json().put("decisions_unchecked", decisions.unfetched());
+    if (decisions.unfetched() > 0) {
+      report.warn(Words.count(decisions.unfetched(), "decision") + " NOT CHECKED.");
+      report.fact("Decision", "fetch the proofs with `query --kind decision -o`");
+    } else if (items.isEmpty()) {
+      report.fact(
+          "Decision",
+          "none in this file%s",
+          asked ? "; only --history lists those past a revoked unit's cut-off" : "");
+      if (asked) {
+        report.warn("It holds NO DECISION.");
+      }
+    } else if (decisions.allHold() && !report.json().path("override").asBoolean()) {
+      report.fact("Override", "none");
+    }
+  }
+
+  private void add(FileDecisions.Finding finding, ObjectNode item) {
+    Report record = finding.record();
+    String title = finding.ref() + (record == null ? "" : origin(record, item));
+    Ruling ruling = finding.ruling();
+    item.put("ref", finding.ref()).put("valid", ruling != null);
+    if (ruling == null) {
+      item.put("reason", finding.problem());
+      report.fact("Decision", "%s: INVALID, since %s", title, String.valueOf(finding.problem()));
+      return;
+    }
+    item.setAll(DecisionText.json(ruling));
+    Grounds grounds = ruling.grounds();
+    item.put("has_proof", grounds != null);
+    report.fact(
+        "Decision",
+        "%s: signed by that unit, %s",
+        title,
+        grounds == null
+            ? "which read no hub, so it has NO PROOF"
+            : "and it follows from its own proof");
+    DecisionText.lines(ruling, now).forEach(line -> report.fact("", "%s", line));
+    if (grounds != null) {
+      grounds(ruling, grounds.verdict(), item);
+    }
+    if (ruling.decision().override() != null) {
+      report.json().put("override", true);
+    }
+  }
+
+  private String origin(Report record, ObjectNode item) {
+    String unit = new Names(proof.roster()).unit(record.id().unit());
+    Instant time = Instant.ofEpochMilli(record.timeMillis());
+    item.put("unit", unit).put("time", time.toString()).put("superseded", record.superseded());
+    item.put("state", record.status().name().toLowerCase(Locale.ROOT));
+    String marks =
+        (record.superseded() ? " [SUPERSEDED]" : "")
+            + switch (record.status()) {
+              case COUNTED -> "";
+              case REPEAT -> " [REPEAT]";
+              case EXCLUDED -> " [EXCLUDED: past its revoked unit's cut-off]";
+            };
+    if (!marks.isEmpty()) {
+      report.warn("A decision in it NO LONGER STANDS.");
+    }
+    return " by " + unit + " at " + time + marks;
+  }
+
+  private void grounds(Ruling ruling, Verdict.Valid own, ObjectNode item) {
+    Long asOfMillis = own.currency().asOfMillis();
+    if (asOfMillis != null) {
+      item.put("as_of", Instant.ofEpochMilli(asOfMillis).toString());
+      report.fact(
+          "",
+          "Its proof is current as of %s, by its witnesses' clocks.",
+          Instant.ofEpochMilli(asOfMillis));
+    }
+    item.put("values_recomputed", proof.answerRecomputed());
+    report.fact(
+        "",
+        proof.answerRecomputed()
+            ? "Its values were recomputed from the records."
+            : "Its values are the hub's word; --audit HUB --full recomputes them.");
+    if (ruling.decision().require().isEmpty() && ruling.decision().take().isEmpty()) {
+      report.fact("", "It REQUIRED NOTHING.");
+    }
+    item.put("signer_retired", proof.hasRetired(own.hub()));
+    if (proof.hasRetired(own.hub())) {
+      report.fact("", "Its proof is signed by %s, which is now RETIRED.", own.hub().name());
+    }
+    boolean stale = missedAChangeOfHubs(own.roster(), ruling.timeMillis());
+    item.put("missed_change_of_hubs", stale);
+    if (stale) {
+      report.warn("A decision in it rests on an OLD ROSTER.");
+      report.fact(
+          "", "Its proof lacks a change of hubs that the authority dated before the decision.");
+    }
+  }
+
+  private boolean missedAChangeOfHubs(Roster own, long decidedMillis) {
+    Roster later = proof.roster();
+    return IntStream.range((int) own.size(), (int) later.size())
+        .filter(position -> later.epochAt(position + 1L) > later.epochAt(position))
+        .anyMatch(position -> later.records().get(position).timeMillis() < decidedMillis);
+  }
+}

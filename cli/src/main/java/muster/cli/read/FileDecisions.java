@@ -1,0 +1,96 @@
+package muster.cli.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.decision.Decision;
+import muster.client.decision.DecisionRecord;
+import muster.client.decision.Grounds;
+import muster.client.decision.ProofParts;
+import muster.client.decision.Ruling;
+import muster.proof.check.Audit;
+import muster.proof.check.Checker;
+import muster.proof.codec.MalformedException;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/** Everything of the kind {@code decision} in a proof file, each checked or refused. */
+final class FileDecisions {
+  /**
+   * One decision. It has a ruling if it holds, and otherwise a problem.
+   *
+   * @param record null for a value that is not a {@code log}
+   */
+  record Finding(
+      String ref, @Nullable Report record, @Nullable Ruling ruling, @Nullable String problem) {}
+
+  private final List<Finding> findings = new ArrayList<>();
+  private int unfetched;
+
+  FileDecisions(FileAnswers answers, Roster roster, Checker checker) {
+    List<Report> records = new ArrayList<>();
+    for (Result result : answers.results()) {
+      if (result.series().kind().equals(Decision.KIND)) {
+        switch (result) {
+          case Result.Log log -> records.addAll(log.reports());
+          case Report report -> records.add(report);
+          default ->
+              findings.add(
+                  new Finding(
+                      result.series().key(),
+                      null,
+                      null,
+                      "it is not a log, so `muster decide` did not make it"));
+        }
+      }
+    }
+    ProofParts parts = new ProofParts(records);
+    records.removeIf(ProofParts::isOne);
+    for (Report record : records) {
+      // A unit's listing has its decisions by the way, and as a rule without their proofs.
+      if (!answers.asksForDecisions()
+          && record.content().blob() == null
+          && record.content().blobLength() > 0) {
+        unfetched++;
+      } else {
+        findings.add(check(record, parts, roster, checker));
+      }
+    }
+  }
+
+  private static Finding check(Report record, ProofParts parts, Roster roster, Checker checker) {
+    String ref = record.series().key();
+    try {
+      return new Finding(ref, record, DecisionRecord.check(record, parts, roster, checker), null);
+    } catch (MalformedException e) {
+      return new Finding(ref, record, null, e.getMessage());
+    }
+  }
+
+  List<Finding> findings() {
+    return findings;
+  }
+
+  /** How many more the file lists, with no proof to check. */
+  int unfetched() {
+    return unfetched;
+  }
+
+  boolean allHold() {
+    return findings.stream().allMatch(finding -> finding.ruling != null);
+  }
+
+  /** The proofs inside the decisions, for a full audit. */
+  List<Audit.Enclosed> proofs() {
+    List<Audit.Enclosed> proofs = new ArrayList<>();
+    for (Finding finding : findings) {
+      Grounds grounds = finding.ruling == null ? null : finding.ruling.grounds();
+      if (grounds != null) {
+        proofs.add(
+            new Audit.Enclosed("the decision " + finding.ref, grounds.file(), grounds.verdict()));
+      }
+    }
+    return proofs;
+  }
+}

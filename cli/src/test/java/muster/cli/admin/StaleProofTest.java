@@ -1,0 +1,140 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.unit.Unit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Proofs that pass every check of their own, and still must not send a truck. */
+class StaleProofTest {
+  private static final String ROAD = "{'kind':'road','key':'R12','op':'set','value':'%s'}";
+
+  @TempDir Path root;
+  private Site site;
+
+  @BeforeEach
+  void start() throws IOException {
+    site = new Site(root).start("h0", "h1");
+    site.append("u0", "60s", ROAD.formatted("open")).exitedWith(0);
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  @Test
+  void oldImagesGiveNoGoToAUnitThatHasSeenMoreSaved() throws IOException {
+    takeImages();
+    site.append("u0", "60s", ROAD.formatted("closed")).exitedWith(0);
+    runImages();
+
+    assertThat(decide("u0", "old0", "--wait=0").exitedWith(1).out())
+        .contains("lacks record 1 of u0");
+  }
+
+  @Test
+  void anOldRosterIsRefusedByAUnitAndByAnAuditorWhoKnowALaterOne() throws IOException {
+    takeImages();
+    site.sign("set", "u0", "--region", "north").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    muster("join", site.dir("u1"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    Path pinned = Files.copy(site.trust, root.resolve("pinned.json"));
+    muster("verify", prove("h0"), "--trust", pinned, "--pin").exitedWith(0);
+    runImages();
+    Path stale = prove("old0");
+
+    assertThat(decide("u1", "old0", "--wait=0").exitedWith(1).out()).contains("of the roster");
+    assertThat(muster("verify", stale, "--trust", site.trust).exitedWith(0).out())
+        .contains("not pinned");
+    assertThat(muster("verify", stale, "--trust", pinned, "--pin").exitedWith(1).out())
+        .contains("may have been retired");
+  }
+
+  @Test
+  void anAuditNamesASignerThatHasSinceBeenRetired() throws IOException {
+    site.start("h2");
+    Path file = prove("h2");
+    site.sign("retire-hub", "h2").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    assertThat(
+            muster("verify", file, "--trust", site.trust, "--audit", site.dir("h0"))
+                .exitedWith(0)
+                .out())
+        .contains("h2 IS RETIRED");
+  }
+
+  @Test
+  void anUnsavedCutOffIsSignedOnlyOnRequestAndItsLossGivesNoGo() throws Exception {
+    site.copy("u0", "thief");
+    site.stop("h1");
+    site.append("u0", "0s", ROAD.formatted("closed")).exitedWith(3);
+    Path listing = root.resolve("listing");
+    try (Unit _ = Unit.open(site.dir("u0"))) {
+      awaitListing(listing);
+    }
+    assertThat(site.sign("revoke", "u0", "--keep=2", "--seen", listing).exitedWith(1).err())
+        .contains("not shown to be saved");
+    site.sign("revoke", "u0", "--keep=2", "--seen", listing, "--unsaved").exitedWith(0);
+
+    site.stop("h0");
+    site.start("h1", "h2").append("thief", "60s", ROAD.formatted("open")).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+
+    JsonNode refused = decide("u1", "h1", "--json").exitedWith(1).json();
+    assertThat(refused.at("/results/0/value").asText()).isEqualTo("open");
+    assertThat(refused.at("/unmet/0/why").asText()).contains("revoke it again");
+    site.sign("revoke", "u0", "--keep=1", "--hub", site.dir("h1")).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    decide("u1", "h1").exitedWith(0);
+  }
+
+  private void awaitListing(Path file) throws Exception {
+    RunningCluster.eventually(
+        () -> muster("query", site.dir("h0"), "--unit=u0", "--fresh=100ms", "--json", "-o", file),
+        ran -> ran.json().path("results").size() == 2);
+  }
+
+  private void takeImages() throws IOException {
+    site.stop("h0", "h1");
+    site.copy("h0", "old0");
+    site.copy("h1", "old1");
+    site.start("h0", "h1");
+  }
+
+  private void runImages() throws IOException {
+    site.stop("h0", "h1");
+    site.start("old0", "old1");
+  }
+
+  private Path prove(String hub) {
+    Path file = root.resolve(hub + ".proof");
+    muster("prove", site.dir(hub), "--fresh=60s", "-o", file).exitedWith(0);
+    return file;
+  }
+
+  private Ran decide(String unit, String hub, Object... options) {
+    Stream<Object> command =
+        Stream.of(
+            "decide",
+            site.dir(unit),
+            "--hub",
+            site.dir(hub),
+            "--ref=T",
+            "--require=road:R12:=open",
+            "--fresh=60s");
+    return muster(Stream.concat(command, Stream.of(options)).toArray());
+  }
+}

@@ -1,0 +1,20 @@
+package muster.client.decision;
+
+/**
+ * When a decision was made, and under which rules. An auditor must decide again under the same.
+ *
+ * @param version that of the decision's record
+ * @param timeMillis the dispatcher's clock
+ */
+record Occasion(int version, long timeMillis) {
+  static final int LATEST_VERSION = 2;
+
+  static Occasion now() {
+    return new Occasion(LATEST_VERSION, System.currentTimeMillis());
+  }
+
+  /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
+  boolean isFirstVersion() {
+    return version == 1;
+  }
+}

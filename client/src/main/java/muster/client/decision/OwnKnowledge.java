@@ -1,0 +1,44 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import muster.client.outbox.Outbox;
+import muster.client.read.ReadOptions;
+import muster.client.unit.UnitFolder;
+import muster.proof.check.Trust;
+import muster.proof.check.Verdict;
+import muster.proof.log.Entry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the dispatcher's unit knew before it asked, and so what a complete proof must have: its
+ * roster, and the first {@code size} records of its log.
+ */
+record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
+  /** Stock that this unit has taken must count against the next take, saved or not. */
+  static OwnKnowledge of(UnitFolder folder, Terms terms) throws IOException {
+    Outbox.Sizes log = Outbox.peek(folder.disk(), folder.self().id());
+    return new OwnKnowledge(folder, log, terms.takes().isEmpty() ? log.saved() : log.queued());
+  }
+
+  /** Has the hub wait for the records that a complete read need not hold. */
+  ReadOptions narrow(ReadOptions options) {
+    return size > log.saved() ? options.covering(folder.self().name(), size) : options;
+  }
+
+  /** What the proof lacks; null if nothing. */
+  @Nullable String objection(Verdict.Valid proof) {
+    String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
+    if (stale != null
+        || proof.frontier().entriesOf(folder.self().id()).stream().anyMatch(this::isFarEnough)) {
+      return stale;
+    }
+    return "it lacks record %d of %s, which that unit has %s"
+        .formatted(size - 1, folder.self().name(), size > log.saved() ? "written" : "seen saved");
+  }
+
+  private boolean isFarEnough(Entry entry) {
+    return (entry.size() == size && size == log.queued())
+        ? entry.root().equals(log.root())
+        : entry.size() >= size;
+  }
+}

@@ -1,0 +1,45 @@
+package muster.client.decision;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.stream.Stream;
+import muster.client.read.Words;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Part;
+import muster.proof.merge.Result;
+import org.jspecify.annotations.Nullable;
+
+/** Judges how old a value is, by the time that its newest report gives. */
+final class ReportAge {
+  /** A report dated further ahead than this has a wrong clock, and may be of any age. */
+  private static final Duration MAX_AHEAD = Duration.ofMinutes(5);
+
+  private ReportAge() {}
+
+  /** Why a sum or an uncontested {@code set} value is not that recent; null if it is. */
+  static @Nullable String objection(Result value, Duration maxAge, long nowMillis) {
+    Stream<Long> times =
+        switch (value) {
+          case Result.Latest latest -> latest.mentions().stream().map(Mention::timeMillis);
+          case Result.Sum sum -> sum.parts().stream().map(Part::timeMillis);
+          default -> Stream.empty();
+        };
+    Instant now = Instant.ofEpochMilli(nowMillis);
+    Instant newest =
+        times
+            .map(Instant::ofEpochMilli)
+            .filter(time -> !time.isAfter(now.plus(MAX_AHEAD)))
+            .max(Comparator.naturalOrder())
+            .orElse(null);
+    if (newest == null) {
+      return "its report is dated in the future, so its age is unknown";
+    }
+    if (!newest.isBefore(now.minus(maxAge))) {
+      return null;
+    }
+    return newest.isBefore(Instant.EPOCH)
+        ? "it was last reported at " + newest
+        : "it was last reported " + Words.ago(Duration.between(newest, now).toMillis());
+  }
+}

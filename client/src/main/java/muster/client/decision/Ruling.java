@@ -1,0 +1,74 @@
+package muster.client.decision;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.read.ResultJson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A decision with what it rests on.
+ *
+ * @param timeMillis the dispatcher's clock
+ * @param grounds null if no hub gave a proof that would do
+ * @param results the values that were read, from the signed answers
+ * @param overruled units' latest reports on those keys that another unit has superseded
+ */
+public record Ruling(
+    Decision decision,
+    long timeMillis,
+    @Nullable Grounds grounds,
+    List<JsonNode> results,
+    List<JsonNode> overruled) {
+
+  /** The decision when nothing could be read, which is never a go. */
+  static Ruling unread(Terms terms, Occasion occasion, String cause) {
+    return new Ruling(
+        terms.decide(null, occasion, cause, null),
+        occasion.timeMillis(),
+        null,
+        List.of(),
+        List.of());
+  }
+
+  /** Throws {@link MalformedException} if the grounds lack an answer. */
+  static Ruling of(
+      Terms terms,
+      Occasion occasion,
+      Grounds grounds,
+      String advice,
+      Decision.@Nullable Unheard unheard) {
+    ResultJson json = new ResultJson(grounds.verdict().roster(), false);
+    List<JsonNode> results = new ArrayList<>();
+    List<JsonNode> overruled = new ArrayList<>();
+    for (Item item : terms.items()) {
+      results.addAll(json.of(grounds.values(item)));
+      if (!occasion.isFirstVersion()) {
+        json.of(grounds.overruled(item)).forEach(value -> overruled.addAll(reportsIn(value)));
+      }
+    }
+    Decision decision = terms.decide(grounds, occasion, advice, unheard);
+    return new Ruling(decision, occasion.timeMillis(), grounds, results, overruled);
+  }
+
+  /** Whether the authority has declared that saved records may have been lost. */
+  public boolean followsDeclaredLoss() {
+    return grounds != null && grounds.verdict().currency().forced();
+  }
+
+  Ruling with(Decision other) {
+    return new Ruling(other, timeMillis, grounds, results, overruled);
+  }
+
+  private static List<JsonNode> reportsIn(JsonNode value) {
+    return value
+        .path("candidates")
+        .valueStream()
+        .<JsonNode>map(report ->
+            ((ObjectNode) report)
+                .put("kind", value.path("kind").asText())
+                .put("key", value.path("key").asText()))
+        .toList();
+  }
+}

@@ -1,0 +1,57 @@
+package muster.client.decision;
+
+import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Result;
+import org.jspecify.annotations.Nullable;
+
+/** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */
+public record Take(Item item, BigInteger amount) {
+  private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
+
+  /** Throws {@link IllegalArgumentException} with advice. */
+  public static Take parse(String text) {
+    Matcher form = FORM.matcher(text);
+    if (!form.matches()) {
+      throw new IllegalArgumentException(
+          "'"
+              + text
+              + "' is not KIND:KEY=N with a whole N above 0, such as supply:depot-3/water=100");
+    }
+    return new Take(Item.parse(form.group(1)), new BigInteger(form.group(2)));
+  }
+
+  public String text() {
+    return item.text() + "=" + amount;
+  }
+
+  /** Why the stock cannot be taken; null if it can. */
+  @Nullable String objection(Answer answer) {
+    if (answer.results().isEmpty()) {
+      return "nobody has reported it";
+    }
+    if (answer.results().size() > 1 || !(answer.results().getFirst() instanceof Result.Sum sum)) {
+      return "it is not a total of `add` records alone, so nothing can be taken from it";
+    }
+    return sum.total().compareTo(amount) >= 0 ? null : "there are only " + sum.total();
+  }
+
+  FieldRecord record(long timeMillis) {
+    byte[] value = amount.negate().toString().getBytes(StandardCharsets.UTF_8);
+    return FieldRecord.of(
+        item.keys().kind(),
+        item.keys().text(),
+        Op.ADD,
+        timeMillis,
+        "",
+        List.of(),
+        value,
+        new byte[0]);
+  }
+}

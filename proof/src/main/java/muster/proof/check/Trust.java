@@ -1,0 +1,50 @@
+package muster.proof.check;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Label;
+import muster.proof.log.Entry;
+import muster.proof.log.UnitId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a checker knows of a cluster. A proof carries its own roster, so the keys of retired hubs
+ * can prove an old one current. Only a checker that knows a later roster can tell.
+ *
+ * @param roster a prefix of log 0 that a proof must have; null to take any roster
+ */
+public record Trust(Hash cluster, @Nullable Entry roster) {
+  /** Throws {@link MalformedException} with the reason, unless the proof is valid and will do. */
+  public Verdict.Valid require(Verdict verdict) {
+    Verdict.Valid proof = verdict.orThrow();
+    String objection = objection(proof);
+    if (objection != null) {
+      throw new MalformedException(objection);
+    }
+    return proof;
+  }
+
+  /** Why a proof that has passed the checker will still not do; null if it will. */
+  public @Nullable String objection(Verdict.Valid proof) {
+    if (roster == null) {
+      return null;
+    }
+    if (!hasRoster(proof, roster)) {
+      return "it lacks record %d of the roster, so %s and its witnesses may have been retired"
+          .formatted(roster.size(), proof.hub().name());
+    }
+    return proof.hasRetired(proof.hub())
+        ? "it is signed by " + proof.hub().name() + ", which has been retired"
+        : null;
+  }
+
+  /** A read at an old frontier need only carry the prefix. A complete one must include it. */
+  private static boolean hasRoster(Verdict.Valid proof, Entry prefix) {
+    List<Entry> entries = proof.frontier().entriesOf(UnitId.ROSTER);
+    return IntStream.range(0, entries.size())
+        .filter(i -> proof.label() != Label.COMPLETE || entries.get(i).size() >= prefix.size())
+        .anyMatch(i -> proof.rosterBranches().get(i).hasPrefix(prefix));
+  }
+}
