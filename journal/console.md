@@ -25,6 +25,10 @@ Age counts from the moment of asking, and not from the reply, so a reply that sa
 
 Rows that have not changed are left in the page. Redrawing them would close every fold at each refresh.
 
+## Doubts
+
+The hub looks for look-alike keys and hidden reports only for one whole key, and the console searches by prefix. So it also asks, at the same proof, for the typed key and for each of up to ten results. Doing so for a list of thousands would be thousands of queries at each refresh; such a list says to open the key instead.
+
 ## Direction of text
 
 Values were JSON in a left-to-right element, so Arabic on both sides of a Latin road name changed places. `dir="auto"` goes by the first letter, and would leave "R12 مغلق بسبب الفيضان" wrong. Each text now takes the direction of most of its words. The test measures where the words land on the screen.

@@ -1,5 +1,6 @@
 // The console in Chromium, on real hubs. Ages are tested by moving the page's clock.
 import assert from 'node:assert/strict';
+import { cpSync, writeFileSync } from 'node:fs';
 import { after, before, describe, test } from 'node:test';
 import { muster, startCluster } from './cluster.mjs';
 
@@ -49,7 +50,8 @@ before(async () => {
     set('casualty', 'c1', { name: 'Amal', history: `${'long '.repeat(200)}END`, where: { lat: -1.5 } },
       { blob: Buffer.alloc(34_000).toString('base64'), time: '2024-03-05T09:14:00Z' }),
     '{"kind": "supply", "key": "water", "op": "add", "value": 9007199254740993}',
-    ...numbered(2950, (index) => set('shelter', `s${index}`, { beds: index })),
+    set('shelter', 'S10', { beds: 0 }),
+    ...numbered(2949, (index) => set('shelter', `s${index}`, { beds: index })),
     ...numbered(1200, (index) => ({ kind: 'radio', key: 'net', op: 'log', value: `call ${2 * index}`, time: 1.7e12 + 2000 * index })));
   await cluster.save('u1',
     set('bridge', 'B1', { state: 'down' }),
@@ -154,6 +156,35 @@ describe('with all hubs up', { concurrency: 3 }, () => {
     assert.deepEqual((await page.locator('.report > bdi').allTextContents()).slice(0, 3), ['call 2398', 'call 2397', 'call 2396']);
     await page.getByText('1,181 older').click();
     await shows(page, '.report:last-child', /^call 0from/);
+  });
+
+  test('a look-alike key puts a result in doubt, also when nothing is found or the key is opened from a list', async (t) => {
+    const page = await open(t, { kind: 'shelter', key: 'S7 ' });
+    await shows(page, '#search-doubts', /"shelter:s7", looks like "shelter:S7 "/);
+    await shows(page, '#search-count', 'Nothing found');
+    await page.fill('#key', '');
+    await page.press('#key', 'Enter');
+    await shows(page, '#search-count', 'Open a key before you dispatch on it');
+    await page.getByRole('link', { name: 's10', exact: true }).click();
+    await shows(page, '#search-doubts', '"shelter:S10"');
+    await shows(page, '#search-label', 'IN DOUBT');
+  });
+
+  test('a reused id, a hidden report and a doubled import are each named', async (t) => {
+    const { path } = cluster;
+    cpSync(`${path}/units/u2`, `${path}/units/restored`, { recursive: true });
+    await cluster.save('u2', set('ferry', 'reused', 'open', { id: '7' }));
+    await cluster.save('restored', set('ferry', 'reused', 'closed', { id: '7' }));
+    await cluster.save('u1', set('ferry', 'hidden', 'closed'), set('ferry', 'hidden', 'open', { time: '2020-01-01T00:00:00Z' }));
+    writeFileSync(`${path}/fuel.csv`, 'item,amount\ndoubled,5\n');
+    for (const unit of ['u0', 'u1']) {
+      await muster('import', `${path}/units/${unit}`, `${path}/fuel.csv`, '--kind=ferry', '--op=add', '--key=item', '--value=amount', '--wait=2m');
+    }
+    const page = await open(t, { kind: 'ferry' });
+    for (const doubt of [/^reused: .*has its id/, /^hidden: .*is hidden by/, /^doubled: .*may count twice/]) {
+      await shows(page, '#search-doubts li', doubt);
+    }
+    await shows(page, '#search-label', 'IN DOUBT');
   });
 
   test('a link works after signing in, and a wrong token is explained', async (t) => {

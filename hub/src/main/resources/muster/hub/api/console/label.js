@@ -37,7 +37,7 @@ export function hubLabel() {
  * An answer is complete only while it is young, its last refresh worked and the hub is complete.
  * It was read fresh, so it holds all that was saved before it was asked for.
  */
-export function answerLabel({ complete, reasons, asked }, problem) {
+export function answerLabel({ complete, reasons, asked, doubts }, problem) {
   const read = ago(millisSince(asked));
   const outOfDate = (tone, why) => ({ tone, text: `OUT OF DATE: read ${read}. Do not dispatch from this.`, reasons: why });
   const provisional = (why) => ({ tone: "wait", text: `PROVISIONAL: read ${read}. Reports may be missing.`, reasons: why });
@@ -45,5 +45,7 @@ export function answerLabel({ complete, reasons, asked }, problem) {
   if (!complete) return provisional(reasons);
   if (hub.status?.status === "provisional") return provisional(hub.status.reasons);
   if (hubLabel().tone !== "good" || millisSince(asked) > hub.status.budget.max_age_ms) return outOfDate("wait", []);
-  return { tone: "good", text: `Copy complete, checked ${read}.`, reasons: [] };
+  if (doubts.length) return { tone: "bad", text: `IN DOUBT, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };
+  const loss = hub.status.declared_loss ? " but for a declared loss" : "";
+  return { tone: "good", text: `Copy complete${loss}, checked ${read}.`, reasons: [] };
 }

@@ -64,6 +64,7 @@ byId("sign-in").addEventListener("submit", (event) => {
 addEventListener("hashchange", () => {
   clearSearch();
   link = followLink();
+  if (byId("sign-in").hidden) openLink();
 });
 
 showSignIn(!hasToken());

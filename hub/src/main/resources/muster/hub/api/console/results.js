@@ -60,7 +60,10 @@ function body(results) {
 function draw(results, before) {
   const content = JSON.stringify(results);
   if (before?.content === content) return before;
-  return { content, row: element("li", "", element("strong", "", userText(results[0].key)), element("div", "", ...body(results))) };
+  const [{ kind, key }] = results;
+  // Not a tab stop: there can be thousands, and the key can be typed.
+  const link = Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, key })}`, tabIndex: -1 });
+  return { content, row: element("li", "", element("strong", "", link), element("div", "", ...body(results))) };
 }
 
 /** Returns the number of rows. */

@@ -4,12 +4,13 @@ import { keepPainting, now, repaint, sleep } from "./clock.js";
 import { exactNumbers, getText } from "./hub.js";
 import { answerLabel } from "./label.js";
 import { showResults } from "./results.js";
-import { byId, count, say, showLines, some } from "./text.js";
+import { byId, count, say, setText, showLines, some } from "./text.js";
 
 const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 30_000;
 const PAGE_ROWS = 1000;
 const MAX_PAGES = 10;
+const MAX_CHECKED_KEYS = 10;
 
 /** For each page, so that a long list costs the hub no more than a short one. */
 const REFRESH_MILLIS = 1000;
@@ -17,29 +18,44 @@ const REFRESH_MILLIS = 1000;
 /** The search on the page: its question, its last answer, and why the last read failed if it did. */
 let shown = null;
 
+const query = async (parameters) => JSON.parse(await getText("query", parameters, PATIENCE_MILLIS), exactNumbers);
+
+/** The hub looks for look-alike keys and hidden reports only when it is asked for one whole key. */
+async function readDoubts({ kind, prefix }, pages) {
+  const found = new Set(pages.flatMap((page) => page.results).map((result) => result.key));
+  const allChecked = found.size <= MAX_CHECKED_KEYS;
+  const keys = new Set([prefix, ...(allChecked ? found : [])].filter(Boolean));
+  const proof = pages[0].evidence?.proof_hash;
+  const exact = proof ? await Promise.all([...keys].map((key) => query({ kind, key, proof, limit: 1 }))) : [];
+  const doubts = [pages[0], ...exact].flatMap((reading) => reading.doubts ?? []);
+  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked };
+}
+
 async function read(question) {
   const asked = now();
-  const page = async (which) =>
-    JSON.parse(await getText("query", { ...question, limit: PAGE_ROWS, ...which }, PATIENCE_MILLIS), exactNumbers);
+  const page = (which) => query({ ...question, limit: PAGE_ROWS, ...which });
   const pages = [await page({ fresh_ms: FRESH_MILLIS })];
   while (pages.at(-1).cursor && pages.length < MAX_PAGES) pages.push(await page({ cursor: pages.at(-1).cursor }));
   const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
-  return { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons };
+  return { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...(await readDoubts(question, pages)) };
 }
 
 /** What a dispatcher should know even of a complete answer. */
 function cautions(pages) {
-  const [{ silent, unoffered }] = pages;
+  const [{ declared_loss: declaredLoss, silent, unoffered }] = pages;
   return [
+    declaredLoss,
     pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
     silent.length && `Silent, and may know more: ${some(silent)}.`,
     unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
   ].filter(Boolean);
 }
 
-function show({ pages }) {
+function show({ pages, doubts, allChecked }) {
   const keys = showResults(pages.flatMap((page) => page.results));
-  byId("search-count").textContent = keys ? `${count(keys)} found.` : "Nothing found.";
+  const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
+  setText(byId("search-count"), keys ? `${count(keys)} found.${advice}` : "Nothing found.");
+  showLines(byId("search-doubts"), doubts);
   showLines(byId("search-cautions"), cautions(pages));
 }
 
@@ -76,7 +92,7 @@ keepPainting(() => {
 export function clearSearch() {
   shown = null;
   showResults([]);
-  for (const id of ["search-label", "search-count", "search-reasons", "search-cautions"]) byId(id).replaceChildren();
+  for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
 
 export function searchFor(kind, key, history) {

@@ -17,6 +17,7 @@ keepPainting(() => {
 
 export function showStatus(status) {
   byId("hub").replaceChildren(userText(status.hub), " ", element("span", "quiet", userText(status.region)));
+  setText(byId("declared-loss"), status.declared_loss ?? "");
   showCatchUp(status);
   showPeers(status);
   showFacts(status);

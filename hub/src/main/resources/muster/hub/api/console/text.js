@@ -33,8 +33,11 @@ export function say(target, tone, text) {
   setText(target, text);
 }
 
+/** A hub's sentence quotes users' text as JSON strings, each of which has its own direction. */
+const withQuotes = (line) => line.split(/("(?:[^"\\]|\\.)*")/).map((part, index) => (index % 2 ? userText(part) : part));
+
 export function showLines(list, lines) {
-  if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => element("li", "", line)));
+  if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => element("li", "", ...withQuotes(line))));
 }
 
 const MAX_NAMES = 10;
