@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.LongConsumer;
 import muster.cli.table.Table.Row;
 import muster.cli.write.Spool;
@@ -25,19 +24,15 @@ final class CheckedRows {
   private static final int MAX_SET_ROWS = 5_000_000;
 
   private static final int MAX_PROBLEMS = 10;
-  private static final int FEW_ROWS = 10;
 
   private final Table table;
   private final RowMapping mapping;
   private final Spool spool;
+  private final Totals totals;
   private final List<SetRow> setRows = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private Fingerprint fingerprint = Fingerprint.NONE;
-  private BigInteger total = BigInteger.ZERO;
   private long skipped;
-
-  /** What is wrong with the row last read, if no other follows it. */
-  private @Nullable String ifLast;
 
   private record SetRow(long keyHash, long timeMillis, long offset, long number) {}
 
@@ -47,6 +42,7 @@ final class CheckedRows {
     this.table = table;
     this.mapping = mapping;
     this.spool = spool;
+    this.totals = mapping.totals();
     for (Row row; problems.size() < MAX_PROBLEMS && (row = table.next()) != null; ) {
       try {
         take(row);
@@ -59,8 +55,9 @@ final class CheckedRows {
       counted.accept(spool.count());
     }
 
-    if (ifLast != null && problems.isEmpty()) {
-      problems.add(ifLast);
+    String total = totals.unlabelled(table.rowNoun());
+    if (total != null && problems.isEmpty()) {
+      problems.add(total);
     }
     // A unit's latest record for a key is the one appended last, so the latest must come last.
     setRows.sort((a, b) -> Long.compare(a.timeMillis, b.timeMillis));
@@ -98,7 +95,7 @@ final class CheckedRows {
 
   /** The sum of the values, if they are to be added. */
   @Nullable BigInteger total() {
-    return mapping.op() == Op.ADD ? total : null;
+    return mapping.op() == Op.ADD ? totals.sum() : null;
   }
 
   Fingerprint fingerprint() {
@@ -117,31 +114,18 @@ final class CheckedRows {
 
   private void take(Row row) throws IOException {
     FieldRecord record = mapping.record(row);
-    if (record == null) {
+    if (record == null
+        || (record.op() == Op.ADD
+            && !totals.add(row, record.key(), new BigInteger(record.valueText())))) {
       skipped++;
       return;
     }
     fingerprint = fingerprint.with(record, row.json());
     long offset = spool.add(record);
-    if (record.op() == Op.ADD) {
-      BigInteger amount = new BigInteger(record.valueText());
-      ifLast =
-          looksLikeTotal(record.key(), amount)
-              ? "%s %d: \"%s\" is the sum of the rows above; remove it if it is a total, or else move it up"
-                  .formatted(table.rowNoun(), row.number(), record.key())
-              : null;
-      total = total.add(amount);
-    } else if (record.op() == Op.SET) {
+    if (record.op() == Op.SET) {
       long keyHash = Hash.of(record.key().getBytes(UTF_8)).w0();
       setRows.add(new SetRow(keyHash, record.timeMillis(), offset, row.number()));
     }
-  }
-
-  /** In a short file a row may equal the rest by chance, so there it must also say so. */
-  private boolean looksLikeTotal(String key, BigInteger amount) {
-    return amount.equals(total)
-        && amount.signum() != 0
-        && (spool.count() > FEW_ROWS || key.toLowerCase(Locale.ROOT).contains("total"));
   }
 
   private void findRepeatedKeys(List<SetRow> ofOneTime) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
+import java.util.function.BinaryOperator;
 import muster.cli.table.CsvLines.Line;
+import muster.cli.table.Table.Row;
 import muster.client.input.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,6 @@ import org.jspecify.annotations.Nullable;
 final class CsvTable implements Table {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROWS_TO_HEADER = 30;
-
-  /** Numbers that JSON writes the same way, so that 007 and 1.000 stay as they were written. */
-  private static final Pattern PLAIN_NUMBER =
-      Pattern.compile("0|-?[1-9][0-9]{0,49}|-?(0|[1-9][0-9]{0,49})\\.[0-9]{0,49}[1-9]");
 
   private final CsvLines lines;
   private final Header header;
@@ -130,25 +128,34 @@ final class CsvTable implements Table {
     }
 
     @Override
-    public String json(String column) {
-      String text = text(column);
-      return PLAIN_NUMBER.matcher(text).matches() ? text : CanonicalJson.string(text);
+    public Collection<String> texts() {
+      return cells();
+    }
+
+    @Override
+    public String json(String column, Numerals numerals) {
+      return numerals.json(column, text(column));
     }
 
     @Override
     public String json() {
-      json = json == null ? toJson() : json;
+      json = json == null ? toJson((_, cell) -> CanonicalJson.string(cell)) : json;
       return json;
     }
 
-    private String toJson() {
+    @Override
+    public String json(Numerals numerals) {
+      return toJson(numerals::json);
+    }
+
+    private String toJson(BinaryOperator<String> jsonOfCell) {
       SortedMap<String, String> members = new TreeMap<>();
       List<String> cells = cells();
       for (int i = 0; i < Math.min(cells.size(), header.columns.names().size()); i++) {
         String cell = cells.get(i);
         if (!cell.isEmpty() || !header.columns.headings().get(i).isEmpty()) {
-          members.put(
-              header.columns.names().get(i), cell.isEmpty() ? "null" : CanonicalJson.string(cell));
+          String name = header.columns.names().get(i);
+          members.put(name, cell.isEmpty() ? "null" : jsonOfCell.apply(name, cell));
         }
       }
       return CanonicalJson.object(members);

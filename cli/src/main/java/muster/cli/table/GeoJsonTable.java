@@ -5,10 +5,12 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import muster.cli.table.Table.Row;
 import muster.client.input.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +98,8 @@ final class GeoJsonTable implements Table {
     return feature;
   }
 
-  private record Feature(long number, SortedMap<String, String> members, Map<String, String> texts)
+  private record Feature(
+      long number, SortedMap<String, String> members, Map<String, String> textByName)
       implements Row {
     void read(String name, JsonParser parser) throws IOException {
       String json = CanonicalJson.read(parser);
@@ -108,17 +111,35 @@ final class GeoJsonTable implements Table {
       if (members.put(name, json) != null) {
         throw new MalformedException("the property \"" + name + "\" appears twice");
       }
-      texts.put(name, text);
+      textByName.put(name, text);
     }
 
     @Override
     public String text(String column) {
-      return cell(texts, column);
+      return cell(textByName, column);
     }
 
     @Override
-    public String json(String column) {
-      return cell(members, column);
+    public Collection<String> texts() {
+      return textByName.values();
+    }
+
+    /** A property has its own type, so only {@code --thousands} makes a string a number. */
+    @Override
+    public String json(String column, Numerals numerals) {
+      String json = cell(members, column);
+      String number =
+          numerals.thousands() != null && json.startsWith("\"")
+              ? numerals.json(column, text(column))
+              : json;
+      return number.startsWith("\"") ? json : number;
+    }
+
+    @Override
+    public String json(Numerals numerals) {
+      SortedMap<String, String> typed = new TreeMap<>(members);
+      typed.replaceAll((name, _) -> json(name, numerals));
+      return CanonicalJson.object(typed);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package muster.cli.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -10,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
@@ -18,14 +21,17 @@ import muster.cli.Output;
 import muster.cli.table.ImportBook.Entry;
 import muster.cli.write.Courier;
 import muster.cli.write.Delivery;
+import muster.cli.write.NearMisses;
 import muster.cli.write.ReadProgress;
 import muster.cli.write.Sent;
 import muster.cli.write.Spool;
 import muster.client.input.InputTooLargeException;
 import muster.client.outbox.Outbox.Span;
+import muster.client.unit.UnitFolder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,9 +63,8 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--encoding",
-      defaultValue = "UTF-8",
       description = "A CSV file's encoding, such as windows-1252 (default: UTF-8).")
-  private Charset encoding;
+  private @Nullable Charset encoding;
 
   @Option(
       names = "--replaces",
@@ -71,6 +76,9 @@ public final class ImportCommand implements Callable<Integer> {
       names = "--separate",
       description = "These rows are new, although they look like a version of an earlier import.")
   private boolean separate;
+
+  @Option(names = "--undo", description = "Take back this unit's import of these rows.")
+  private boolean undo;
 
   @Option(names = "--dry-run", description = "Check the file and show the result. Write nothing.")
   private boolean dryRun;
@@ -93,14 +101,23 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     mapping.prepare();
+    if (undo && (replaces != null || separate)) {
+      throw CommandFailure.badInput("--undo goes with neither --replaces nor --separate.", "");
+    }
     try (Courier courier = delivery.courier(folder, output);
         Spool unnamed = new Spool(folder)) {
       CheckedRows rows = check(unnamed);
+      NearMisses.after(courier.folder()).warn(unnamed, output);
       ImportPlan plan;
       Entry queued;
       try (ImportBook book = new ImportBook(folder)) {
-        plan = ImportPlan.of(book, rows, file.toRealPath().toString(), replaces);
-        guardAgainstRepeats(plan, rows, book);
+        plan =
+            undo
+                ? ImportPlan.undoing(book, rows)
+                : ImportPlan.of(book, rows, file.toRealPath().toString(), replaces);
+        if (!undo && !separate && !plan.entry().queued()) {
+          guard(plan, rows, book, courier.folder());
+        }
         if (dryRun) {
           preview(rows);
           report(plan, rows, null);
@@ -122,8 +139,10 @@ public final class ImportCommand implements Callable<Integer> {
     }
     InputTooLargeException.check(Files.size(file), 0);
     boolean geoJson = file.toString().toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
+    RowMapping.requireUse("--encoding", encoding != null, "a CSV file", !geoJson);
+    Charset charset = Objects.requireNonNullElse(encoding, UTF_8);
     try (Table table =
-        geoJson ? new GeoJsonTable(file) : new CsvTable(file, encoding, mapping.columns())) {
+        geoJson ? new GeoJsonTable(file) : new CsvTable(file, charset, mapping.columns())) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, new ReadProgress(output));
       if (!rows.problems().isEmpty()) {
         throw refusal(rows.problems());
@@ -132,15 +151,21 @@ public final class ImportCommand implements Callable<Integer> {
       return rows;
     } catch (CharacterCodingException e) {
       throw CommandFailure.badInput(
-          file + " is not " + encoding + " text.",
+          file + " is not " + charset + " text.",
           "Save it as CSV in UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
     }
   }
 
-  private void guardAgainstRepeats(ImportPlan plan, CheckedRows rows, ImportBook book)
+  private void guard(ImportPlan plan, CheckedRows rows, ImportBook book, UnitFolder unit)
       throws IOException {
+    if (rows.op() == Op.SET) {
+      LaterReports later = new LaterReports(rows, plan.entry(), file);
+      later.requireNoneIn(plan.rivals(book), book);
+      later.requireNoneIn(unit, book);
+      return;
+    }
     Repeats repeats = new Repeats(rows, plan.entry(), book);
-    for (Entry earlier : separate ? List.<Entry>of() : plan.rivals(book)) {
+    for (Entry earlier : plan.rivals(book)) {
       repeats.requireApartFrom(earlier);
     }
   }
@@ -159,7 +184,7 @@ public final class ImportCommand implements Callable<Integer> {
       Span empty = courier.append(spool);
       if (hasRows) {
         if (entry.starts().isEmpty()) {
-          name(rows, entry.id(), spool);
+          name(undo ? () -> null : rows.records(), entry.id(), spool);
           book.keep(entry.id(), spool);
         } else {
           book.restore(entry.id(), spool);
@@ -181,8 +206,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   /** Request ids make a repeat count once even if the unit has lost its book of imports. */
-  private void name(CheckedRows rows, String id, Spool out) throws IOException {
-    Spool.Source records = rows.records();
+  private void name(Spool.Source records, String id, Spool out) throws IOException {
     for (FieldRecord row = records.next(); row != null; row = records.next()) {
       out.add(
           FieldRecord.of(
@@ -227,8 +251,10 @@ public final class ImportCommand implements Callable<Integer> {
     String text =
         "Import %s: %,d rows".formatted(entry.id(), rows.count())
             + (rows.total() == null ? "" : ", adding up to %,d".formatted(rows.total()))
-            + (rows.skipped() == 0 ? "" : ", and %,d blank ones left out".formatted(rows.skipped()))
-            + (replaced == null ? "" : ", in place of import " + replaced)
+            + (rows.skipped() == 0 ? "" : ", and %,d left out".formatted(rows.skipped()))
+            + (replaced == null
+                ? ""
+                : (undo ? ", taken back from import " : ", in place of import ") + replaced)
             + (plan.changesNothing() ? "\nAlready imported, so nothing changes." : "")
             + (entry.replacedBy() == null ? "" : " Import " + entry.replacedBy() + " replaced it.")
             + "\n"

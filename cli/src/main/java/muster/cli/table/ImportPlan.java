@@ -11,6 +11,7 @@ import muster.cli.table.ImportBook.Entry;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param withdrawn the import to take back, if any
  */
 record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
-  private static final int ID_DIGITS = 16;
+  private static final int SUCCESSOR_DIGITS = 8;
 
   static ImportPlan of(ImportBook book, CheckedRows rows, String file, @Nullable String replaces)
       throws IOException {
@@ -43,8 +44,7 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
     }
     // A request id counts once for good, so rows that come back need another id.
     Entry before = old == null ? overtaker : old;
-    Encoder name = new Encoder().hash(content).text(before == null ? "" : before.id());
-    String id = Hash.of(name).hex().substring(0, ID_DIGITS);
+    String id = idOf(content, before);
     Entry fresh =
         new Entry(
             ImportBook.VERSION,
@@ -64,18 +64,54 @@ record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
         entries.stream().filter(entry -> entry.id().equals(id)).findAny().orElse(fresh), old);
   }
 
+  /** The plan that puts an import of no rows in place of the one that has these. */
+  static ImportPlan undoing(ImportBook book, CheckedRows rows) throws IOException {
+    List<Entry> entries = book.entries();
+    Entry old = withContent(entries, rows.fingerprint().rows(), true);
+    if (old == null) {
+      throw CommandFailure.badInput(
+          "No import of these rows stands at this unit, so there is nothing to undo.",
+          "Give the file and the options that it was imported with.");
+    }
+    requireReplaceable(old, book);
+    String none = Hash.ZERO.hex();
+    Entry empty =
+        new Entry(
+            ImportBook.VERSION,
+            idOf(Hash.ZERO, old),
+            none,
+            none,
+            old.file(),
+            old.kind(),
+            old.op(),
+            old.timed(),
+            0,
+            List.of(),
+            0,
+            0,
+            null);
+    return new ImportPlan(empty, old);
+  }
+
+  /** It starts alike for the same rows at any unit, so that readers can tell if two have them. */
+  private static String idOf(Hash content, @Nullable Entry before) {
+    String first = Hash.of(new Encoder().hash(content).text("")).hex();
+    String id = first.substring(0, SharedIds.CONTENT_DIGITS);
+    return before == null
+        ? id
+        : id + Hash.of(new Encoder().text(before.id())).hex().substring(0, SUCCESSOR_DIGITS);
+  }
+
   boolean changesNothing() {
     return entry.queued() && withdrawn == null;
   }
 
   /** The imports that would count beside these rows. One that was cut short may be in the log. */
   List<Entry> rivals(ImportBook book) throws IOException {
-    return entry.queued()
-        ? List.of()
-        : book.entries().stream()
-            .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
-            .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
-            .toList();
+    return book.entries().stream()
+        .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
+        .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
+        .toList();
   }
 
   /** A file that was replaced comes back only in place of another, never by being run again. */

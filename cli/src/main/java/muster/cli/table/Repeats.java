@@ -2,7 +2,6 @@ package muster.cli.table;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -17,15 +16,14 @@ import muster.proof.log.Op;
 
 /**
  * Refuses rows that may be another version of an earlier import's, whatever their file is called.
- * An edited file would count twice under {@code add} and {@code log}, and an older one would hide
- * newer reports under {@code set}. It keeps 8 or 16 bytes in memory for each row.
+ * An edited file would count twice under {@code add} and {@code log}. It keeps 8 or 16 bytes in
+ * memory for each row.
  */
 final class Repeats {
   private final CheckedRows rows;
   private final Entry fresh;
   private final ImportBook book;
   private final Map<Likeness, long[]> marks = new EnumMap<>(Likeness.class);
-  private long[] latestMillis = {};
 
   /** What an edit, or a spreadsheet's own spelling, is likely to leave alone in some row. */
   private enum Likeness {
@@ -57,11 +55,7 @@ final class Repeats {
       return;
     }
     boolean timed = earlier.timed() && fresh.timed();
-    if (fresh.op() == Op.SET) {
-      if (timed && book.hasRecords(earlier.id())) {
-        requireNoOlderThan(earlier);
-      }
-    } else if (earlier.file().equals(fresh.file())) {
+    if (earlier.file().equals(fresh.file())) {
       throw repeat(earlier, "it has the same name");
     } else if (earlier.cells().equals(fresh.cells())) {
       throw repeat(earlier, "it has the same cells");
@@ -88,27 +82,6 @@ final class Repeats {
     }
   }
 
-  private void requireNoOlderThan(Entry earlier) throws IOException {
-    long[] keys = marks(Likeness.KEY);
-    if (latestMillis.length == 0) {
-      latestMillis = new long[keys.length];
-      // They come in order of time, and a search finds the same one of equal keys every time.
-      Spool.Source own = rows.records();
-      for (FieldRecord row; (row = own.next()) != null; ) {
-        latestMillis[Arrays.binarySearch(keys, Likeness.KEY.mark(row))] = row.timeMillis();
-      }
-    }
-    try (InputStream in = book.records(earlier.id())) {
-      Spool.Source records = Spool.source(in);
-      for (FieldRecord record; (record = records.next()) != null; ) {
-        int index = Arrays.binarySearch(keys, Likeness.KEY.mark(record));
-        if (index >= 0 && latestMillis[index] < record.timeMillis()) {
-          throw older(earlier, record);
-        }
-      }
-    }
-  }
-
   private long[] marks(Likeness likeness) throws IOException {
     long[] sorted = marks.get(likeness);
     if (sorted == null) {
@@ -129,19 +102,6 @@ final class Repeats {
         "%s may be a version of import %s (%s), since %s. Both would count."
             .formatted(fresh.file(), earlier.id(), earlier.file(), cause),
         "If it is a newer version, give --replaces %s. If all its rows are new, give --separate."
-            .formatted(earlier.id()));
-  }
-
-  private CommandFailure older(Entry earlier, FieldRecord later) {
-    return CommandFailure.badInput(
-        "%s would hide a later report of \"%s\", from %s, in import %s (%s)."
-            .formatted(
-                fresh.file(),
-                Output.plain(later.key()),
-                Instant.ofEpochMilli(later.timeMillis()),
-                earlier.id(),
-                earlier.file()),
-        "Leave out the older rows. If they should win, give --replaces %s or --separate."
             .formatted(earlier.id()));
   }
 }

@@ -2,13 +2,14 @@ package muster.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import muster.cli.CommandFailure;
 import muster.cli.table.Table.Row;
 import muster.client.input.Times;
@@ -20,11 +21,10 @@ import picocli.CommandLine.Option;
 
 /** The options that say how a row becomes a record. */
 final class RowMapping {
-  /** Three zeros after a mark could be thousands, so they are not taken for a fraction. */
-  private static final Pattern WHOLE = Pattern.compile("([-+]?[0-9]{1,100})(?:[.,]00?)?");
+  /** A later time is a misreading. It would also outrank every true report until then. */
+  private static final Duration MAX_AHEAD = Duration.ofDays(366);
 
-  private static final Pattern GROUPED =
-      Pattern.compile("[-+]?[0-9]{1,3}(?:_[0-9]{2,3})*_[0-9]{3}");
+  private static final long YEAR_1900_MILLIS = Instant.parse("1900-01-01T00:00:00Z").toEpochMilli();
 
   @Option(names = "--kind", required = true, paramLabel = "K", description = "The records' kind.")
   private String kind;
@@ -60,20 +60,27 @@ final class RowMapping {
 
   @Option(
       names = "--zone",
-      defaultValue = "UTC",
       description = "The zone of times that name none, such as Asia/Kathmandu (default: UTC).")
-  private ZoneId zone;
+  private @Nullable ZoneId zone;
 
   @Option(
       names = "--thousands",
       paramLabel = "MARK",
-      description = "The mark between thousands in numbers to add, such as a comma.")
+      description = "The mark between thousands in numbers, such as a comma.")
   private @Nullable Character thousands;
 
   @Option(names = "--skip-blank", description = "Leave out rows whose --value is blank.")
   private boolean skipBlank;
 
+  @Option(
+      names = "--totals",
+      paramLabel = "skip|keep",
+      description = "Under add, what to do with rows that look like totals (default: refuse them).")
+  private Totals.@Nullable Treatment totals;
+
+  private final long latestMillis = System.currentTimeMillis() + MAX_AHEAD.toMillis();
   private Times times = Times.ISO_UTC;
+  private Numerals numerals = new Numerals(null);
 
   /** Checks the options against each other. It must come before {@link #record}. */
   void prepare() {
@@ -84,13 +91,36 @@ final class RowMapping {
     if (kind.isEmpty() || columns().contains("")) {
       throw CommandFailure.badInput("An option is empty.", "Name a kind, and each column.");
     }
+    requireUse("--date-format", dateFormat != null, "--time", hasTimes());
+    requireUse("--zone", zone != null, "--time", hasTimes());
+    requireUse("--skip-blank", skipBlank, "--value", valueColumn != null);
+    requireUse("--totals", totals != null, "--op add", op == Op.ADD);
+    if (thousands != null && Numerals.MARKS.indexOf(thousands) < 0) {
+      throw CommandFailure.badInput(
+          "--thousands cannot be " + thousands + ".",
+          "Give a comma, a point, a space or an apostrophe.");
+    }
+    numerals = new Numerals(thousands);
+    ZoneId local = Objects.requireNonNullElse(zone, ZoneOffset.UTC);
     try {
-      times = dateFormat == null ? Times.iso(zone) : Times.pattern(dateFormat, zone);
+      times = dateFormat == null ? Times.iso(local) : Times.pattern(dateFormat, local);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(
           "--date-format is no pattern: " + e.getMessage() + ".",
           "Write it like d/M/yy or 'M/d/yyyy H:mm'.");
     }
+  }
+
+  /** Refuses an option that would be ignored. */
+  static void requireUse(String option, boolean given, String needed, boolean present) {
+    if (given && !present) {
+      throw CommandFailure.badInput(
+          option + " does nothing without " + needed + ".", "Nothing was written.");
+    }
+  }
+
+  Totals totals() {
+    return new Totals(totals);
   }
 
   String kind() {
@@ -125,21 +155,34 @@ final class RowMapping {
       throw new MalformedException(
           valueColumn + " is blank, and blank is not zero; fill it in, or give --skip-blank");
     }
-    String value =
-        valueColumn == null
-            ? row.json()
-            : op == Op.ADD
-                ? wholeNumber(valueColumn, row.text(valueColumn))
-                : row.json(valueColumn);
     return FieldRecord.of(
-        kind, key(row), op, timeMillis(row), "", List.of(), value.getBytes(UTF_8), new byte[0]);
+        kind,
+        key(row),
+        op,
+        timeMillis(row),
+        "",
+        List.of(),
+        value(row).getBytes(UTF_8),
+        new byte[0]);
   }
 
+  private String value(Row row) {
+    if (valueColumn == null) {
+      return thousands == null ? row.json() : row.json(numerals);
+    }
+    return op == Op.ADD
+        ? numerals.whole(valueColumn, row.text(valueColumn))
+        : row.json(valueColumn, numerals);
+  }
+
+  /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
   private String key(Row row) {
     StringJoiner key = new StringJoiner("/");
-    keyColumns.forEach(column -> key.add(row.text(column)));
-    if (key.length() < keyColumns.size()) {
-      throw new MalformedException("the key (" + String.join(", ", keyColumns) + ") is blank");
+    for (String column : keyColumns) {
+      if (row.text(column).isEmpty()) {
+        throw new MalformedException("the key (" + column + ") is blank");
+      }
+      key.add(row.text(column));
     }
     return key.toString();
   }
@@ -152,26 +195,24 @@ final class RowMapping {
     if (text.isEmpty()) {
       throw new MalformedException(timeColumn + " is blank");
     }
+    long millis = parse(timeColumn, text);
+    if (millis < YEAR_1900_MILLIS || millis > latestMillis) {
+      throw new MalformedException(
+          "%s is \"%s\", read as %s, which is before 1900 or over a year ahead of this clock"
+              .formatted(timeColumn, text, Instant.ofEpochMilli(millis)));
+    }
+    return millis;
+  }
+
+  private long parse(String column, String text) {
     try {
       return times.millis(text);
     } catch (MalformedException e) {
       throw new MalformedException(
-          timeColumn
+          column
               + (dateFormat == null ? " is ambiguous: " : ": ")
               + e.getMessage()
               + "; say how it is written, such as --date-format d/M/yy or M/d/yyyy");
     }
-  }
-
-  private String wholeNumber(String column, String text) {
-    String marked = thousands == null ? "" : text.replace(thousands, '_');
-    Matcher whole =
-        WHOLE.matcher(GROUPED.matcher(marked).matches() ? marked.replace("_", "") : text);
-    if (!whole.matches()) {
-      throw new MalformedException(
-          "%s is \"%s\", not a whole number; if it has a mark between thousands, give --thousands"
-              .formatted(column, text));
-    }
-    return new BigInteger(whole.group(1)).toString();
   }
 }

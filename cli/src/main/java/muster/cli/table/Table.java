@@ -3,6 +3,7 @@ package muster.cli.table;
 import java.io.Closeable;
 import java.io.IOException;
 import java.text.Normalizer;
+import java.util.Collection;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,8 @@ interface Table extends Closeable {
 
   /** Removes the differences between two spellings of a cell that nobody can see. */
   static String tidy(String cell) {
-    String spaced = cell.replace('\u00a0', ' ').replace("\r\n", "\n").strip();
+    String spaced =
+        cell.replace('\u00a0', ' ').replace('\u202f', ' ').replace("\r\n", "\n").strip();
     return Normalizer.normalize(spaced, Normalizer.Form.NFC);
   }
 
@@ -31,10 +33,16 @@ interface Table extends Closeable {
     /** A cell's text without the space around it. It is empty if the cell is blank. */
     String text(String column);
 
-    /** A cell as canonical JSON. */
-    String json(String column);
+    /** The text of every cell. */
+    Collection<String> texts();
 
-    /** The whole row as canonical JSON. */
+    /** A cell as canonical JSON. One that the file gives no type is left to the numerals. */
+    String json(String column, Numerals numerals);
+
+    /** The whole row as canonical JSON, with each cell as it is written. */
     String json();
+
+    /** The same, with each cell as {@link #json(String, Numerals)} has it. */
+    String json(Numerals numerals);
   }
 }

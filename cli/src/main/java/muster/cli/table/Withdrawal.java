@@ -16,7 +16,8 @@ import muster.proof.tree.Peaks;
 
 /**
  * The records that take back an import. Sums ignore {@code supersedes}, so each {@code add} gets
- * its opposite. Other records are superseded, in bulk, by records of kind {@code import}.
+ * its opposite, which supersedes it only to end any doubt. Other records are superseded, in bulk,
+ * by records of kind {@code import}.
  */
 final class Withdrawal {
   private static final byte[] NO_BLOB = {};
@@ -46,11 +47,10 @@ final class Withdrawal {
     try (InputStream in = book.records(entry.id())) {
       Spool.Source source = Spool.source(in);
       for (FieldRecord record = source.next(); record != null; record = source.next(), rows++) {
+        supersede(record, logs);
         if (record.op() == Op.ADD) {
           String opposite = new BigInteger(record.valueText()).negate().toString();
           add(record.kind(), record.key(), Op.ADD, opposite);
-        } else {
-          supersede(record, logs);
         }
       }
     }
@@ -74,7 +74,6 @@ final class Withdrawal {
 
   private void addNotice() throws IOException {
     add("import", entry.id(), Op.LOG, "\"replaced\"");
-    superseded.clear();
   }
 
   private void add(String kind, String key, Op op, String value) throws IOException {
@@ -82,5 +81,6 @@ final class Withdrawal {
     out.add(
         FieldRecord.of(
             kind, key, op, nowMillis, requestId, superseded, value.getBytes(UTF_8), NO_BLOB));
+    superseded.clear();
   }
 }

@@ -62,6 +62,7 @@ public final class AppendCommand implements Callable<Integer> {
     try (InputStream in = standardInput ? System.in : Files.newInputStream(file);
         Spool spool = new Spool(folder)) {
       spool.addAll(new JsonLines(in)::next, new ReadProgress(output));
+      NearMisses.after(courier.folder()).warn(spool, output);
       return courier.append(spool);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(

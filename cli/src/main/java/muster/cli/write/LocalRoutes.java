@@ -41,6 +41,7 @@ import muster.client.input.JsonLines;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiJson;
+import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -64,11 +65,14 @@ final class LocalRoutes {
 
   private final Path folder;
   private final Outlet.Local outlet;
+  private final NearMisses nearMisses;
   private final byte[] authorization;
   private final Consumer<String> log;
 
-  LocalRoutes(Path folder, Outlet.Local outlet, String token, Consumer<String> log) {
-    this.folder = folder;
+  LocalRoutes(UnitFolder unit, Outlet.Local outlet, String token, Consumer<String> log)
+      throws IOException {
+    this.folder = unit.path();
+    this.nearMisses = NearMisses.after(unit);
     this.outlet = outlet;
     this.authorization = ("Bearer " + token).getBytes(UTF_8);
     this.log = log;
@@ -123,14 +127,18 @@ final class LocalRoutes {
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));
     } else {
-      Encoder before = new Encoder();
-      queue(Spool.source(app.body())).before().write(before);
-      app.send(whole(HTTP_OK, "application/octet-stream", before.toByteArray()));
+      takeRecords(app);
     }
   }
 
   private void append(LocalConnection app, Duration wait) throws IOException {
-    Span span = queue(new JsonLines(app.body())::next);
+    Span span;
+    Map<Long, String> warnings;
+    try (Spool spool = new Spool(folder)) {
+      spool.addAll(new JsonLines(app.body())::next, _ -> {});
+      warnings = nearMisses.in(spool);
+      span = outlet.append(spool);
+    }
     UnitStatus status;
     try {
       status = awaitSaved(app, span.to(), wait);
@@ -143,9 +151,9 @@ final class LocalRoutes {
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
     HttpUtil.setContentLength(
-        head, sent.lines().mapToLong(line -> line.getBytes(UTF_8).length).sum());
+        head, sent.lines(warnings).mapToLong(line -> line.getBytes(UTF_8).length).sum());
     app.send(head);
-    for (Iterator<String> lines = sent.lines().iterator(); lines.hasNext(); ) {
+    for (Iterator<String> lines = sent.lines(warnings).iterator(); lines.hasNext(); ) {
       StringBuilder chunk = new StringBuilder();
       while (lines.hasNext() && chunk.length() < CHUNK_CHARS) {
         chunk.append(lines.next());
@@ -155,11 +163,13 @@ final class LocalRoutes {
     app.send(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
-  private Span queue(Spool.Source source) throws IOException {
+  private void takeRecords(LocalConnection app) throws IOException {
+    Encoder before = new Encoder();
     try (Spool spool = new Spool(folder)) {
-      spool.addAll(source, _ -> {});
-      return outlet.append(spool);
+      spool.addAll(Spool.source(app.body()), _ -> {});
+      outlet.append(spool).before().write(before);
     }
+    app.send(whole(HTTP_OK, "application/octet-stream", before.toByteArray()));
   }
 
   private void status(LocalConnection app, Map<String, String> parameters) throws IOException {

@@ -2,6 +2,7 @@ package muster.cli.write;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.cli.Exit;
@@ -27,7 +28,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
   /** Prints the outcome: a line for each record as JSON, or else a sentence. */
   public int print(Output output) throws IOException {
     if (output.json()) {
-      lines().forEach(output.out()::write);
+      lines(Map.of()).forEach(output.out()::write);
     } else {
       output.line(summary());
     }
@@ -66,18 +67,20 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
         + (savedCount > 0 ? ", of which %,d saved".formatted(savedCount) : "");
   }
 
-  /** A line of JSON for each record, with its line feed. */
-  Stream<String> lines() {
+  /** A line of JSON for each record, with its line feed. Warnings go by the record's index. */
+  Stream<String> lines(Map<Long, String> warnings) {
     String start = "{\"unit\": " + CanonicalJson.string(status.unit()) + ", \"seq\": ";
     return LongStream.range(from, to)
         .mapToObj(position -> {
           int copies = position < status.saved() ? status.needed() : status.copies();
+          String warning = warnings.get(position - from);
           return start
               + position
               + ", \"state\": \""
               + stateOf(position)
               + "\", \"copies\": "
               + copies
+              + (warning == null ? "" : ", \"warning\": " + CanonicalJson.string(warning))
               + "}\n";
         });
   }

@@ -11,6 +11,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
+import muster.client.unit.UnitFolder;
 import muster.hub.api.PrivateJson;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -56,16 +57,16 @@ public final class UnitCommand implements Callable<Integer> {
             "`muster unit` is already running on " + folder + ".",
             "Use that one, whose URL is in " + folder.resolve(UnitAccess.FILE_NAME) + ".");
       }
-      serve(outlet);
+      serve(courier.folder(), outlet);
     }
     return Exit.DONE;
   }
 
-  private void serve(Outlet.Local outlet) throws IOException {
+  private void serve(UnitFolder unit, Outlet.Local outlet) throws IOException {
     String token = token();
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
     try (UnitServer server =
-        new UnitServer(new LocalRoutes(folder, outlet, token, output::progress), port)) {
+        new UnitServer(new LocalRoutes(unit, outlet, token, output::progress), port)) {
       PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, outlet, accessFile)));
       String name = outlet.unit().name();

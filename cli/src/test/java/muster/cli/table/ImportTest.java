@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,20 @@ class ImportTest {
           depot,n~,1            | --op log           | line 2: the key (depot) is blank
           depot,n~A,"1~B,2      | --op log           | line 2: a quote is opened and never closed
           depot,n~A,1~Total     | --op log           | line 3: it has 1 cells
-          depot,n~A,1~B,2~TOTAL,3 | --op add --value n | line 4: "TOTAL" is the sum of the rows above
+          depot,n~A,1~B,2~TOTAL,3 | --op add --value n | line 4: "TOTAL" looks like a total
+          depot,n~Grand total,4~A,1~B,2 | --op add --value n | line 2: "Grand total" looks like a total
+          depot,n~A,1~B,2~North (subtotal),3~C,1 | --op add --value n | line 4: "North (subtotal)" looks
+          depot,i,n~B,x,5~A,x,1~A,y,2~A,Total,3~C,x,1 | --op add --value n | line 5: "A" looks like a total
+          depot,n~Nepal,10~A,1~B,1~C,1~D,1~E,1~F,1~G,1~H,1~I,1~J,1 | --op add --value n | line 2: "Nepal" is the sum
+          depot,i,n~A,x,1~,y,2  | --op add --value n --key i | line 3: the key (depot) is blank
+          depot,n~A,"1,420"     | --op set --value n | line 2: n is "1,420", which could be more than one number
+          depot,n~A,1.425       | --op set --value n | line 2: n is "1.425", which could be more than one number
+          depot,t~A,5/1/14      | --op log --time t --date-format d/M/y | would be in the year 14
+          depot,t~A,5/1/69      | --op log --time t --date-format d/M/yy | read as 2069-01-05
+          depot,n~A,1           | --op log --zone +05:45 | --zone does nothing without --time
+          depot,n~A,1           | --op log --date-format d/M/yy | --date-format does nothing without --time
+          depot,n~A,1           | --op log --skip-blank | --skip-blank does nothing without --value
+          depot,n~A,1           | --op log --undo    | nothing to undo
           depot,n~A,1~B,1~C,1~D,1~E,1~F,1~G,1~H,1~I,1~J,1~Jamma,10 | --op add --value n | line 12: "Jamma" is the sum
           depot,n~A,1~A,2       | --op set           | line 3: the key "A" is repeated from line 2
           depot,t,n~A,2027-01-02,1~B,2027-01-02,1~A,2027-01-01,1~A,2027-01-02,2 | --op set --time t | line 5: the key "A" is repeated from line 2
@@ -96,6 +110,94 @@ class ImportTest {
 
     run("settled", file, ADD + " --encoding windows-1252 --thousands . --skip-blank").exitedWith(0);
     assertThat(values("settled")).isEqualTo(Map.of("É", "1000"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1,420     | , | 1420
+          1,42,000  | , | 142000
+          1,420.50  | , | 1420.5
+          1.425     | , | 1.425
+          1.425     | . | 1425
+          -1.420,5  | . | -1420.5
+          3,4       | , | "3,4"
+          007       | , | "007"
+          """)
+  void theMarkBetweenThousandsCountsUnderEveryOp(String cell, String mark, String json)
+      throws IOException {
+    Path file = csv("depot;n\nA;" + cell);
+    List<Object> options =
+        List.of(
+            "import",
+            cluster.folder.unit(0),
+            file,
+            "--kind",
+            "marks",
+            "--key",
+            "depot",
+            "--dry-run",
+            "--thousands",
+            mark,
+            "--op");
+    assertThat(
+            muster(Stream.concat(options.stream(), Stream.of("set", "--value", "n")).toArray())
+                .out())
+        .contains("A: " + json + "\n");
+    assertThat(muster(Stream.concat(options.stream(), Stream.of("log")).toArray()).out())
+        .contains("\"n\":" + json + "}");
+  }
+
+  @Test
+  void totalsAreLeftOutOrKeptAsTheUserSays() throws IOException {
+    Path file = csv("depot,n\nA,1\nB,2\nTotal,3\nTotalán,4\n");
+    assertThat(run("totals", file, ADD + " --totals keep --dry-run").json().path("total").asInt())
+        .isEqualTo(10);
+    run("totals", file, ADD + " --totals skip").exitedWith(0);
+    assertThat(values("totals")).isEqualTo(Map.of("A", "1", "B", "2", "Totalán", "4"));
+  }
+
+  @Test
+  void anOldSheetDoesNotHideAReportThatWasAppended() throws IOException {
+    Path file = csv("road,state,t\nB7,open,2020-12-28\n");
+    Files.setLastModifiedTime(file, FileTime.from(Instant.parse("2020-12-28T12:00:00Z")));
+    cluster.save(0, "{'kind':'bridge','key':'B7','op':'set','value':'closed'}");
+    for (String time : List.of("", " --time t")) {
+      assertThat(
+              run("bridge", file, "--op set --key road --value state" + time).exitedWith(2).err())
+          .contains("would hide a later report of \"B7\"");
+    }
+    assertThat(values("bridge")).isEqualTo(Map.of("B7", "\"closed\""));
+  }
+
+  @Test
+  void aFileThatTwoUnitsImportIsInDoubtUntilOneUndoesIt() throws IOException {
+    Path file = csv(PLAIN);
+    run("both", file, ADD).exitedWith(0);
+    Path reordered = csv("depot,n\nB,-2\nA,40\n");
+    muster(
+            "import",
+            cluster.folder.unit(1),
+            reordered,
+            "--kind",
+            "both",
+            "--op",
+            "add",
+            "--key",
+            "depot",
+            "--value",
+            "n")
+        .exitedWith(0);
+    assertThat(read("both").findValuesAsText("cause")).hasSize(4).containsOnly("imported_twice");
+
+    String undone = idOf(run("both", file, ADD + " --undo"));
+    assertThat(read("both").has("doubts")).isFalse();
+    assertThat(values("both")).isEqualTo(Map.of("A", "40", "B", "-2"));
+
+    run("both", file, ADD + " --replaces " + undone).exitedWith(0);
+    assertThat(read("both").has("doubts")).isTrue();
   }
 
   @Test
@@ -332,12 +434,18 @@ class ImportTest {
   }
 
   private static Map<String, String> values(String kind) {
-    Ran read = muster("query", cluster.folder.hub(1), "--kind", kind, "--fresh", "60s", "--json");
+
     Map<String, String> values = new TreeMap<>();
-    for (JsonNode result : read.exitedWith(0).json().path("results")) {
+    for (JsonNode result : read(kind).path("results")) {
       values.put(result.path("key").asText(), result.path("value").toString());
     }
     return values;
+  }
+
+  private static JsonNode read(String kind) {
+    return muster("query", cluster.folder.hub(1), "--kind", kind, "--fresh", "60s", "--json")
+        .exitedWith(0)
+        .json();
   }
 
   private static Path csv(String text) throws IOException {

@@ -21,8 +21,11 @@ import muster.proof.codec.MalformedException;
  * Reads times in one stated form. It never guesses the order of day and month.
  *
  * @param zone the zone of a time that names none
+ * @param shortYears whether the format has years of two digits, which run from 1970 to 2069
  */
-public record Times(DateTimeFormatter format, ZoneId zone) {
+public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
+  private static final int LAST_SHORT_YEAR = 2069;
+  private static final int FIRST_FULL_YEAR = 1000;
   private static final DateTimeFormatter ISO =
       new DateTimeFormatterBuilder()
           .parseCaseInsensitive()
@@ -42,7 +45,7 @@ public record Times(DateTimeFormatter format, ZoneId zone) {
   public static final Times ISO_UTC = iso(ZoneOffset.UTC);
 
   public static Times iso(ZoneId zone) {
-    return new Times(ISO, zone);
+    return new Times(ISO, zone, false);
   }
 
   /** Times in a {@link DateTimeFormatter} pattern, such as {@code d/M/yyyy}. */
@@ -54,7 +57,8 @@ public record Times(DateTimeFormatter format, ZoneId zone) {
             .appendPattern(pattern.replace('y', 'u'))
             .toFormatter(Locale.ENGLISH)
             .withResolverStyle(ResolverStyle.STRICT),
-        zone);
+        zone,
+        pattern.matches("[^yu]*[yu]{2}[^yu]*"));
   }
 
   /** Milliseconds since 1970. A date alone means the start of that day. */
@@ -69,7 +73,7 @@ public record Times(DateTimeFormatter format, ZoneId zone) {
           time != null || !parts.isSupported(ChronoField.HOUR_OF_AMPM),
           "the format has a 12-hour clock with no AM or PM; write H for the hour");
       Instant instant =
-          LocalDate.from(parts)
+          inFull(LocalDate.from(parts), text)
               .atTime(Objects.requireNonNullElse(time, LocalTime.MIDNIGHT))
               .atZone(Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), zone))
               .toInstant();
@@ -84,7 +88,8 @@ public record Times(DateTimeFormatter format, ZoneId zone) {
   }
 
   private long usualMillis(String text) {
-    LocalDate date = LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10));
+    LocalDate date =
+        inFull(LocalDate.of(digits(text, 0, 4), digits(text, 5, 7), digits(text, 8, 10)), text);
     LocalTime time =
         text.length() > 10
             ? LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19))
@@ -92,6 +97,14 @@ public record Times(DateTimeFormatter format, ZoneId zone) {
     int millis = text.startsWith(".", 19) ? digits(text, 20, 23) : 0;
     ZoneId named = text.endsWith("Z") ? ZoneOffset.UTC : zone;
     return date.atTime(time).atZone(named).toEpochSecond() * 1000 + millis;
+  }
+
+  private LocalDate inFull(LocalDate date, String text) {
+    if (date.getYear() < FIRST_FULL_YEAR) {
+      throw new MalformedException(
+          "%s would be in the year %d".formatted(CanonicalJson.string(text), date.getYear()));
+    }
+    return shortYears && date.getYear() > LAST_SHORT_YEAR ? date.minusYears(100) : date;
   }
 
   private static int digits(String text, int from, int to) {

@@ -27,6 +27,12 @@ public final class KeptRecords {
     }
   }
 
+  /** Visits the newest records, of which there are up to 2 MiB. */
+  public static void visitLastFile(Disk disk, Visitor visitor) throws IOException {
+    List<Long> starts = Segment.starts(disk);
+    visit(disk, starts.isEmpty() ? 0 : starts.getLast(), Long.MAX_VALUE, visitor);
+  }
+
   private static void visit(Segment segment, long from, long to, Visitor visitor)
       throws IOException {
     long position = segment.start();

@@ -71,7 +71,10 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         other.key(),
         Cause.LOOK_ALIKE,
         "Another key, %s, looks like %s and %s."
-            .formatted(spelt(other.kind(), other.key()), spelt(keys.kind(), keys.text()), says));
+            .formatted(
+                spelt(other.kind() + ":" + other.key()),
+                spelt(keys.kind() + ":" + keys.text()),
+                says));
   }
 
   private static KeyDoubt on(Report report, Names names) {
@@ -96,9 +99,9 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         series.kind(), series.key(), cause, "%s: %s %s.".formatted(series.key(), what, why));
   }
 
-  /** With escapes, since the difference may not show in print. */
-  private static String spelt(String kind, String key) {
-    return CanonicalJson.string(kind + ":" + key)
+  /** In quotes and with escapes, since a difference may not show in print. */
+  public static String spelt(String name) {
+    return CanonicalJson.string(name)
         .chars()
         .mapToObj(c -> isPlain(c) ? Character.toString(c) : "\\u%04x".formatted(c))
         .collect(Collectors.joining());

@@ -50,4 +50,11 @@ class TimesTest {
     assertThatThrownBy(() -> Times.pattern("d/M/yy hh:mm", NEPAL).millis("5/1/27 03:00"))
         .isInstanceOf(MalformedException.class);
   }
+
+  @Test
+  void aShortYearIsOfTheNearCenturyOrIsRefused() {
+    assertThat(Times.pattern("d/M/yy", NEPAL).millis("5/1/99"))
+        .isEqualTo(Times.iso(NEPAL).millis("1999-01-05"));
+    assertThatThrownBy(() -> Times.ISO_UTC.millis("0014-01-05")).hasMessageContaining("year 14");
+  }
 }

@@ -3,13 +3,13 @@ package muster.hub.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -21,13 +21,14 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
+import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the doubted records of the series that a {@link Query.Doubts} names. */
 final class DoubtReader implements AutoCloseable {
   private record Spot(int strand, long position) {}
 
-  private record BatchOfUnit(long unit, String content) {}
+  private record BatchOfUnit(long unit, String batch) {}
 
   private final Source source;
   private final PageBuilder page;
@@ -81,17 +82,10 @@ final class DoubtReader implements AutoCloseable {
         offer(series, spot);
       }
     }
-    Map<String, List<Spot>> batches = new HashMap<>();
-    firstOfBatch.forEach((of, spot) -> {
-      Report first = report(spot);
-      if (first.status() == Report.Status.COUNTED && !first.superseded()) {
-        batches.computeIfAbsent(of.content(), _ -> new ArrayList<>()).add(spot);
-      }
-    });
-    for (List<Spot> firsts : batches.values()) {
-      if (firsts.size() > 1) {
-        firsts.forEach(spot -> offer(series, spot));
-      }
+    Map<Report, Spot> firsts = new HashMap<>();
+    firstOfBatch.values().forEach(spot -> firsts.put(report(spot), spot));
+    for (Report first : SharedIds.doubled(firsts.keySet())) {
+      offer(series, Objects.requireNonNull(firsts.get(first)));
     }
   }
 

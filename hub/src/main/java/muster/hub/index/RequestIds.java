@@ -1,16 +1,11 @@
 package muster.hub.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
-import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
@@ -18,7 +13,6 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
 import muster.proof.merge.Series;
-import muster.proof.merge.SharedIds;
 import muster.protocol.replica.Branch;
 
 /**
@@ -28,8 +22,8 @@ import muster.protocol.replica.Branch;
  * are <i>rivals</i>: the one with the higher id counts only at frontiers where the other does not
  * stand. That is left for {@link Marks} to decide.
  *
- * <p>It also notes what {@link DoubtReader} lists: a repeat that differs from the use that it loses
- * to, and a {@linkplain SharedIds shared} batch that two units have.
+ * <p>It also notes, for {@link DoubtReader}, each repeat that differs from the use that it loses
+ * to.
  */
 final class RequestIds {
   private record Use(int strand, long position, long digest) {
@@ -52,9 +46,6 @@ final class RequestIds {
   /** For each id of this run, its first use on the branch. */
   private final Map<String, Use> inRun = new HashMap<>();
 
-  /** The keys of the shared batches that this run has met. */
-  private final Set<Bytes> batchesInRun = new HashSet<>();
-
   RequestIds(BufferedStore store, IndexedLog log, IndexedLog.Gap gap, Entries entries) {
     this.store = store;
     this.log = log;
@@ -69,7 +60,7 @@ final class RequestIds {
       return true;
     }
     Held mine = new Held(new Use(gap.strand().id(), position, Retries.digest(record)), record);
-    noteBatch(mine);
+
     Use first = inRun.computeIfAbsent(requestId, _ -> firstUse(mine));
     if (first.equals(mine.use())) {
       return true;
@@ -145,28 +136,6 @@ final class RequestIds {
     if (loser.use().digest() != winner.digest()) {
       byte[] position = new Encoder().varint(winner.position()).toByteArray();
       note(Layout.doubts(seriesOf(loser)), loser.use(), winner.strand(), position);
-    }
-  }
-
-  /** Once a second strand has a batch, the first record of it on every such strand is noted. */
-  private void noteBatch(Held mine) {
-    String content = SharedIds.contentOf(mine.record().op(), mine.record().requestId());
-    if (content == null) {
-      return;
-    }
-    byte[] series = seriesOf(mine);
-    byte[] key = Layout.batch(content, series);
-    if (!batchesInRun.add(Bytes.of(key))) {
-      return;
-    }
-    List<Use> uses = usesIn(store, key);
-    if (uses.stream().noneMatch(use -> use.strand() == mine.use().strand())) {
-      addUse(key, uses, mine.use());
-      if (uses.size() > 1) {
-        for (Use use : List.of(uses.getFirst(), mine.use())) {
-          note(Layout.doubts(series), use, Strand.NONE, content.getBytes(UTF_8));
-        }
-      }
     }
   }
 

@@ -16,11 +16,13 @@ final class RunIndexer {
 
   private final IndexedLog.Gap gap;
   private final RequestIds requestIds;
+  private final SharedBatches batches;
   private final Entries entries = new Entries();
 
   RunIndexer(BufferedStore store, IndexedLog log, IndexedLog.Gap gap) {
     this.gap = gap;
     this.requestIds = new RequestIds(store, log, gap, entries);
+    this.batches = new SharedBatches(store, gap.strand(), entries);
   }
 
   Entries index(List<FieldRecord> records) {
@@ -28,6 +30,7 @@ final class RunIndexer {
     long position = gap.strand().end();
     for (FieldRecord record : records) {
       byte[] series = Layout.series(Series.of(record));
+      batches.note(record, series, position);
       boolean repeat = !requestIds.firstOnBranch(record, position);
       byte[] body = repeat ? NO_BODY : body(record, position);
       Encoder posting =

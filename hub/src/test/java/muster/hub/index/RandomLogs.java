@@ -244,7 +244,7 @@ final class RandomLogs {
   private String requestId() {
     int number = random.nextInt(60);
     return switch (random.nextInt(5)) {
-      case 0 -> "import:%016x:%d".formatted(number % 3, number);
+      case 0 -> "import:%016x%s:%d".formatted(number % 2, pick(List.of("", "ab")), number);
       case 1, 2 -> "request-" + number;
       default -> "";
     };

@@ -16,9 +16,7 @@ final class DoubtedRecords {
   /** The counted records of one branch that have the highest position, and the highest time. */
   private record Ends(Report last, Report newest) {}
 
-  private record Batch(Series series, String content) {}
-
-  private record UnitBatch(long unit, Batch batch) {}
+  private record UnitBatch(long unit, Series series, String batch) {}
 
   private final Keys keys;
   private final List<Report> clashing = new ArrayList<>();
@@ -46,9 +44,9 @@ final class DoubtedRecords {
     if (clashes) {
       clashing.add(report);
     }
-    String content = SharedIds.contentOf(series.op(), report.requestId());
-    if (content != null) {
-      firstOfBatch.putIfAbsent(new UnitBatch(unit, new Batch(series, content)), report);
+    String batch = SharedIds.batchOf(series.op(), report.requestId());
+    if (batch != null) {
+      firstOfBatch.putIfAbsent(new UnitBatch(unit, series, batch), report);
     }
     if (keys.exact() && series.op() == Op.SET && report.status() == Status.COUNTED) {
       for (int branch : branches) {
@@ -72,13 +70,9 @@ final class DoubtedRecords {
         found.add(branch.newest());
       }
     }
-    Map<Batch, List<Report>> batches = new HashMap<>();
-    firstOfBatch.forEach((of, first) -> {
-      if (first.status() == Status.COUNTED && !superseded.contains(first.id())) {
-        batches.computeIfAbsent(of.batch(), _ -> new ArrayList<>()).add(first);
-      }
-    });
-    batches.values().stream().filter(firsts -> firsts.size() > 1).forEach(found::addAll);
+    firstOfBatch.replaceAll(
+        (_, first) -> first.marked(first.status(), superseded.contains(first.id())));
+    found.addAll(SharedIds.doubled(firstOfBatch.values()));
     found.removeIf(report -> superseded.contains(report.id()));
     return found;
   }

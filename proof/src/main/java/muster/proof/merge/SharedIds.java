@@ -1,7 +1,12 @@
 package muster.proof.merge;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +19,42 @@ public final class SharedIds {
   public static final int CONTENT_DIGITS = 16;
 
   private static final Pattern FORM =
-      Pattern.compile("(?:import|resolve):([0-9a-f]{" + CONTENT_DIGITS + "})[0-9a-f]*+:[0-9]++");
+      Pattern.compile("(?:import|resolve):([0-9a-f]{16}(?:[0-9a-f]{2})?+)[0-9a-f]*+:[0-9]++");
 
   private SharedIds() {}
 
-  /** What an {@code add} record's batch is known by at every unit, or null if it is in none. */
-  public static @Nullable String contentOf(Op op, String requestId) {
+  /**
+   * The name of an {@code add} record's batch, or null if it is in none. Two digits after the
+   * content tell apart the times that one unit has written it; more would let it grow the index.
+   */
+  public static @Nullable String batchOf(Op op, String requestId) {
     if (op != Op.ADD || requestId.isEmpty()) {
       return null;
     }
     Matcher form = FORM.matcher(requestId);
     return form.matches() ? form.group(1) : null;
+  }
+
+  public static String contentOf(String batch) {
+    return batch.substring(0, CONTENT_DIGITS);
+  }
+
+  /**
+   * Of each unit's first record of each batch in a series, those that count beside another unit's.
+   */
+  public static List<Report> doubled(Collection<Report> firsts) {
+    return firsts.stream()
+        .filter(first -> first.status() == Report.Status.COUNTED && !first.superseded())
+        .collect(Collectors.groupingBy(SharedIds::groupOf))
+        .values()
+        .stream()
+        .filter(group -> group.stream().map(first -> first.id().unit()).distinct().count() > 1)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static Map.Entry<Series, String> groupOf(Report report) {
+    String batch = Objects.requireNonNull(batchOf(Op.ADD, report.requestId()));
+    return Map.entry(report.series(), contentOf(batch));
   }
 }
