@@ -308,7 +308,7 @@ final class SimHub extends Machine {
     return new Connection.End(this, message -> fromPeer(hub, message), () -> dropPeer(hub));
   }
 
-  private void fromPeer(int hub, Message message) {
+  void fromPeer(int hub, Message message) {
     if (message instanceof PeerMessage.Bundle bundle && !bundle.forwardTo().isEmpty()) {
       handle(new Event.ToRelay(bundle));
       handle(new Event.FromPeer(hub, bundle.forwardedTo(List.of())));

@@ -19,9 +19,27 @@ import muster.protocol.replica.Replica;
 
 /** Counts the objects that a node keeps alive, apart from its store. */
 final class Footprint {
-  private Footprint() {}
+  private static final int OBJECT_BYTES = 48;
 
-  static int of(Object root) {
+ private Footprint() {}
+
+  static int of(Object root) { return reachedFrom(root).size(); }
+
+  /** About how much heap those take: a usual size for each object, and the arrays as they are. */
+  static long bytesOf(Object root) {
+    long bytes = 0;
+    for (Object each : reachedFrom(root)) {
+      bytes += OBJECT_BYTES + switch (each) {
+        case byte[] array -> array.length;
+        case long[] array -> 8L * array.length;
+        case Collection<?> collection -> 4L * collection.size();
+        default -> 0;
+      };
+    }
+    return bytes;
+  }
+
+  private static Set<Object> reachedFrom(Object root) {
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> open = new ArrayDeque<>(List.of(root));
     while (!open.isEmpty()) {
@@ -30,7 +48,7 @@ final class Footprint {
         parts(next).filter(Objects::nonNull).forEach(open::push);
       }
     }
-    return seen.size();
+    return seen;
   }
 
   private static Stream<?> parts(Object whole) {

@@ -1,0 +1,155 @@
+package muster.lab.cluster;
+
+import static muster.lab.cluster.Typed.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import muster.client.unit.Connector;
+import muster.client.unit.TlsConnector;
+import muster.cli.cluster.ClusterFolder;
+import muster.cli.cluster.ClusterPlan;
+import muster.cli.cluster.FreePorts;
+import muster.client.tls.Tls;
+import muster.cli.Exit;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import muster.hub.HubOptions;
+import muster.hub.HubParts;
+import muster.lab.lie.ExtremeMessages;
+import muster.proof.log.Entry;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Node;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
+import muster.protocol.wire.Wire;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Four hub processes, with the default heap, are flooded with {@link ExtremeMessages} by a fifth
+ * and by a unit. It takes two minutes and several cores, so it runs only with {@code
+ * -Dmuster.flood.seed=N}. {@code ExtremeMessagesTest} does the like in the simulator.
+ */
+@EnabledIfSystemProperty(named = "muster.flood.seed", matches = "\\d+")
+class FloodedHubsTest {
+  private static final int LIAR = 4;
+  private static final List<Integer> VICTIMS = List.of(0, 1);
+  private static final int ROUNDS = 6;
+  private static final Duration EACH_MESSAGE = Duration.ofMillis(400);
+
+  @TempDir Path temp;
+  private final ClusterPlan plan =
+      ClusterPlan.of(ClusterPlan.loopback(5, FreePorts.consecutive(5)), 3, 1, 1);
+  private final Roster roster = Roster.of(plan.signedRoster().records());
+  private final long stolen = roster.units().get(1).id();
+  private final AtomicReference<Message> lie = new AtomicReference<>(new Message.Ping());
+
+  FloodedHubsTest() throws IOException {}
+
+  @Test
+  void noHubEndsAndAnHonestUnitGoesOnSavingAndDeciding() throws Exception {
+    Path root = temp.resolve("cluster");
+    ClusterFolder cluster = ClusterFolder.create(root, plan);
+    HubFolder folder = HubFolder.open(Files.move(cluster.hub(LIAR), temp.resolve("liar")));
+    Path record = Files.writeString(temp.resolve("record"), RunningHubsTest.ROAD_CLOSED);
+    try (Hub liar =
+        Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withNode(this::lying))) {
+      succeed("up", root);
+      ExtremeMessages messages =
+          new ExtremeMessages(
+              new SplittableRandom(Long.getLong("muster.flood.seed")),
+              plan.keyOf("h" + LIAR),
+              liar::view,
+              plan.keyOf("u1"),
+              stolen);
+      succeed("append", cluster.unit(0), record, "--wait=60s");
+      CompletableFuture<Void> flood = CompletableFuture.runAsync(() -> flood(messages));
+      int decisions = 0;
+      while (!flood.isDone()) {
+        Path hub = cluster.hub(decisions++ % LIAR);
+        succeed("append", cluster.unit(0), record, "--wait=60s");
+        succeed(
+            "decide",
+            cluster.unit(0),
+            "--hub=" + hub,
+            "--ref=T" + decisions,
+            "--require=road:R12:state=closed");
+      }
+      flood.get();
+      assertThat(decisions).isGreaterThan(LIAR);
+      for (int hub = 0; hub < LIAR; hub++) {
+        succeed("prove", cluster.hub(hub), "--fresh=60s", "-o", temp.resolve("proof"));
+      }
+      System.out.println("DBG decisions " + decisions + " proof " + Files.size(temp.resolve("proof")));
+    } finally {
+      new ProcessBuilder("sh", "-c", "cp " + root + "/hubs/h0/hub.log /tmp/bounds-h0.log; cp " + root + "/hubs/h1/hub.log /tmp/bounds-h1.log").start().waitFor(); // DBG
+      muster("down", root);
+    }
+  }
+
+  private void flood(ExtremeMessages messages) {
+    for (int round = 0; round < ROUNDS; round++) {
+      for (Class<?> type : ExtremeMessages.types()) {
+        byte[] frame = messages.frame(type, round);
+        lie.set(Wire.decode(frame));
+        long endNanos = System.nanoTime() + EACH_MESSAGE.toNanos();
+        while (System.nanoTime() < endNanos) {
+          sendAsUnit(frame, endNanos);
+        }
+      }
+    }
+  }
+
+  private void sendAsUnit(byte[] frame, long endNanos) {
+    HubInfo hub = roster.hub(VICTIMS.getFirst());
+    try (Socket socket = new Socket(hub.host(), hub.port())) {
+      // A hub may stop reading, and then only closing the socket ends the send.
+      Thread.startVirtualThread(() -> closeAt(socket, endNanos));
+      Connector.Link link =
+          TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL);
+      link.send(List.of(Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen)))));
+      while (System.nanoTime() < endNanos) {
+        link.send(List.of(frame));
+      }
+    } catch (IOException _) {
+      // The hub has hung up, as it should on most of these.
+    }
+  }
+
+  private static void closeAt(Socket socket, long endNanos) {
+    try (socket) {
+      Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+    } catch (IOException | InterruptedException _) {
+      // It is closed either way.
+    }
+  }
+
+  /** Sends the present lie at every event, which is as often as the links take it. */
+  private Node lying(Node real) {
+    return (event, now) -> {
+      List<Effect> effects = new ArrayList<>(real.handle(event, now));
+      effects.add(new Effect.ToPeers(VICTIMS, lie.get()));
+      effects.add(new Effect.WakeAt(now.monotonicNanos() + 1_000_000));
+      return effects;
+    };
+  }
+
+  private static void succeed(Object... words) {
+    long t = System.nanoTime(); // DBG
+    Typed typed = muster(words);
+    if (System.nanoTime() - t > 3e9) System.out.println("DBG slow " + words[0] + " " + (System.nanoTime() - t) / 1000000);
+    assertThat(typed.exitCode()).as(typed.toString()).isEqualTo(Exit.DONE);
+  }
+}

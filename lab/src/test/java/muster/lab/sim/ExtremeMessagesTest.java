@@ -1,0 +1,69 @@
+package muster.lab.sim;
+
+import muster.protocol.intake.Costs;
+import muster.protocol.wire.Wire;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import muster.lab.lie.ExtremeMessages;
+import muster.proof.log.Entry;
+import muster.proof.roster.RosterChange;
+import muster.protocol.wire.Message;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Hubs get {@link ExtremeMessages} of every type from a stolen unit and a lying hub. Any exception ends the test, as it would end a hub. {@code
+ * -Dmuster.extremes.seeds=N} runs more seeds.
+ */
+class ExtremeMessagesTest {
+  private static final int LIAR = 4;
+  private static final int ROUNDS = 6; private static final int REPEATS = 3;
+
+  /** A quarter of the default heap. The rest is for the store, the index and readers. */
+  private static final long MAX_NODE_BYTES = 144 << 20;
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("muster.extremes.seeds", 1));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noHubEndsOrSwellsAndHonestUnitsGoOnSavingAndProving(long seed) {
+    Stage stage = new Stage(5, 1, 1, seed);
+    SimHub liar = stage.hub(LIAR);
+    assertThat(stage.world.mayBeDishonest(liar)).isTrue();
+    int usualBytes = saveAndProve(stage, 1);
+    StolenUnit thief = new StolenUnit(stage.world, stage.unit(1));
+    ExtremeMessages messages =
+        new ExtremeMessages(
+            stage.world.random, liar.key(), liar::view, stage.unit(1).key(), thief.id);
+
+    for (int round = 0; round < ROUNDS; round++) {
+      for (Class<?> type : ExtremeMessages.types()) {
+        byte[] frame = messages.frame(type, round);
+ thief.send(stage.hub(0), List.of(Wire.decode(frame)));
+ for (int i = 0; i < REPEATS; i++) { stage.hub(0).fromPeer(LIAR, Wire.decode(frame)); }
+ // Long enough for the liar's share to pay for it, so that the next is not just dropped.
+ stage.run(20 + Math.min(20_000, Costs.of(Wire.decode(frame)) / 100));
+      }
+      stage.hub(0).guard(live -> assertThat(Footprint.bytesOf(live.node())).isLessThan(MAX_NODE_BYTES));
+      assertThat(saveAndProve(stage, round + 2)).isLessThan(2 * usualBytes);
+    }
+
+    stage.world.authority.change(new RosterChange.Revoke(Entry.empty(thief.id)));
+    stage.world.destroy(liar);
+    stage.hub(0).cutPower();
+    new Calm(stage.world).finish();
+  }
+
+  /** Has an honest unit save at hub 0, and gives the size of a complete proof that includes that. */
+  private static int saveAndProve(Stage stage, int total) {
+    stage.unit(0).move(List.of(0));
+    stage.add(stage.unit(0), 1);
+    stage.awaitSaved(stage.unit(0));
+    stage.until(() -> stage.isComplete(0) && stage.total(0) == total);
+    return stage.proofBytes(0);
+  }
+}
