@@ -125,6 +125,10 @@ final class SimUnit extends Machine {
     return Objects.requireNonNull(program).node().progress();
   }
 
+  UnitNode node() {
+    return Objects.requireNonNull(program).node();
+  }
+
   SigningKey key() {
     return key;
   }

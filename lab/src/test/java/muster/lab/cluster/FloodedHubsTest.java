@@ -13,13 +13,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import muster.client.unit.Connector;
-import muster.client.unit.TlsConnector;
+import muster.cli.Exit;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.client.tls.Tls;
-import muster.cli.Exit;
+import muster.client.unit.Connector;
+import muster.client.unit.TlsConnector;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -92,9 +92,7 @@ class FloodedHubsTest {
       for (int hub = 0; hub < LIAR; hub++) {
         succeed("prove", cluster.hub(hub), "--fresh=60s", "-o", temp.resolve("proof"));
       }
-      System.out.println("DBG decisions " + decisions + " proof " + Files.size(temp.resolve("proof")));
     } finally {
-      new ProcessBuilder("sh", "-c", "cp " + root + "/hubs/h0/hub.log /tmp/bounds-h0.log; cp " + root + "/hubs/h1/hub.log /tmp/bounds-h1.log").start().waitFor(); // DBG
       muster("down", root);
     }
   }
@@ -147,9 +145,7 @@ class FloodedHubsTest {
   }
 
   private static void succeed(Object... words) {
-    long t = System.nanoTime(); // DBG
     Typed typed = muster(words);
-    if (System.nanoTime() - t > 3e9) System.out.println("DBG slow " + words[0] + " " + (System.nanoTime() - t) / 1000000);
     assertThat(typed.exitCode()).as(typed.toString()).isEqualTo(Exit.DONE);
   }
 }

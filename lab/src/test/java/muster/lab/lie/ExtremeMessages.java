@@ -94,8 +94,12 @@ public final class ExtremeMessages {
       insideLongList = false;
       try {
         byte[] frame = Wire.encode((Message) make(type, ""));
-        if (lists > 0 && longList >= lists) { longList %= lists; }
- else if (frame.length <= Wire.MAX_FRAME_BYTES) { Wire.decode(frame); return frame; }
+        if (lists > 0 && longList >= lists) {
+          longList %= lists;
+        } else if (frame.length <= Wire.MAX_FRAME_BYTES) {
+          Wire.decode(frame);
+          return frame;
+        }
       } catch (IllegalArgumentException _) {
         // Past a limit of the type or of the wire, so the next is shorter.
       }
@@ -145,7 +149,8 @@ public final class ExtremeMessages {
     if (components == null) {
       throw new AssertionError("there is no way to make a " + type);
     }
-    Object[] values = new Object[components.length]; for (int i = 0; i < values.length; i++) {
+    Object[] values = new Object[components.length];
+    for (int i = 0; i < values.length; i++) {
       values[i] = make(components[i].getGenericType(), components[i].getName());
     }
     try {
@@ -222,7 +227,8 @@ public final class ExtremeMessages {
   }
 
   /** Very many of the smallest records, or a few of the largest, after records that nobody has. */
-  private Run run() { int length = length();
+  private Run run() {
+    int length = length();
     boolean large = length > 2 && random.nextInt(3) == 0;
     byte[] blob = new byte[large ? Math.min(4 * length, FieldRecord.MAX_BYTES - 100) : 0];
     FieldRecord record = FieldRecord.of("k", "", Op.LOG, 0, "", List.of(), new byte[] {'1'}, blob);

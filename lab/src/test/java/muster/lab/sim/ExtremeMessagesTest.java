@@ -1,7 +1,5 @@
 package muster.lab.sim;
 
-import muster.protocol.intake.Costs;
-import muster.protocol.wire.Wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,17 +7,19 @@ import java.util.stream.LongStream;
 import muster.lab.lie.ExtremeMessages;
 import muster.proof.log.Entry;
 import muster.proof.roster.RosterChange;
-import muster.protocol.wire.Message;
+import muster.protocol.intake.Costs;
+import muster.protocol.wire.Wire;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Hubs get {@link ExtremeMessages} of every type from a stolen unit and a lying hub. Any exception ends the test, as it would end a hub. {@code
- * -Dmuster.extremes.seeds=N} runs more seeds.
+ * Hubs get {@link ExtremeMessages} of every type from a stolen unit and a lying hub. Any exception
+ * ends the test, as it would end a hub. {@code -Dmuster.extremes.seeds=N} runs more seeds.
  */
 class ExtremeMessagesTest {
   private static final int LIAR = 4;
-  private static final int ROUNDS = 6; private static final int REPEATS = 3;
+  private static final int ROUNDS = 6;
+  private static final int REPEATS = 3;
 
   /** A quarter of the default heap. The rest is for the store, the index and readers. */
   private static final long MAX_NODE_BYTES = 144 << 20;
@@ -43,12 +43,16 @@ class ExtremeMessagesTest {
     for (int round = 0; round < ROUNDS; round++) {
       for (Class<?> type : ExtremeMessages.types()) {
         byte[] frame = messages.frame(type, round);
- thief.send(stage.hub(0), List.of(Wire.decode(frame)));
- for (int i = 0; i < REPEATS; i++) { stage.hub(0).fromPeer(LIAR, Wire.decode(frame)); }
- // Long enough for the liar's share to pay for it, so that the next is not just dropped.
- stage.run(20 + Math.min(20_000, Costs.of(Wire.decode(frame)) / 100));
+        thief.send(stage.hub(0), List.of(Wire.decode(frame)));
+        for (int i = 0; i < REPEATS; i++) {
+          stage.hub(0).fromPeer(LIAR, Wire.decode(frame));
+        }
+        // Long enough for the liar's share to pay for it, so that the next is not just dropped.
+        stage.run(20 + Math.min(20_000, Costs.of(Wire.decode(frame)) / 100));
       }
-      stage.hub(0).guard(live -> assertThat(Footprint.bytesOf(live.node())).isLessThan(MAX_NODE_BYTES));
+      stage
+          .hub(0)
+          .guard(live -> assertThat(Footprint.bytesOf(live.node())).isLessThan(MAX_NODE_BYTES));
       assertThat(saveAndProve(stage, round + 2)).isLessThan(2 * usualBytes);
     }
 
@@ -58,7 +62,9 @@ class ExtremeMessagesTest {
     new Calm(stage.world).finish();
   }
 
-  /** Has an honest unit save at hub 0, and gives the size of a complete proof that includes that. */
+  /**
+   * Has an honest unit save at hub 0, and gives the size of a complete proof that includes that.
+   */
   private static int saveAndProve(Stage stage, int total) {
     stage.unit(0).move(List.of(0));
     stage.add(stage.unit(0), 1);

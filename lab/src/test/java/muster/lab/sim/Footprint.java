@@ -21,20 +21,24 @@ import muster.protocol.replica.Replica;
 final class Footprint {
   private static final int OBJECT_BYTES = 48;
 
- private Footprint() {}
+  private Footprint() {}
 
-  static int of(Object root) { return reachedFrom(root).size(); }
+  static int of(Object root) {
+    return reachedFrom(root).size();
+  }
 
   /** About how much heap those take: a usual size for each object, and the arrays as they are. */
   static long bytesOf(Object root) {
     long bytes = 0;
     for (Object each : reachedFrom(root)) {
-      bytes += OBJECT_BYTES + switch (each) {
-        case byte[] array -> array.length;
-        case long[] array -> 8L * array.length;
-        case Collection<?> collection -> 4L * collection.size();
-        default -> 0;
-      };
+      bytes +=
+          OBJECT_BYTES
+              + switch (each) {
+                case byte[] array -> array.length;
+                case long[] array -> 8L * array.length;
+                case Collection<?> collection -> 4L * collection.size();
+                default -> 0;
+              };
     }
     return bytes;
   }

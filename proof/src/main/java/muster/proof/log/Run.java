@@ -20,6 +20,9 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
   /** A head with its numbers at their usual lengths, and the run's own few bytes. */
   private static final int FIXED_BYTES = 120;
 
+  /** What a decoded record takes on the heap besides its bytes. */
+  private static final int RECORD_OVERHEAD_BYTES = 150;
+
   public Run {
     records = List.copyOf(records);
     MalformedException.require(
@@ -60,6 +63,11 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
   public @Nullable Peaks sealedAfter(Peaks atStart) {
     Peaks after = atStart.appendAll(FieldRecord.leafHashes(records));
     return seal.seals(after) ? after : null;
+  }
+
+  /** About what it takes on the heap, which for small records is many times its size. */
+  public int heapBytes() {
+    return byteSize() + RECORD_OVERHEAD_BYTES * records.size();
   }
 
   /** The encoded size, to within a few bytes for each record. For budgets and queue bounds. */

@@ -24,11 +24,12 @@ public final class Costs {
   private Costs() {}
 
   public static long ofHashing(Run run) {
-    return run.records().size() + ofBytes(run.byteSize());
+    return (long) run.records().size() + run.byteSize() / BYTES_HASHED_IN_A_MICRO;
   }
 
-  public static long ofBytes(long bytes) {
-    return bytes / BYTES_HASHED_IN_A_MICRO;
+  /** Finding that a run does not fit a log with so many branches, or is not signed. */
+  public static long ofTrying(Run run, int branches) {
+    return SIGNATURE + ofHashing(run) * Math.max(1, branches);
   }
 
   /** What a peer's message costs by its size alone. The part that takes it may charge more. */

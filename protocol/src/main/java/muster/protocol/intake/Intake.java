@@ -29,6 +29,9 @@ public final class Intake {
   /** Kept runs are in no hurry, and must not be why units are paused. */
   private static final double RESUME_PRESSURE = 0.25;
 
+  /** About 10,000 records a second, and a quarter of the least that a peer allows this hub. */
+  private static final int KEPT_PUSH_PERCENT = 2;
+
   /** The records {@code [from, to)} of some log. */
   public record Span(long from, long to) {}
 
@@ -38,6 +41,7 @@ public final class Intake {
   private final KeptRuns kept;
   private final Turn turn;
   private final Map<Integer, Heard> heard = new HashMap<>();
+  private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private boolean writable = true;
   private long addedBytes;
   private long addedRecords;
@@ -169,6 +173,19 @@ public final class Intake {
     return Outcome.GAP;
   }
 
+  /**
+   * Whether a run that is kept beyond a gap may be pushed. It may fit nowhere, and peers charge
+   * that to this hub, so each unit may send them only a little of it.
+   */
+  public boolean mayPushKept(Run run) {
+    WorkShare share =
+        keptShares.computeIfAbsent(run.unit(), _ -> new WorkShare(KEPT_PUSH_PERCENT, turn));
+    long costMicros = Costs.ofTrying(run, ledger.written(run.unit()).size());
+    boolean affordable = share.affords(costMicros);
+    share.charge(affordable ? costMicros : 0);
+    return affordable;
+  }
+
   /** Notes that a unit has been heard from, and says whether it really signed this head. */
   public boolean hear(Head head) {
     Heard last = lastHeard(head.unit());
@@ -247,8 +264,10 @@ public final class Intake {
     }
     Outcome outcome = add(run, _ -> false);
     if (outcome != Outcome.ADDED) {
-      wastedMicros += Costs.ofHashing(run) * Math.max(1, branches.size());
-      wastedMicros += outcome == Outcome.GAP ? Costs.LOOKUP : Costs.SIGNATURE;
+      wastedMicros +=
+          outcome == Outcome.GAP
+              ? Costs.LOOKUP + Costs.ofHashing(run)
+              : Costs.ofTrying(run, branches.size());
     }
     return outcome;
   }

@@ -20,9 +20,6 @@ final class Parking {
   /** Twice what a busy unit sends in that time. It bounds the cost of keeping them in order. */
   private static final int MAX_RUNS_OF_A_UNIT = 2_048;
 
-  /** What a decoded record takes on the heap besides its bytes. */
-  private static final int RECORD_OVERHEAD_BYTES = 150;
-
   private record Parked(Run run, long bytes, long atMillis) {}
 
   private final Turn turn;
@@ -43,7 +40,7 @@ final class Parking {
   /** Pushed runs get half the room, so that a hub far behind still has room for what it pulls. */
   void park(Run run, boolean pulled) {
     int divisor = pulled ? 1 : 2;
-    long size = run.byteSize() + (long) RECORD_OVERHEAD_BYTES * run.records().size();
+    long size = run.heapBytes();
     if (bytes + size > MAX_BYTES / divisor
         || byUnit.getOrDefault(run.unit(), List.of()).size() >= MAX_RUNS_OF_A_UNIT / divisor) {
       return;

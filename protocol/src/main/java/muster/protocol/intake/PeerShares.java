@@ -2,33 +2,77 @@ package muster.protocol.intake;
 
 import java.util.HashMap;
 import java.util.Map;
+import muster.proof.cache.BoundedCache;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.PeerMessage.BundleReceipt;
+import muster.protocol.wire.PeerMessage.Routed;
 
 /**
- * Each neighbour's {@link WorkShare}s. Bundles and receipts have one of their own, since an honest
- * relay may pass on a liar's bundles, and that must not cost it its inventories.
+ * Which {@link WorkShare} pays for each message from a neighbour.
+ *
+ * <p>What a neighbour passes on may be a liar's, or a liar may only say that it is another's. So
+ * both hubs pay, and the pair may use only about half of either's share. One liar then cannot spend
+ * the share of an honest hub, whichever part it plays.
  */
 public final class PeerShares {
   private static final int SAVING_PERCENT = 20;
   private static final int OTHER_PERCENT = 10;
+  private static final int PASSED_ON_PERCENT = 15;
+  private static final int PAIR_PERCENT = 8;
+
+  /** All the pairs of 90 hubs. One that is forgotten is still held to its two hubs' shares. */
+  private static final int MAX_PAIRS = 16_384;
+
+  private enum Part {
+    SENDER,
+    RELAY,
+    SOURCE
+  }
+
+  /** Bundles and receipts are kept apart, so that no amount of them costs an inventory. */
+  private record Account(int hub, Part part, boolean saving) {}
+
+  private record Pair(int relay, int source, boolean saving) {}
 
   private final Turn turn;
-  private final Map<Integer, WorkShare> saving = new HashMap<>();
-  private final Map<Integer, WorkShare> other = new HashMap<>();
+  private final Map<Account, WorkShare> accounts = new HashMap<>();
+  private final BoundedCache<Pair, WorkShare> pairs = new BoundedCache<>(MAX_PAIRS);
 
   public PeerShares(Turn turn) {
     this.turn = turn;
   }
 
-  /** The share that pays for this message from that neighbour. */
-  public WorkShare of(int hub, Message message) {
+  public WorkShare of(int neighbour, Message message) {
+    Message inner = message instanceof Routed routed ? routed.message() : message;
+    boolean saving = inner instanceof Bundle || inner instanceof BundleReceipt;
+    int source = sourceOf(neighbour, message);
+    if (source == neighbour) {
+      return account(
+          new Account(neighbour, Part.SENDER, saving), saving ? SAVING_PERCENT : OTHER_PERCENT);
+    }
+    return pairs.get(
+        new Pair(neighbour, source, saving),
+        () ->
+            new WorkShare(
+                PAIR_PERCENT,
+                turn,
+                account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
+                account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT)));
+  }
+
+  /** The hub that the neighbour says it had this from. Of a route, it knows only the last hop. */
+  private static int sourceOf(int neighbour, Message message) {
     return switch (message) {
-      case PeerMessage.Routed routed -> of(hub, routed.message());
-      case PeerMessage.Bundle _, PeerMessage.BundleReceipt _ ->
-          saving.computeIfAbsent(hub, _ -> new WorkShare(SAVING_PERCENT, turn));
-      default -> other.computeIfAbsent(hub, _ -> new WorkShare(OTHER_PERCENT, turn));
+      case Bundle bundle -> bundle.origin();
+      case Routed routed when routed.path().indexOf(neighbour) > 0 ->
+          routed.path().get(routed.path().indexOf(neighbour) - 1);
+      default -> neighbour;
     };
+  }
+
+  private WorkShare account(Account account, int percent) {
+    return accounts.computeIfAbsent(account, _ -> new WorkShare(percent, turn));
   }
 }

@@ -1,5 +1,6 @@
 package muster.protocol.intake;
 
+import java.util.List;
 import muster.protocol.link.Budget;
 import muster.protocol.node.Turn;
 
@@ -14,18 +15,33 @@ public final class WorkShare {
 
   private final Budget micros;
   private final Turn turn;
+  private final List<WorkShare> within;
 
-  public WorkShare(int percent, Turn turn) {
+  /** Whatever it is charged, the shares that it lies {@code within} are charged too. */
+  public WorkShare(int percent, Turn turn, WorkShare... within) {
     this.micros = new Budget(percent * 10_000.0, BURST_MILLIS, turn.millis());
     this.turn = turn;
+    this.within = List.of(within);
   }
 
   /** Whether the sender must be turned away for now. */
   public boolean isSpent() {
-    return micros.balance(turn.millis()) < 0;
+    return !affords(0);
+  }
+
+  public boolean affords(long costMicros) {
+    for (WorkShare wider : within) {
+      if (!wider.affords(costMicros)) {
+        return false;
+      }
+    }
+    return micros.balance(turn.millis()) >= costMicros;
   }
 
   public void charge(long costMicros) {
     micros.spend((double) costMicros, turn.millis());
+    for (WorkShare wider : within) {
+      wider.charge(costMicros);
+    }
   }
 }

@@ -1,7 +1,5 @@
 package muster.protocol.sample;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import muster.protocol.link.Budget;
 
 /**
@@ -13,7 +11,6 @@ final class Effort {
   private static final double BACKGROUND_CORES = 0.03;
 
   private static final double URGENT_CORES = 0.3;
-  private static final int MAX_JOBS = 512;
 
   /**
    * Background work makes room for urgent work, but never falls further behind for it than this.
@@ -25,8 +22,8 @@ final class Effort {
   private final WarmUp warmUp;
   private final Budget urgent;
   private final Budget background;
-  private final Deque<Runnable> urgentJobs = new ArrayDeque<>();
-  private final Deque<Runnable> backgroundJobs = new ArrayDeque<>();
+  private final JobQueue urgentJobs = new JobQueue();
+  private final JobQueue backgroundJobs = new JobQueue();
   private long chargedNanos;
   private long urgentNanos;
   private boolean givingWay;
@@ -56,10 +53,9 @@ final class Effort {
     return urgentJobs.isEmpty() && backgroundJobs.isEmpty();
   }
 
-  /** Queues a job, unless too many wait. */
-  boolean offer(boolean isUrgent, Runnable job) {
-    Deque<Runnable> jobs = isUrgent ? urgentJobs : backgroundJobs;
-    return jobs.size() < MAX_JOBS && jobs.add(job);
+  /** Queues a job that this hub has asked for, unless too many wait. */
+  boolean offer(int hub, boolean isUrgent, Runnable job) {
+    return (isUrgent ? urgentJobs : backgroundJobs).offer(hub, job);
   }
 
   /** Whether there is room for background work that is not yet queued. */

@@ -118,12 +118,13 @@ final class Keeper {
   }
 
   /** Takes a peer's new certificate, to be adopted when there is time. */
-  void announced(Certificate certificate) {
+  void announced(int hub, Certificate certificate) {
     announced.put(certificate.stripe(), certificate);
     if (announced.size() > MAX_ANNOUNCED) {
       announced.pollFirstEntry();
     }
     effort.offer(
+        hub,
         false,
         () -> {
           announced.remove(certificate.stripe(), certificate);
@@ -231,7 +232,8 @@ final class Keeper {
         id -> new Locate(id, log.unit, position, 0, false),
         reply -> {
           Certificate found = reply instanceof Located located ? located.certificate() : null;
-          if (!effort.offer(false, () -> proceed(log, position, found, lead, full)) && lead) {
+          if (!effort.offer(scene.self(), false, () -> proceed(log, position, found, lead, full))
+              && lead) {
             leading = false;
           }
         });

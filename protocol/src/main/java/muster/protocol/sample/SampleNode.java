@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Run;
 import muster.protocol.Moment;
+import muster.protocol.stripe.Certificate;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pulled;
@@ -71,9 +73,16 @@ public final class SampleNode {
   public static int heldBytes(Message message) {
     return switch (message) {
       case Cells cells -> cells.cells().stream().mapToInt(cell -> cell.content().length()).sum();
-      case Pulled pulled -> pulled.byteSize();
+      case Pulled pulled -> pulled.runs().stream().mapToInt(Run::heapBytes).sum();
+      case Propose propose -> heldBytes(propose.certificate());
+      case Certified certified -> heldBytes(certified.certificate());
+      case SampleMessage.Located located -> heldBytes(located.certificate());
       default -> 4_096;
     };
+  }
+
+  private static int heldBytes(Certificate certificate) {
+    return 64 * certificate.columns().size() + 160 * certificate.endorsements().size();
   }
 
   /** Gives the time and the hub's newest view, for the calls that follow. */
@@ -135,11 +144,11 @@ public final class SampleNode {
         case Reply reply -> calls.answered(hub, reply.id(), reply);
         // Cells hold records, and a retired hub may still be linked.
         case Ask _ when !scene.roster().quorum().contains(hub) -> {}
-        case Ask ask -> effort.offer(true, () -> answer(hub, ask));
-        case Locate locate -> effort.offer(true, () -> notary.locate(hub, locate));
+        case Ask ask -> effort.offer(hub, true, () -> answer(hub, ask));
+        case Locate locate -> effort.offer(hub, true, () -> notary.locate(hub, locate));
         case Propose propose ->
-            effort.offer(propose.urgent(), () -> calls.send(hub, notary.consider(propose)));
-        case Certified certified -> keeper.announced(certified.certificate());
+            effort.offer(hub, propose.urgent(), () -> calls.send(hub, notary.consider(propose)));
+        case Certified certified -> keeper.announced(hub, certified.certificate());
       }
     }
   }

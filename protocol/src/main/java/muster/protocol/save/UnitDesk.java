@@ -298,12 +298,18 @@ public final class UnitDesk {
       admission.metGap(session);
     }
     if (outcome != Outcome.HELD && admission.pushes(session, wantsReceipts)) {
-      bundler.push(wantsReceipts ? session : null, run.withBefore(null));
+      push(session, run, outcome, wantsReceipts);
     } else if (outcome == Outcome.HELD && wantsReceipts) {
       bundler.ask(session, entry);
     }
     if (outcome == Outcome.GAP) {
       askToFill(session, entry);
+    }
+  }
+
+  private void push(Session session, Run run, Outcome outcome, boolean wantsReceipts) {
+    if (outcome != Outcome.GAP || intake.mayPushKept(run)) {
+      bundler.push(wantsReceipts ? session : null, run.withBefore(null));
     }
   }
 

@@ -1,8 +1,10 @@
 package muster.protocol.stripe;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -85,14 +87,16 @@ public record Certificate(
       return List.of();
     }
     byte[] message = message(roster.cluster());
+    Set<Integer> tried = new HashSet<>();
+    // One try for each hub, so that padding costs no checks.
     return endorsements.stream()
         .filter(each ->
-            roster.quorum(epoch).contains(each.hub())
+            tried.add(each.hub())
+                && roster.quorum(epoch).contains(each.hub())
                 && Objects.requireNonNull(roster.hub(each.hub()))
                     .key()
                     .verifies(message, each.signature()))
         .map(Endorsement::hub)
-        .distinct()
         .toList();
   }
 

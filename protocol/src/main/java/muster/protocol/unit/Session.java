@@ -2,6 +2,8 @@ package muster.protocol.unit;
 
 import static muster.protocol.unit.SendWindow.NEVER;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +41,9 @@ final class Session {
   private static final long ASK_AGAIN_MILLIS = 3_000;
   private static final long UNREADABLE_RETRY_MILLIS = 1_000;
   private static final int MAX_STANDINGS = 1024;
+
+  /** Loss notices and damaged logs in all of those together: at most about 25 MB. */
+  private static final int MAX_LISTED = 1 << 17;
 
   final long link;
   final HubInfo hub;
@@ -113,6 +118,15 @@ final class Session {
     if (standings.size() > MAX_STANDINGS) {
       standings.pollFirstEntry();
     }
+    // The longest goes, since the one that most receipts name is short, and is not sent again.
+    while (standings.values().stream().mapToLong(Session::listed).sum() > MAX_LISTED) {
+      standings.remove(
+          Collections.max(standings.values(), Comparator.comparingInt(Session::listed)).hash());
+    }
+  }
+
+  private static int listed(Standing standing) {
+    return standing.notices().size() + standing.damaged().size();
   }
 
   /** Starts sending after {@code held}, which the hub says that it has. */
