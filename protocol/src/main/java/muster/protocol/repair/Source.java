@@ -28,10 +28,10 @@ final class Source {
   long answerMillis;
 
   private final BitSet declined = new BitSet();
-  private long declinedAtMillis;
+  private long declinedAtMillis = Long.MIN_VALUE / 2;
   private int declines;
   private int failures;
-  private long failedAtMillis;
+  private long failedAtMillis = Long.MIN_VALUE / 2;
 
   Source(Peer peer) {
     this.peer = peer;
