@@ -43,6 +43,10 @@ final class HubChangeOptions {
     return crashes != null || liars != null || force || giveUp;
   }
 
+  boolean forced() {
+    return force;
+  }
+
   List<RosterChange> changes(Roster roster, List<NewHub> add, List<String> retire, Sources sources)
       throws IOException {
     if (giveUp && !force) {

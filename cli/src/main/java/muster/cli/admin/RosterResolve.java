@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import picocli.CommandLine.Mixin;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
@@ -19,6 +21,8 @@ final class RosterResolve extends SigningCommand {
       description = "The start of the root of the branch to keep. Without it, they are listed.")
   private @Nullable String keep;
 
+  @Mixin private HubChangeOptions epoch;
+
   @Override
   void requireCurrent(Roster own, List<Roster> tips) {
     if (Roster.choose(tips) != null) {
@@ -28,7 +32,7 @@ final class RosterResolve extends SigningCommand {
   }
 
   @Override
-  Draft draft(Roster own, List<Roster> tips) {
+  Draft draft(Roster own, List<Roster> tips) throws IOException {
     List<Roster> named =
         tips.stream()
             .filter(tip -> keep != null && tip.entry().root().hex().startsWith(keep))
@@ -38,17 +42,26 @@ final class RosterResolve extends SigningCommand {
           "--keep must name one of these branches.", String.join("\n", RosterText.branches(tips)));
     }
     Roster kept = named.getFirst();
-    List<Entry> abandoned = new ArrayList<>();
+    ForkResolution resolution = new ForkResolution(kept, tips);
     List<String> notes = new ArrayList<>();
     for (Roster tip : tips) {
-      long shared = RosterText.sharedSize(kept, tip);
-      // A hub may hold any earlier end of an abandoned branch, and each must be named.
-      for (long size = shared + 1; size <= tip.size(); size++) {
-        abandoned.add(tip.at(size).entry());
-      }
-      RosterText.changes(tip, shared).forEach(change -> notes.add("Undone: " + change));
+      RosterText.changes(tip, kept.sharedSize(tip)).forEach(line -> notes.add("Undone: " + line));
     }
-    notes.add("Sign again whatever of that is still wanted, revocations above all.");
-    return new Draft(kept, List.of(new RosterChange.ResolveFork(abandoned)), notes);
+    if (resolution.losesRecords() && !epoch.forced()) {
+      throw CommandFailure.badInput(
+          "Keeping that branch undoes a change of hubs or an enrolment, so saved records could be"
+              + " lost. Nothing was signed.",
+          String.join("\n", notes)
+              + "\nKeep the branch that has it, if you can. Otherwise export from each hub that has"
+              + " served under it, stop those that this branch lacks, and declare the loss: add"
+              + " --force, and --seen for each export. Then submit, and ingest the exports.");
+    }
+    List<RosterChange> changes = new ArrayList<>(resolution.carried());
+    if (epoch.given()) {
+      changes.addAll(epoch.changes(resolution.carrying(), List.of(), List.of(), sources));
+    }
+    changes.add(resolution.choice());
+    notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
+    return new Draft(kept, changes, notes);
   }
 }

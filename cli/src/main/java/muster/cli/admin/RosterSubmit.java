@@ -94,6 +94,11 @@ final class RosterSubmit implements Callable<Integer> {
           "The authority has abandoned the branch of the roster that " + file + " is on.",
           "Sign the change again, from a folder that `muster roster update` has caught up.");
     }
+    if (tips.stream().anyMatch(chosen::undoes)) {
+      throw CommandFailure.failed(
+          file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
+          "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
+    }
     HandOver.requirePossible(client, held, roster, wait);
     Feeder feeder = new Feeder(client);
     for (Run run : change.runs()) {
@@ -134,6 +139,6 @@ final class RosterSubmit implements Callable<Integer> {
         : saved
             + " The hand-over is NOT done. "
             + waiting
-            + "\nKeep retired hubs running, start the new ones, and submit again to check.";
+            + "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays.";
   }
 }

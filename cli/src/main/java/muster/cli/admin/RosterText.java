@@ -121,7 +121,7 @@ final class RosterText {
 
   /** Each branch, with the changes that the others do not all share. */
   static List<String> branches(List<Roster> tips) {
-    long shared = tips.stream().mapToLong(tip -> sharedSize(tips.getFirst(), tip)).min().orElse(0);
+    long shared = tips.stream().mapToLong(tips.getFirst()::sharedSize).min().orElse(0);
     List<String> lines = new ArrayList<>();
     for (Roster tip : tips) {
       lines.add(title(tip) + ":");
@@ -137,15 +137,6 @@ final class RosterText {
             + "\n"
             + "Choose one with `muster roster resolve-fork AUTHDIR --hub HUB --seen CHANGE --keep"
             + " ROOT -o FILE`, and submit that.");
-  }
-
-  static long sharedSize(Roster a, Roster b) {
-    int size = 0;
-    while (size < Math.min(a.size(), b.size())
-        && a.records().get(size).equals(b.records().get(size))) {
-      size++;
-    }
-    return size;
   }
 
   static String brief(Hash hash) {

@@ -138,6 +138,38 @@ class RosterCommandsTest {
   }
 
   @Test
+  void undoingAChangeOfHubsIsRefusedUntilTheLossIsDeclared() throws Exception {
+    site.start("h0", "h1");
+    site.add("u0", "60s", 4).exitedWith(0);
+    Path old = site.copy("authority", "old");
+    Path rival = root.resolve("rival");
+    muster("roster", "retire-hub", old, "h2", "-o", rival).exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), rival, "--wait", "60s").exitedWith(0);
+    site.sign("set", "u0", "--region", "north").exitedWith(0);
+    String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
+
+    assertThat(site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept).exitedWith(2).err())
+        .contains("saved records could be lost", "--force");
+    site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept, "--force").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(4);
+  }
+
+  @Test
+  void hubsThatWaitForAHandOverDoNotBlameTheirLinks() throws Exception {
+    site.sign("add", site.csv(List.of("h3", "h4", "h5")), "--retire", "h0,h1,h2").exitedWith(0);
+    for (String hub : List.of("h3", "h4", "h5")) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+      site.start(hub);
+    }
+
+    eventually(
+        () -> muster("status", site.dir("h3")),
+        ran -> ran.out().contains("after the change of hubs: h3, h4") && !ran.out().contains("Restore"));
+  }
+
+  @Test
   void aUnitWhoseHubsHaveAllBeenRetiredFindsTheNewOnesByJoiningAgain() throws Exception {
     site.start("h0", "h1");
     site.add("u0", "60s", 4).exitedWith(0);

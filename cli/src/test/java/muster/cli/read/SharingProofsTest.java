@@ -327,7 +327,7 @@ class SharingProofsTest {
 
   private static HubView with(HubView view, Standing standing) {
     return new HubView(
-        view.hub(),
+        view.hub(), view.enrolled(),
         view.holdings(),
         standing,
         view.writable(),

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.protocol.view.HubView;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.Names;
@@ -11,14 +12,11 @@ import muster.protocol.prove.Reasons;
 final class Advice {
   private Advice() {}
 
-  static List<String> on(Reasons reasons, boolean indexBehind, Names names) {
+  static List<String> on(Reasons reasons, boolean indexBehind, HubView view) {
+    Names names = new Names(view.roster());
     List<String> lines = new ArrayList<>(reasons.faults().stream().map(Advice::on).toList());
     if (reasons.hubsNeeded() > 0) {
-      lines.add(
-          "%s needed; not heard from %s. Restore the links to them, or ask another hub."
-              .formatted(
-                  Words.count(reasons.hubsNeeded(), "more hub"),
-                  Words.some(reasons.unheardHubs().stream().map(names::hub).toList())));
+      lines.addAll(WitnessAdvice.on(reasons, view, names));
     } else if (!reasons.unaccounted().isEmpty()) {
       lines.add(
           "%s unaccounted for: %s. Wait for this hub to sync, or ask another."
@@ -57,6 +55,13 @@ final class Advice {
               + " ask another hub.";
       case ROSTER_FORKED ->
           "The roster has two branches. The authority must sign a change that picks one.";
+      case ROSTER_UNDONE ->
+          "The authority has undone a change of hubs or an enrolment, under which records may have"
+              + " been saved. Export from the hubs that served under it, sign `muster roster set"
+              + " AUTHDIR --force --seen EXPORT`, and ingest the exports.";
+      case NOT_ENROLLED ->
+          "Only an abandoned branch of the roster has this hub. Export its records, ingest them at"
+              + " a hub in service, and stop it.";
       case RESTORING ->
           "A forced change of hubs expects records that this hub lacks. Ingest the exports at any"
               + " hub. If they are gone, sign `muster roster set AUTHDIR --force --give-up`.";

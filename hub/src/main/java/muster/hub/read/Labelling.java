@@ -28,7 +28,7 @@ record Labelling(
   static Labelling of(Basis basis, Published state, Moment now) {
     Claim claim = basis.proof().claim();
     HubView view = state.view();
-    boolean withdrawn = view.damaged() || basis.proof().era() != state.era();
+    boolean withdrawn = view.damaged() || !view.enrolled() || basis.proof().era() != state.era();
     Long ageMillis = withdrawn || claim.asOf() == null ? null : now.millisSince(claim.asOf());
     if (!withdrawn && basis.proof().choice() == SharedProof.Choice.NAMED) {
       return new Labelling(Label.HISTORICAL, null, claim.reasons(), List.of(), false);
@@ -46,7 +46,7 @@ record Labelling(
         Advice.on(
             reasons,
             basis.proof().choice() == SharedProof.Choice.INDEXED,
-            new Names(view.roster()));
+            view);
     return new Labelling(Label.PROVISIONAL, ageMillis, reasons, advice, withdrawn);
   }
 

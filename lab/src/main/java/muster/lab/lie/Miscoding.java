@@ -44,7 +44,7 @@ public final class Miscoding {
             held.forked(),
             held.mark());
     return new HubView(
-        view.hub(),
+        view.hub(), view.enrolled(),
         shown,
         view.standing(),
         view.writable(),

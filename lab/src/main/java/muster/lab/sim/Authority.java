@@ -1,46 +1,61 @@
 package muster.lab.sim;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.cli.admin.ForkResolution;
 import muster.cli.cluster.ClusterPlan;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
-import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
-import muster.protocol.node.Event;
+import muster.proof.roster.RosterChange.ChangeHubs;
 
 /** Signs changes to the roster, and brings each to a hub as an administrator would. */
 final class Authority {
   private final World world;
   private final ClusterPlan plan;
-  private final RandomGenerator random;
-  private final List<Roster> abandoned = new ArrayList<>();
+
+  /** The ends of the branches that other copies of the authority's folder have signed. */
+  private final List<Roster> others = new ArrayList<>();
+
+  private final List<Run> exported = new ArrayList<>();
   private Roster roster;
+  private int hubKeys;
+  private int unitKeys;
 
   Authority(World world, ClusterPlan plan) {
     this.world = world;
     this.plan = plan;
-    this.random = world.random;
     this.roster = Roster.of(plan.signedRoster().records());
+    this.hubKeys = roster.hubs().size();
+    this.unitKeys = roster.units().size();
   }
 
   Roster roster() {
     return roster;
   }
 
+  List<Roster> tips() {
+    return Stream.concat(Stream.of(roster), others.stream()).toList();
+  }
+
   Run signed(Roster branch) {
     SigningKey key = plan.keyOf(ClusterPlan.AUTHORITY);
     Head head = Head.sign(world.cluster, key, branch.entry(), World.EPOCH_MILLIS);
     return new Run(0, null, branch.records(), Seal.of(head));
+  }
+
+  /** Every epoch of every branch. */
+  Stream<Quorum> quorums() {
+    return tips().stream()
+        .flatMap(tip -> IntStream.rangeClosed(0, tip.quorum().epoch()).mapToObj(tip::quorum));
   }
 
   /** The least {@code f} of any epoch, which is how many hubs may be without their data. */
@@ -54,7 +69,7 @@ final class Authority {
   }
 
   void enrolUnit() {
-    String name = "u" + roster.units().size();
+    String name = "u" + unitKeys++;
     SigningKey key = plan.keyOf(name);
     RosterChange.NewUnit unit = new RosterChange.NewUnit(name, "r", key.verifyingKey(), List.of(0));
     if (change(new RosterChange.EnrolUnits(List.of(unit)))) {
@@ -62,27 +77,12 @@ final class Authority {
     }
   }
 
-  void revoke(long unit) {
-    List<RecordId> own = world.truth.ids().stream().filter(id -> id.unit() == unit).toList();
-    RecordId last = own.isEmpty() ? null : own.get(random.nextInt(own.size()));
-    change(
-        new RosterChange.Revoke(
-            last == null ? Entry.empty(unit) : new Entry(unit, last.position() + 1, last.root())));
+  /** Signs a change that alters nothing. */
+  void edit() {
+    change(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
   }
 
-  /** Adds and retires hubs, keeping the budget, so that the faults so far stay within it. */
-  void changeHubs(boolean forced) {
-    Quorum old = roster.quorum();
-    List<RosterChange.NewHub> added = newHubs(random.nextInt(5));
-    int crashes = old.crashes() + (added.size() > 1 ? random.nextInt(2) : 0);
-    int spare = old.hubs().size() + added.size() - (crashes + 2 * old.liars() + 1) - world.gone();
-    List<Integer> retired = new ArrayList<>(old.hubs());
-    Collections.shuffle(retired, random);
-    retired = retired.subList(0, Math.clamp(random.nextInt(3), 0, Math.max(0, spare)));
-    changeHubs(new RosterChange.ChangeHubs(added, retired, crashes, old.liars(), forced));
-  }
-
-  void changeHubs(RosterChange.ChangeHubs change) {
+  void changeHubs(ChangeHubs change) {
     if (change(change)) {
       startNewHubs();
       world.linkNeighbours();
@@ -92,28 +92,50 @@ final class Authority {
   /** Adds hubs, and brings the change to one old hub alone. */
   void addHubs(int count, SimHub told) {
     Quorum old = roster.quorum();
-    sign(new RosterChange.ChangeHubs(newHubs(count), List.of(), old.crashes(), old.liars(), false));
+    sign(new ChangeHubs(newHubs(count), List.of(), old.crashes(), old.liars(), false));
     submit(roster, told);
     startNewHubs();
   }
 
-  /** Signs two different next records, as a copied authority folder would. */
-  void fork() {
-    Roster other = roster.apply(new RosterChange.SetMaxAge(roster.maxAgeMillis()).toRecord(1));
-    abandoned.add(other);
-    submit(other);
-    change(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
+  /** Goes on from a copy of the folder that has only so many records, and so forks the roster. */
+  void forkAt(long size) {
+    others.add(roster);
+    roster = roster.at(size);
+    sign(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
   }
 
-  void resolveForks() {
-    if (!abandoned.isEmpty()) {
-      change(new RosterChange.ResolveFork(abandoned.stream().map(Roster::entry).toList()));
+  boolean isForked() {
+    return !roster.equals(Roster.choose(tips()));
+  }
+
+  /** Keeps a branch as {@code resolve-fork} does, with {@code --force} if it must. */
+  void resolve(Roster kept) {
+    ForkResolution resolution = keep(kept);
+    resolution.carried().forEach(this::sign);
+    if (resolution.losesRecords()) {
+      signLoss();
     }
+    change(resolution.choice());
+  }
+
+  /** Keeps a branch as Muster 0.1 did, whatever that undoes. */
+  void resolveBlindly(Roster kept) {
+    change(keep(kept).choice());
+  }
+
+  void declareLoss() {
+    signLoss();
+    submit(roster);
+  }
+
+  /** What the authority expects of hubs that it has forced in. */
+  List<Run> exported() {
+    return exported;
   }
 
   /** Brings the roster to a hub again, as its first copies may have been lost. */
   void resubmit() {
-    abandoned.forEach(this::submit);
+    others.forEach(this::submit);
     submit(roster);
   }
 
@@ -126,38 +148,62 @@ final class Authority {
     return true;
   }
 
+  void submit(Roster branch, SimHub hub) {
+    hub.ingest(List.of(signed(branch)));
+  }
+
+  List<RosterChange.NewHub> newHubs(int count) {
+    List<RosterChange.NewHub> added = new ArrayList<>();
+    while (added.size() < count) {
+      String name = "h" + hubKeys++;
+      added.add(new RosterChange.NewHub(name, "r", plan.keyOf(name).verifyingKey(), "sim", hubKeys));
+    }
+    return added;
+  }
+
+  private ForkResolution keep(Roster kept) {
+    List<Roster> tips = tips();
+    others.add(roster);
+    others.remove(kept);
+    roster = kept;
+    world.serving().forEach(world::switchOn);
+    world.linkNeighbours();
+    return new ForkResolution(kept, tips);
+  }
+
+  private void signLoss() {
+    world.marks.reach("the authority declared a loss");
+    List<Run> runs =
+        world.anyHub().export().stream().filter(run -> roster.unit(run.unit()) != null).toList();
+    exported.addAll(runs);
+    List<Entry> ends = runs.stream().map(run -> run.head().entry()).toList();
+    sign(new RosterChange.Expect(ends, false));
+    Quorum quorum = roster.quorum();
+    sign(new ChangeHubs(List.of(), List.of(), quorum.crashes(), quorum.liars(), true));
+  }
+
   private void sign(RosterChange change) {
+    if (change instanceof ChangeHubs hubs && hubs.forced()) {
+      world.judge.suspendClaimTwo(true);
+    }
     world.marks.reach(change.getClass());
-    roster = roster.apply(change.toRecord(World.EPOCH_MILLIS + world.agenda.millis()));
+    long timeMillis = World.EPOCH_MILLIS + world.agenda.millis() + others.size();
+    roster = roster.apply(change.toRecord(timeMillis));
     world.log(
-        null, "the authority signs " + change.getClass().getSimpleName() + ", " + roster.quorum());
+        null,
+        "the authority signs #%d, %s, %s"
+            .formatted(roster.size() - 1, change.getClass().getSimpleName(), roster.quorum()));
   }
 
   private void submit(Roster branch) {
     submit(branch, world.anyHub());
   }
 
-  void submit(Roster branch, SimHub hub) {
-    Run run = signed(branch);
-    hub.perform(() -> hub.handle(new Event.Ingest(world.nextNumber(), run)));
-  }
-
-  List<RosterChange.NewHub> newHubs(int count) {
-    List<RosterChange.NewHub> added = new ArrayList<>();
-    for (int id = roster.hubs().size(); added.size() < count; id++) {
-      String name = "h" + id;
-      added.add(new RosterChange.NewHub(name, "r", plan.keyOf(name).verifyingKey(), "sim", 1 + id));
-    }
-    return added;
-  }
-
   private void startNewHubs() {
-    for (int id = world.hubs.size(); id < roster.hubs().size(); id++) {
-      world.addHub(id, plan.keyOf("h" + id), signed(roster));
+    for (HubInfo hub : roster.hubs()) {
+      if (world.hubs.stream().noneMatch(known -> known.is(hub))) {
+        world.addHub(hub.id(), plan.keyOf(hub.name()), signed(roster));
+      }
     }
-  }
-
-  private Stream<Quorum> quorums() {
-    return IntStream.rangeClosed(0, roster.quorum().epoch()).mapToObj(roster::quorum);
   }
 }

@@ -1,5 +1,8 @@
 package muster.lab.sim;
 
+import muster.proof.roster.UnitInfo;
+import muster.protocol.prove.Reasons;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +18,7 @@ import muster.protocol.view.HubView;
 final class Calm {
   private static final long SETTLE_MILLIS = 180_000;
   private static final long STEP_MILLIS = 500;
+  private static final long PATIENCE_MILLIS = 3_000;
 
   private final World world;
 
@@ -26,8 +30,9 @@ final class Calm {
   void finish() {
     settle();
     Roster roster = world.authority.roster();
-    Quorum quorum = roster.quorum();
-    List<SimHub> retired = world.hubs.stream().filter(hub -> !quorum.contains(hub.id)).toList();
+    List<SimHub> retired = new ArrayList<>(world.hubs);
+    retired.removeAll(world.serving());
+    retired.removeIf(world::isDestroyed);
     if (roster.lastForcedEpoch() > 0) {
       // A forced change does not wait for the old hubs, which go on saving until they are told.
       retired.forEach(hub -> world.authority.submit(roster, hub));
@@ -37,7 +42,7 @@ final class Calm {
     writeAndSettle();
     if (!retired.isEmpty()) {
       world.marks.reach("retired hubs were switched off");
-      retired.forEach(world::destroy);
+      retired.forEach(world::switchOff);
       writeAndSettle();
     }
     audit();
@@ -75,6 +80,9 @@ final class Calm {
     String waiting = "";
     for (long waited = 0; waited < SETTLE_MILLIS; waited += STEP_MILLIS) {
       world.hubs.stream().filter(hub -> !world.isDestroyed(hub)).forEach(SimHub::start);
+      if (waited % PATIENCE_MILLIS == PATIENCE_MILLIS - STEP_MILLIS) {
+        followTheRunbook();
+      }
       world.units.forEach(SimUnit::start);
       world.authority.resubmit();
       world.hubs.forEach(SimHub::scrub);
@@ -85,6 +93,38 @@ final class Calm {
       }
     }
     throw new BrokenPromise("long after the faults ended, " + waiting);
+  }
+
+  /** Does what only an administrator can, and only where the manual or a hub says to. */
+  private void followTheRunbook() {
+    Roster roster = world.authority.roster();
+    for (SimHub hub : survivors()) {
+      HubView view = hub.view();
+      if (view == null || !view.roster().equals(roster)) {
+        world.authority.submit(roster, hub);
+      } else if (Reasons.faultsOf(view).contains(Reasons.Fault.ROSTER_UNDONE)) {
+        world.authority.declareLoss();
+        return;
+      } else if (!view.awaited().isEmpty()) {
+        hub.ingest(world.authority.exported());
+      }
+    }
+    for (SimHub hub : world.hubs) {
+      if (roster.lastForcedEpoch() > 0 && roster.hubWithKey(hub.key().verifyingKey()) == null) {
+        survivors().getFirst().ingest(hub.export());
+      }
+    }
+    for (SimUnit unit : world.units) {
+      if (roster.unit(unit.id) != null && isStranded(unit)) {
+        world.marks.reach("a unit had to join again");
+        unit.rejoin(roster);
+      }
+    }
+  }
+
+  private boolean isStranded(SimUnit unit) {
+    return unit.roster().unit(unit.id) == null || survivors().stream()
+        .noneMatch(hub -> unit.roster().hubWithKey(hub.key().verifyingKey()) != null);
   }
 
   private void audit() {
@@ -138,7 +178,8 @@ final class Calm {
       frontiers.add(view.holdings().frontier());
     }
     for (SimUnit unit : world.units) {
-      if (unit.unsaved() > 0 && Objects.requireNonNull(roster.unit(unit.id)).cutOff() == null) {
+      UnitInfo info = roster.unit(unit.id);
+      if (unit.unsaved() > 0 && info != null && !info.revoked()) {
         return unit + " has unsaved records: " + unit.trouble();
       }
     }
@@ -154,9 +195,6 @@ final class Calm {
   }
 
   private List<SimHub> survivors() {
-    Quorum quorum = world.authority.roster().quorum();
-    return world.hubs.stream()
-        .filter(hub -> quorum.contains(hub.id) && !world.isDestroyed(hub))
-        .toList();
+    return world.serving().stream().filter(hub -> !world.isDestroyed(hub)).toList();
   }
 }

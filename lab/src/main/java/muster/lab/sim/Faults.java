@@ -56,12 +56,12 @@ final class Faults {
   }
 
   private static final int MAX_UNIT_COPIES = 3;
-  private static final int MAX_EPOCHS = 3;
   private static final long STRANDED_MILLIS = 1_000;
 
   private final World world;
   private final RandomGenerator random;
   private final Splits splits;
+  private final RosterFaults roster;
   private final List<Kind> kinds = new ArrayList<>();
   private final Map<SimHub, SimHub.Copy> hubCopies = new HashMap<>();
   private final Map<SimUnit, MemoryDisk> backups = new HashMap<>();
@@ -71,10 +71,10 @@ final class Faults {
 
   private final Set<SimHub> rotten = new HashSet<>();
   private int unitCopies;
-  private boolean forked;
   private boolean over;
 
-  Faults(World world) {
+  Faults(World world, RosterFaults roster) {
+    this.roster = roster;
     this.world = world;
     this.random = world.random;
     this.splits = new Splits(world);
@@ -90,6 +90,7 @@ final class Faults {
   }
 
   void strike() {
+    over = false;
     recovering.removeIf(this::hasRecovered);
     Kind kind = kinds.get(random.nextInt(kinds.size()));
     SimHub hub = world.anyHub();
@@ -113,7 +114,7 @@ final class Faults {
       hub.resume();
     }
     world.units.forEach(SimUnit::resume);
-    world.authority.resolveForks();
+    roster.resolveForks();
   }
 
   private void strike(Kind kind, SimHub hub, SimUnit unit) {
@@ -152,10 +153,10 @@ final class Faults {
       case UNIT_CLONED -> clone(unit);
       case UNIT_MOVED -> unit.move(world.someHubs());
       case ENROL -> world.authority.enrolUnit();
-      case REVOKE -> world.authority.revoke(unit.id);
-      case CHANGE_HUBS -> changeHubs(false);
-      case FORCE_HUBS -> changeHubs(true);
-      case FORK_ROSTER -> forkRoster();
+      case REVOKE -> roster.revoke(unit.id);
+      case CHANGE_HUBS -> roster.changeHubs(false);
+      case FORCE_HUBS -> roster.changeHubs(true);
+      case FORK_ROSTER -> roster.fork();
     }
   }
 
@@ -279,10 +280,8 @@ final class Faults {
 
   /** Leaves enough hubs to save records, and so to hand over, in every epoch. */
   private void destroy(SimHub hub) {
-    Roster roster = world.authority.roster();
     boolean spared =
-        IntStream.rangeClosed(0, roster.quorum().epoch())
-            .mapToObj(roster::quorum)
+        world.authority.quorums()
             .allMatch(quorum -> quorum.hubs().size() - world.gone() > quorum.receipts());
     if (spared && world.mayBeHarmed(hub)) {
       world.destroy(hub);
@@ -318,23 +317,6 @@ final class Faults {
       SimUnit clone = unit.cloned(world.someHubs());
       world.units.add(clone);
       clone.start();
-    }
-  }
-
-  private void changeHubs(boolean forced) {
-    if (world.authority.roster().quorum().epoch() < MAX_EPOCHS) {
-      if (forced) {
-        world.judge.suspendClaimTwo(true);
-      }
-      world.authority.changeHubs(forced);
-    }
-  }
-
-  private void forkRoster() {
-    if (!forked) {
-      forked = true;
-      world.judge.suspendClaimTwo(true);
-      world.authority.fork();
     }
   }
 }

@@ -51,7 +51,7 @@ final class Judge {
     this.checker = new Checker(world.cluster);
   }
 
-  /** Claim 2 is not promised across a forked roster or a forced change, until hubs have met. */
+  /** Claim 2 is not promised across a forced change, until hubs have met. */
   void suspendClaimTwo(boolean suspend) {
     if (suspended && !suspend) {
       savedAtMicros.keySet().forEach(this::noteIfLeftBehind);
@@ -82,8 +82,8 @@ final class Judge {
     int forced = roster.lastForcedEpoch();
     for (int epoch = forced; epoch <= roster.quorum().epoch(); epoch++) {
       Quorum quorum = roster.quorum(epoch);
-      List<SimHub> hubs = quorum.hubs().stream().map(world.hubs::get).toList();
-      if (forced == 0 || copies(entry, hubs) > quorum.crashes() + 2L * quorum.liars()) {
+      long copies = roster.unit(entry.unit()) == null ? 0 : copies(entry, world.hubsOf(quorum));
+      if (forced == 0 || copies > quorum.crashes() + 2L * quorum.liars()) {
         return;
       }
     }
@@ -100,7 +100,7 @@ final class Judge {
 
   private boolean checkRead(SimHub hub) {
     HubView view = hub.view();
-    if (view == null || !hub.responsive() || view.damaged()) {
+    if (view == null || !hub.responsive() || view.damaged() || !view.enrolled()) {
       return false;
     }
     Moment now = hub.now();
@@ -145,7 +145,7 @@ final class Judge {
       }
     }
     for (Entry entry : savedAtMicros.keySet()) {
-      if (held.ordinalOf(entry.unit()) >= 0 && !held.holds(entry) && isOwed(held.roster(), entry)) {
+      if (!held.holds(entry) && !leftBehind.contains(entry)) {
         throw new BrokenPromise(entry + " was saved, and " + hub + " has ended without it");
       }
     }

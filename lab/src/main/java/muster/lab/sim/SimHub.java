@@ -1,5 +1,9 @@
 package muster.lab.sim;
 
+import muster.protocol.replica.Branch;
+import muster.protocol.intake.Ledger;
+import java.util.ArrayList;
+import muster.proof.roster.HubInfo;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,7 +75,7 @@ final class SimHub extends Machine {
   private Effect.@Nullable Enrolled enrolled;
 
   SimHub(World world, int id, SigningKey key, Run enrolment) {
-    super(world, "h" + id);
+    super(world, "h" + id + (id < world.hubs.size() ? "." + world.hubs.size() : ""));
     this.id = id;
     this.key = key;
     this.enrolment = enrolment;
@@ -82,6 +86,10 @@ final class SimHub extends Machine {
 
   SigningKey key() {
     return key;
+  }
+
+  boolean is(HubInfo info) {
+    return key.verifyingKey().equals(info.key());
   }
 
   MemoryDisk disk() {
@@ -170,6 +178,37 @@ final class SimHub extends Machine {
     }
   }
 
+  void restart() {
+    cutPower();
+    start();
+  }
+
+  /** Every branch of a unit's log that it can read, if it is running. */
+  List<Run> export() {
+    List<Run> runs = new ArrayList<>();
+    guard(live -> {
+      for (long unit : live.store().units()) {
+        if (unit != UnitId.ROSTER) {
+          live.store().branches(unit).forEach(branch -> runs.addAll(whole(branch)));
+        }
+      }
+    });
+    return runs;
+  }
+
+  private static List<Run> whole(Branch branch) {
+    try {
+      List<Run> run = List.of(new Run(0, null, Ledger.readAll(branch), branch.seal()));
+      return branch.seal().tail().isEmpty() ? run : List.of();
+    } catch (DamagedException e) {
+      return List.of();
+    }
+  }
+
+  void ingest(List<Run> runs) {
+    perform(() -> runs.forEach(run -> handle(new Event.Ingest(world.nextNumber(), run))));
+  }
+
   /** Flips a bit of this record on the disk, if it is there. */
   void rot(FieldRecord record) {
     disk.rot(record.toArray());
@@ -184,8 +223,8 @@ final class SimHub extends Machine {
 
   void linkWith(SimHub other) {
     Connection old = peers.get(other.id);
-    if (!admits(other.id) || !other.admits(id)) {
-      if (old != null) {
+    if (!admits(other) || !other.admits(this)) {
+      if (old != null && old.touches(other)) {
         old.reset();
       }
     } else if ((old == null || !other.peers.containsKey(id))
@@ -247,7 +286,7 @@ final class SimHub extends Machine {
         later(syncMicros / 4, () -> handle(fetched));
       }
       case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
-      case Effect.Enrolled next -> enrolled = next;
+      case Effect.Enrolled next -> enrol(next);
       case Effect.Publish(HubView next) -> publish(next);
       case Effect.WakeAt(long nanos) -> wakeAt(nanos, () -> handle(new Event.Tick()));
       case Effect.Log(boolean _, String text) -> world.log(this, text);
@@ -300,8 +339,23 @@ final class SimHub extends Machine {
     }
   }
 
-  private boolean admits(int hub) {
-    return enrolled != null && enrolled.peers().contains(hub);
+  private boolean admits(SimHub other) {
+    return enrolled != null
+        && enrolled.peers().contains(other.id)
+        && other.is(enrolled.roster().hubs().get(other.id));
+  }
+
+  /** A link ends at once when its id passes to another key. */
+  private void enrol(Effect.Enrolled next) {
+    Effect.Enrolled last = enrolled;
+    enrolled = next;
+    for (int hub : peers.keySet()) {
+      HubInfo was = last == null ? null : last.roster().hub(hub);
+      HubInfo now = next.roster().hub(hub);
+      if (was != null && (now == null || !now.key().equals(was.key()))) {
+        later(0, () -> dropPeer(hub));
+      }
+    }
   }
 
   private Connection.End peerEnd(int hub) {

@@ -77,8 +77,9 @@ final class SimUnit extends Machine {
     keptBytes = bytes;
   }
 
+  /** A unit that an abandoned branch of the roster enrolled refuses to start. */
   void start() {
-    if (!running()) {
+    if (!running() && roster.unit(id) != null) {
       poweredOn();
       try {
         Outbox outbox = Outbox.open(disk, id, keptBytes);
@@ -114,6 +115,16 @@ final class SimUnit extends Machine {
   void move(List<Integer> newHomes) {
     homes = newHomes;
     perform(() -> handle(new UnitEvent.UseHubs(newHomes)));
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  /** Runs {@code join} again. */
+  void rejoin(Roster newer) {
+    cutPower();
+    roster = newer;
   }
 
   /** How many of its records are not yet saved. */
@@ -180,7 +191,7 @@ final class SimUnit extends Machine {
     switch (effect) {
       case UnitEffect.Dial(long link, HubInfo hub) -> {
         dialling.put(link, new ArrayList<>());
-        later(world.random.nextLong(5_000, 150_000), () -> connect(link, hub.id()));
+        later(world.random.nextLong(5_000, 150_000), () -> connect(link, hub));
       }
       case UnitEffect.Send(long link, Message message) -> send(link, message);
       case UnitEffect.HangUp(long link) -> {
@@ -213,12 +224,12 @@ final class SimUnit extends Machine {
     }
   }
 
-  private void connect(long link, int hubId) {
+  private void connect(long link, HubInfo info) {
     List<Message> waiting = dialling.remove(link);
     if (waiting == null) {
       return;
     }
-    SimHub hub = world.hubs.get(hubId);
+    SimHub hub = world.hubOf(info);
     Runnable closed = () -> handle(new UnitEvent.Closed(link, "closed"));
     Connection.End end =
         new Connection.End(this, message -> handle(new UnitEvent.Received(link, message)), closed);

@@ -10,16 +10,20 @@ import muster.proof.crypto.SignatureMemo;
 import muster.proof.roster.Quorum;
 import org.jspecify.annotations.Nullable;
 
-/** One run: faults under load, then calm, in which everything must be saved and proved. */
+/**
+ * One run: faults under load, then calm, in which everything must be saved and proved. A third of
+ * runs have several short rounds of that, each with changes of the roster.
+ */
 public final class Simulation {
   private static final long FAULTS_MILLIS = 14_000;
+  private static final int ROUNDS = 3;
+  private static final long ROUND_MILLIS = 3_000;
 
   /** How a run ended: {@code failure} is null if every promise held. */
   public record Outcome(long seed, @Nullable String failure, Marks marks, long endMillis) {}
 
   private final World world;
   private final RandomGenerator random;
-  private boolean storm = true;
 
   private Simulation(long seed, Consumer<String> trace) {
     SplittableRandom seeded = new SplittableRandom(seed);
@@ -61,27 +65,39 @@ public final class Simulation {
     if (random.nextInt(6) == 0 && world.hubs.size() < 20) {
       world.keepOnlyAChain();
     }
-    Faults faults = new Faults(world);
-    repeat(random.nextInt(60, 400), () -> world.work.append(world.anyUnit()));
-    repeat(150, () -> read(world.anyHub()));
-    repeat(random.nextInt(200, 1_500), faults::strike);
-    world.agenda.runFor(FAULTS_MILLIS);
-    storm = false;
-    world.agenda.runFor(1_100);
-    world.log(null, "the faults end");
-    faults.end();
+    RosterFaults roster = new RosterFaults(world);
+    Faults faults = new Faults(world, roster);
     Calm calm = new Calm(world);
-    calm.finish();
+    if (random.nextInt(3) == 0 && world.hubs.size() < 20) {
+      for (int round = 0; round < ROUNDS; round++) {
+        roster.beginRound();
+        storm(faults, ROUND_MILLIS);
+        calm.finish();
+      }
+    } else {
+      storm(faults, FAULTS_MILLIS);
+      calm.finish();
+    }
     calm.exposeAnOldDisk();
   }
 
-  private void repeat(int meanMillis, Runnable action) {
+  private void storm(Faults faults, long millis) {
+    long endMillis = world.agenda.millis() + millis;
+    repeat(random.nextInt(60, 400), endMillis, () -> world.work.append(world.anyUnit()));
+    repeat(150, endMillis, () -> read(world.anyHub()));
+    repeat(random.nextInt(200, 1_500), endMillis, faults::strike);
+    world.agenda.runFor(millis + 1_100);
+    world.log(null, "the faults end");
+    faults.end();
+  }
+
+  private void repeat(int meanMillis, long endMillis, Runnable action) {
     world.agenda.after(
         (long) (random.nextExponential() * meanMillis),
         () -> {
-          if (storm) {
+          if (world.agenda.millis() <= endMillis) {
             action.run();
-            repeat(meanMillis, action);
+            repeat(meanMillis, endMillis, action);
           }
         });
   }

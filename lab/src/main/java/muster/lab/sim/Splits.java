@@ -60,7 +60,7 @@ final class Splits {
       return;
     }
     Quorum quorum = world.authority.roster().quorum();
-    List<SimHub> hubs = new ArrayList<>(quorum.hubs().stream().map(world.hubs::get).toList());
+    List<SimHub> hubs = new ArrayList<>(world.serving());
     Collections.shuffle(hubs, random);
     hubs.sort(Comparator.comparing(hub -> !world.isDishonest(hub)));
     if (world.mayBeDishonest(hubs.getFirst())) {

@@ -29,6 +29,11 @@ final class Work {
     unit.append(IntStream.range(0, count).mapToObj(_ -> record(unit)).toList());
   }
 
+  /** Appends more than a slow link carries in a few seconds. */
+  void appendBulk(SimUnit unit) {
+    unit.append(IntStream.range(0, 40).mapToObj(_ -> record(unit, 20_000)).toList());
+  }
+
   /** Appends one record, and gives it. */
   FieldRecord appendOne(SimUnit unit) {
     FieldRecord record = record(unit);
@@ -48,10 +53,14 @@ final class Work {
   }
 
   private FieldRecord record(SimUnit unit) {
+    return record(unit, random.nextInt(10) == 0 ? random.nextInt(3_000) : random.nextInt(40));
+  }
+
+  private FieldRecord record(SimUnit unit, int blobBytes) {
     Op op = randomOp();
     List<RecordId> ids = world.truth.ids();
     boolean supersedes = !ids.isEmpty() && random.nextInt(8) == 0;
-    byte[] blob = new byte[random.nextInt(10) == 0 ? random.nextInt(3_000) : random.nextInt(40)];
+    byte[] blob = new byte[blobBytes];
     random.nextBytes(blob);
     return FieldRecord.of(
         kind(op),

@@ -1,5 +1,7 @@
 package muster.lab.sim;
 
+import muster.proof.roster.Quorum;
+import muster.proof.roster.HubInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,7 @@ final class World {
   private final Set<SimHub> everHarmed = new HashSet<>();
   private final Set<SimHub> dishonest = new HashSet<>();
   private final Set<SimHub> destroyed = new HashSet<>();
+  private final Set<SimHub> switchedOff = new HashSet<>();
   private long lastNumber;
 
   World(ClusterPlan plan, SplittableRandom random, Consumer<String> trace) {
@@ -78,17 +81,32 @@ final class World {
 
   /** Links each present hub with the next {@code f + 1}, since retired hubs relay nothing. */
   void linkNeighbours() {
-    List<Integer> present = authority.roster().quorum().hubs();
+    List<SimHub> present = serving();
     int reach = authority.crashes() + 1;
     for (int i = 0; i < present.size(); i++) {
       for (int j = i + 1; j <= i + reach && j < present.size(); j++) {
-        network.join(hubs.get(present.get(i)), hubs.get(present.get(j)));
+        network.join(present.get(i), present.get(j));
       }
     }
   }
 
+  /** The machine with that key. Branches of the roster may give its id to others. */
+  SimHub hubOf(HubInfo info) {
+    return hubs.stream().filter(hub -> hub.is(info)).findFirst().orElseThrow();
+  }
+
+  List<SimHub> hubsOf(Quorum quorum) {
+    return quorum.hubs().stream().map(authority.roster().hubs()::get).map(this::hubOf).toList();
+  }
+
+  /** The hubs of the authority's last epoch. */
+  List<SimHub> serving() {
+    return hubsOf(authority.roster().quorum());
+  }
+
   SimHub anyHub() {
-    return hubs.get(random.nextInt(hubs.size()));
+    List<SimHub> on = hubs.stream().filter(hub -> !switchedOff.contains(hub)).toList();
+    return on.get(random.nextInt(on.size()));
   }
 
   SimUnit anyUnit() {
@@ -150,7 +168,17 @@ final class World {
   }
 
   boolean isDestroyed(SimHub hub) {
-    return destroyed.contains(hub);
+    return destroyed.contains(hub) || switchedOff.contains(hub);
+  }
+
+  /** A retired hub is as good as destroyed, unless a branch of the roster calls it back. */
+  void switchOff(SimHub hub) {
+    switchedOff.add(hub);
+    hub.cutPower();
+  }
+
+  void switchOn(SimHub hub) {
+    switchedOff.remove(hub);
   }
 
   int gone() {

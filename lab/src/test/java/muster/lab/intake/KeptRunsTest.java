@@ -156,7 +156,7 @@ class KeptRunsTest {
     sync();
     disk = disk.afterPowerCut();
     store = Store.open(disk, StoreLimits.DEFAULT);
-    ledger = new Ledger(store, store.mark());
+    ledger = new Ledger(store, store.mark(), null);
     intake = new Intake(store, ledger, new Turn(new Moment(0, 0)));
   }
 

@@ -2,6 +2,7 @@ package muster.lab.save;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.protocol.standing.RosterRepair;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,9 +55,9 @@ class ReceiptSignerTest {
     store.append(null, 0, HELD.records(), HELD.seal(), HELD.head().root());
     store.commit();
     identity.synced(store.mark());
-    Ledger ledger = new Ledger(store, store.mark());
+    Ledger ledger = new Ledger(store, store.mark(), null);
     Intake intake = new Intake(store, ledger, turn);
-    Voice voice = new Voice(identity, ledger, store, turn);
+    Voice voice = new Voice(identity, new RosterRepair(store), ledger, store, turn);
     ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, turn);
     signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
     peers.enrol(OTHERS, OTHERS);

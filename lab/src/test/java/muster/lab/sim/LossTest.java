@@ -2,6 +2,7 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.lab.disk.MemoryDisk;
@@ -61,12 +62,13 @@ class LossTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void oneOfTwoCopiesOfAHubStandsDownAndTheOtherGoesOn(boolean withData) {
-    Stage stage = new Stage(4, 1, 0);
+  @CsvSource({"true, 1", "false, 1", "true, 2", "false, 2", "true, 3", "false, 3"})
+  void aSecondCopyOfAHubStandsDownAndTheFirstGoesOn(boolean withData, long seed) {
+    Stage stage = new Stage(4, 1, 0, seed);
     SimHub first = stage.hub(0);
     stage.add(stage.unit(1), 7);
     stage.settle();
+    stage.run(1_000);
     assertThat(stage.world.mayBeHarmed(first)).isTrue();
     Authority authority = stage.world.authority;
     SimHub second = new SimHub(stage.world, 0, first.key(), authority.signed(authority.roster()));
@@ -80,7 +82,7 @@ class LossTest {
 
     assertThat(notices(stage.hub(1), 0)).isBetween(2L, 3L);
     assertThat(Stream.of(first, second).map(copy -> copy.view().standing().lost()))
-        .containsExactlyInAnyOrder(true, false);
+        .containsExactly(false, true);
     second.cutPower();
     first.cutPower();
     stage.settle();

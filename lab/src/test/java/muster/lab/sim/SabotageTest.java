@@ -146,7 +146,7 @@ class SabotageTest {
       switch (world.random.nextInt(6)) {
         case 0 -> world.network.isolate(List.of(stage.hub(2), stage.hub(3)), world.machines());
         case 1 -> world.network.cut(stage.hub(0), stage.hub(1));
-        case 2 -> world.authority.revoke(stage.unit(2).id);
+        case 2 -> new RosterFaults(world).revoke(stage.unit(2).id);
         case 3 -> stage.unit(0).move(List.of(world.anyHub().id, LIAR));
         case 4 -> stage.isolate(stage.unit(0), 0, LIAR);
         default -> world.network.heal();

@@ -19,7 +19,7 @@ class SimulationTest {
     43, 58, 65, 72, 189, 212, 217, 370, 387, 667, 1785, 1798, 2621, 88, 5306, 8423, 14089, 18354,
     18425, 18751, 25232, 25771, 28542, 28873, 35670, 35754, 36792, 39559, 45492, 48951, 51792,
     52091, 54317, 55387, 55823, 57328, 60662, 62406, 64262, 69958, 71219, 77235, 79586, 82132,
-    82637, 86170, 90968, 92861, 94515, 95308, 99796, 41484
+    82637, 86170, 90968, 92861, 94515, 95308, 99796, 41484, 298, 1526, 2292
   };
 
   @Test
@@ -42,6 +42,9 @@ class SimulationTest {
             "has recovered from its loss",
             "has taken over for epoch",
             "retired hubs were switched off",
+            "nearly all hubs were replaced",
+            "the authority declared a loss",
+            "the roster rotted",
             "ResolveFork",
             "Revoke");
   }

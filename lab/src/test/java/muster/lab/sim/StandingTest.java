@@ -2,6 +2,13 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.Wire;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.Deltas;
+import muster.proof.codec.Bytes;
+import muster.proof.claim.Standing;
+import java.util.ArrayList;
 import java.util.List;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
@@ -136,6 +143,49 @@ class StandingTest {
     stage.settle();
 
     assertThat(stage.total(0)).isEqualTo(8);
+  }
+
+  @Test
+  void oneBoutOfDamageInManyLogsCostsOneNotice() {
+    Stage stage = new Stage(4, 1, 0);
+    List<SimUnit> units = stage.world.units;
+    while (units.size() <= Standing.MAX_NOTICES_PER_HUB) {
+      stage.world.authority.enrolUnit();
+    }
+    stage.settle();
+    List<Machine> side = new ArrayList<>(units);
+    side.add(stage.hub(0));
+    stage.world.network.isolate(side, stage.world.machines());
+    units.forEach(unit -> unit.move(List.of(0)));
+    List<FieldRecord> onlyCopies = units.stream().flatMap(u -> stage.add(u, 1).stream()).toList();
+    units.forEach(unit -> stage.awaitAccepted(unit, 1));
+    units.forEach(SimUnit::cutPower);
+    rot(stage, onlyCopies);
+
+    stage.world.network.heal();
+    stage.until(() -> stage.isComplete(0));
+
+    assertThat(stage.view(0).standing().notices()).hasSize(1);
+  }
+
+  /** The inventories are true, and the sizes that come with them leave out every unit's records. */
+  @Test
+  void forgedSizesDoNotMakeAHubGiveUpSavedRecords() {
+    Stage stage = new Stage(4, 1, 0);
+    List<FieldRecord> records = stage.add(stage.unit(0), 7);
+    stage.settle();
+    Encoder sizes = new Encoder();
+    Deltas.write(sizes, new long[] {stage.view(0).roster().size(), 0, 0, 0});
+    Bytes forged = Bytes.of(sizes.toByteArray());
+    stage.world.network.tamper((_, frame) ->
+        List.of(
+            Wire.decode(frame) instanceof Report report
+                ? Wire.encode(new Report(report.inventory(), 0, forged, List.of(), report.echo()))
+                : frame));
+
+    rot(stage, records);
+
+    stage.throughout(() -> stage.held(0, stage.unit(0)) == 1);
   }
 
   /** A lost hub links with retired hubs again, and what it last told them no longer holds. */

@@ -25,6 +25,9 @@ public final class Standing {
   /** And it may name many that are enrolled in a part of the roster that we have yet to see. */
   private static final int MAX_STRAYS_OF_AN_UNKNOWN_ROSTER = 1_024;
 
+  /** Where a hub is settled while its roster is in doubt. Its word then counts for nothing. */
+  public static final int NO_EPOCH = -1;
+
   /** The notices that verified under one roster. */
   private record Verified(Entry roster, List<LossNotice> notices) {}
 
@@ -39,7 +42,7 @@ public final class Standing {
   /**
    * Sorts both lists and drops repeats.
    *
-   * @param settledEpoch the latest epoch whose hand-over the hub has finished; -1 if none
+   * @param settledEpoch the latest epoch whose hand-over the hub has finished, or {@link #NO_EPOCH}
    * @param damaged the logs for which the hub no longer holds all that it signed for
    */
   public Standing(

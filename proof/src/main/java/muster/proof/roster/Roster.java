@@ -182,6 +182,26 @@ public final class Roster {
         && step(entry.size()).root().equals(entry.root());
   }
 
+  /** How many records two branches of one cluster's roster share. */
+  public long sharedSize(Roster other) {
+    long size = Math.min(size(), other.size());
+    while (size > 1 && !step(size).root().equals(other.step(size).root())) {
+      size--;
+    }
+    return size;
+  }
+
+  /**
+   * Whether keeping this branch could lose, undeclared, what was saved under the other: that one
+   * changed the hubs or has a unit that this one lacks, and no change was forced since they parted.
+   */
+  public boolean undoes(Roster other) {
+    int parted = epochAt(sharedSize(other));
+    return lastForcedEpoch() <= parted
+        && (other.quorum().epoch() > parted
+            || other.units().stream().anyMatch(unit -> unit(unit.id()) == null));
+  }
+
   /** The roster as it was with {@code size} records. */
   public Roster at(long size) {
     if (size == size()) {

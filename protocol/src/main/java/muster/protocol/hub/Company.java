@@ -1,8 +1,7 @@
 package muster.protocol.hub;
 
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.stream.IntStream;
 import muster.proof.roster.Roster;
 
 /** Decides which hubs this one links with. */
@@ -10,41 +9,69 @@ final class Company {
   /** Long enough for a present hub to fill the gap, if any can. */
   private static final long GAP_PATIENCE_MILLIS = 5_000;
 
-  private final int self;
-  private long gaplessAtMillis;
-  private boolean gapLasts;
+  /** Time for several inventories, from which retired hubs learn that the hand-over is done. */
+  private static final long FAREWELL_MILLIS = 10_000;
 
-  Company(int self, long nowMillis) {
+  private final int self;
+  private int settledEpoch;
+  private int leftEpoch;
+  private long leftAtMillis = Long.MIN_VALUE / 2;
+  private long gaplessAtMillis;
+
+  Company(int self, int settledEpoch, long nowMillis) {
     this.self = self;
+    this.settledEpoch = settledEpoch;
     this.gaplessAtMillis = nowMillis;
   }
 
-  /** Notes whether any unit's records wait beyond a gap, and says whether that changes anything. */
-  boolean noteGap(boolean gap, long nowMillis) {
+  /** Notes where this hub is settled, and whether any unit's records wait beyond a gap. */
+  void note(int epoch, boolean gap, long nowMillis) {
+    if (epoch > settledEpoch) {
+      leftEpoch = settledEpoch;
+      leftAtMillis = nowMillis;
+    }
+    settledEpoch = epoch;
     if (!gap) {
       gaplessAtMillis = nowMillis;
     }
-    boolean lasted = gapLasts;
-    gapLasts = nowMillis - gaplessAtMillis > GAP_PATIENCE_MILLIS;
-    return gapLasts != lasted;
-  }
-
-  /** The present hubs, and the earlier ones until they have handed over. */
-  List<Integer> partners(Roster roster, int settledEpoch) {
-    Set<Integer> hubs = new TreeSet<>();
-    for (int epoch = settledEpoch; epoch <= roster.quorum().epoch(); epoch++) {
-      hubs.addAll(roster.quorum(epoch).hubs());
-    }
-    hubs.remove(self);
-    return List.copyOf(hubs);
   }
 
   /**
-   * The partners, and any retired hubs to fetch from. A forced change hands nothing over, so they
-   * alone may hold records that a unit has dropped as saved, and without which it can save no more.
+   * The present hubs, and the earlier ones until they have handed over. A retired hub keeps to
+   * those that it last served with, which may have a branch of the roster that calls it back.
    */
-  List<Integer> linked(Roster roster, int settledEpoch) {
-    boolean seeking = gapLasts && roster.lastForcedEpoch() > 0;
-    return partners(roster, seeking ? 0 : settledEpoch);
+  List<Integer> partners(Roster roster) {
+    return hubsSince(roster, partnersSince(roster));
+  }
+
+  /**
+   * The partners, those that have just handed over, and any retired hubs to fetch from. A forced
+   * change hands nothing over, so they alone may hold records that a unit has dropped as saved, and
+   * without which it can save no more.
+   */
+  List<Integer> linked(Roster roster, long nowMillis) {
+    if (nowMillis - gaplessAtMillis > GAP_PATIENCE_MILLIS && roster.lastForcedEpoch() > 0) {
+      return hubsSince(roster, 0);
+    }
+    boolean parting = nowMillis - leftAtMillis < FAREWELL_MILLIS;
+    return hubsSince(roster, Math.min(partnersSince(roster), parting ? leftEpoch : settledEpoch));
+  }
+
+  private int partnersSince(Roster roster) {
+    return IntStream.rangeClosed(0, roster.quorum().epoch())
+        .filter(epoch -> roster.quorum(epoch).contains(self))
+        .map(served -> Math.min(served, settledEpoch))
+        .max()
+        .orElse(settledEpoch);
+  }
+
+  private List<Integer> hubsSince(Roster roster, int first) {
+    return IntStream.rangeClosed(first, roster.quorum().epoch())
+        .boxed()
+        .flatMap(epoch -> roster.quorum(epoch).hubs().stream())
+        .filter(hub -> hub != self)
+        .distinct()
+        .sorted()
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package muster.protocol.hub;
 
+import muster.protocol.standing.RosterRepair;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -72,6 +73,7 @@ public final class HubNode implements Node {
 
   private final Turn turn;
   private final Identity identity;
+  private final RosterRepair rosterRepair;
   private final Ledger ledger;
   private final Voice voice;
   private final Intake intake;
@@ -116,20 +118,21 @@ public final class HubNode implements Node {
     long syncedMark = replica.mark();
     turn = new Turn(now);
     identity = new Identity(setup, self, replica, turn);
-    Opening.ensureRoster(setup, replica, identity);
-    ledger = new Ledger(replica, syncedMark);
-    voice = new Voice(identity, ledger, replica, turn);
+    rosterRepair = new RosterRepair(replica);
+    Roster enrolment = Opening.ensureRoster(setup, replica, rosterRepair);
+    ledger = new Ledger(replica, syncedMark, enrolment);
+    voice = new Voice(identity, rosterRepair, ledger, replica, turn);
     intake = new Intake(replica, ledger, turn);
     shares = new PeerShares(turn);
     peers = new Peers(self, turn);
     weather = new Weather(peers, turn);
     uplink = new Uplink(weather, turn);
     routes = new Routes(peers, turn);
-    witnesses = new Witnesses(replica, turn);
+    witnesses = new Witnesses(self, replica, turn);
     greetings = new Greetings(peers, turn, witnesses::lastSeen);
     announcer = new Announcer(ledger, voice, peers, witnesses, weather, random, turn);
     listener = new Listener(ledger, peers, witnesses, announcer, turn);
-    recovery = new Recovery(identity, turn);
+    recovery = new Recovery(identity, rosterRepair, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
     signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
     fanout = new Fanout(peers, uplink, weather, random, turn);
@@ -149,7 +152,7 @@ public final class HubNode implements Node {
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
     tidings = new Tidings(peers, desk::heard, turn);
-    company = new Company(self, now.millis());
+    company = new Company(self, identity.oldestNeededEpoch(ledger.holdings()), now.millis());
     publisher = new Publisher(ledger, voice, intake, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
     slowChoresAtMillis = now.millis();
@@ -306,9 +309,9 @@ public final class HubNode implements Node {
   }
 
   private void synced(long mark) {
-    Roster before = ledger.roster();
+    List<Roster> before = ledger.holdings().rosterBranches();
     boolean grown = ledger.synced(mark);
-    boolean rosterChanged = !ledger.roster().equals(before);
+    boolean rosterChanged = !ledger.holdings().rosterBranches().equals(before);
     if (identity.synced(mark) || rosterChanged || voice.isMending()) {
       refreshStanding();
     }
@@ -334,6 +337,7 @@ public final class HubNode implements Node {
 
   private void damageFound() {
     identity.checkDisk();
+    rosterRepair.mendFrom(ledger.holdings().rosterBranches());
     refreshStanding();
   }
 
@@ -346,10 +350,11 @@ public final class HubNode implements Node {
 
   private void enrol() {
     Roster roster = ledger.roster();
-    int settledEpoch = voice.standing().settledEpoch();
-    List<Integer> linked = identity.hasYielded() ? List.of() : company.linked(roster, settledEpoch);
-    Effect.Enrolled next = new Effect.Enrolled(roster, linked);
-    peers.enrol(next.peers(), company.partners(roster, settledEpoch));
+    long now = turn.millis();
+    company.note(identity.oldestNeededEpoch(ledger.holdings()), intake.keptBytes() > 0, now);
+    boolean apart = identity.hasYielded() || !identity.isEnrolled();
+    Effect.Enrolled next = new Effect.Enrolled(roster, apart ? List.of() : company.linked(roster, now));
+    peers.enrol(next.peers(), company.partners(roster));
     if (!next.equals(enrolled)) {
       enrolled = next;
       witnesses.enrol(roster);
@@ -404,9 +409,7 @@ public final class HubNode implements Node {
   private void slowChores() {
     intake.expire();
     tidings.tick();
-    if (company.noteGap(intake.keptBytes() > 0, turn.millis())) {
-      enrol();
-    }
+    enrol();
     if (intake.writable()) {
       witnesses.tick();
     }

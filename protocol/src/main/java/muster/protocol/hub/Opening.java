@@ -1,5 +1,6 @@
 package muster.protocol.hub;
 
+import muster.protocol.standing.RosterRepair;
 import java.util.List;
 import java.util.Objects;
 import muster.proof.log.FieldRecord;
@@ -41,33 +42,24 @@ final class Opening {
     return self.id();
   }
 
-  /** Leaves the replica with a readable roster. Without one it could not say what it holds. */
-  static void ensureRoster(HubSetup setup, Replica replica, Identity identity) {
-    for (Damage damage = rosterDamage(replica); damage != null; damage = rosterDamage(replica)) {
-      identity.lose("its copy of the roster is damaged");
-      replica.forget(damage);
-    }
+  /** Leaves the replica with a readable roster that includes the folder's, and gives the latter. */
+  static Roster ensureRoster(HubSetup setup, Replica replica, RosterRepair repair) {
     Run enrolment = setup.enrolment();
-    List<Branch> branches = replica.branches(UnitId.ROSTER);
-    Peaks whole = Objects.requireNonNull(enrolment.sealedAfter(Peaks.EMPTY));
     Roster enrolled = Roster.of(enrolment.records());
-    Branch base = branches.isEmpty() ? null : branches.getFirst();
-    if (base == null || (base.size() < whole.size() && enrolled.hasPrefix(base.entry()))) {
-      int held = base == null ? 0 : (int) base.size();
+    repair.open(enrolled);
+    Branch base = null;
+    int held = 0;
+    for (Branch branch : replica.branches(UnitId.ROSTER)) {
+      int shared = (int) enrolled.sharedSize(Roster.of(Ledger.readAll(branch)));
+      if (shared > held) {
+        base = branch;
+        held = shared;
+      }
+    }
+    if (held < enrolled.size()) {
       List<FieldRecord> rest = enrolment.records().subList(held, enrolment.records().size());
-      replica.append(base, held, rest, enrolment.seal(), whole.root());
+      replica.append(base, held, rest, enrolment.seal(), enrolled.entry().root());
     }
-  }
-
-  private static @Nullable Damage rosterDamage(Replica replica) {
-    try {
-      replica.branches(UnitId.ROSTER).forEach(Ledger::readAll);
-    } catch (DamagedException e) {
-      // The store has listed the range, which is where we look next.
-    }
-    return replica.damage().stream()
-        .filter(d -> d.unit() == UnitId.ROSTER)
-        .findFirst()
-        .orElse(null);
+    return enrolled;
   }
 }

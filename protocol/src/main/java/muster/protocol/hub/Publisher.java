@@ -79,6 +79,7 @@ final class Publisher {
     HubView view =
         new HubView(
             peers.self(),
+            voice.identity().isEnrolled(),
             ledger.holdings(),
             voice.standing(),
             intake.writable(),

@@ -40,8 +40,10 @@ public final class Ledger {
   /**
    * Opens a replica whose writes are all durable, and whose roster can be read and is not empty.
    * The enrolment roster may still be unsynced, since the hub's folder has it too.
+   *
+   * @param enrolled the roster whose branch to keep to, if the authority has yet to choose one
    */
-  public Ledger(Replica replica, long syncedMark) {
+  public Ledger(Replica replica, long syncedMark, @Nullable Roster enrolled) {
     this.replica = replica;
     this.syncedMark = syncedMark;
     for (long unit : replica.units()) {
@@ -50,7 +52,7 @@ public final class Ledger {
     for (Branch branch : replica.branches(UnitId.ROSTER)) {
       rosters.put(branch.root(), Roster.of(readAll(branch)));
     }
-    this.holdings = rebuilt(null);
+    this.holdings = rebuilt(enrolled);
   }
 
   public Holdings holdings() {

@@ -95,6 +95,10 @@ public final class Listener {
       resync(peer, false);
       return;
     }
+    if (last == null) {
+      // Counters begin again when an id passes to another key.
+      timersOf(peer).refutedCounter = 0;
+    }
     Statement statement = new Statement(inventory, standing);
     if (!peer.direct() && !statement.verifies(ledger.roster())) {
       return;

@@ -1,5 +1,8 @@
 package muster.protocol.inventory;
 
+import muster.proof.roster.HubInfo;
+import muster.proof.crypto.VerifyingKey;
+import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,10 +44,12 @@ public final class Witnesses {
   /** On disk, so that a hub's old disk is exposed even if all of its peers have restarted. */
   private final Map<Integer, Statement> saved;
 
+  private final Map<Integer, VerifyingKey> keys = new HashMap<>();
   private long savedAtMillis;
   private @Nullable List<WitnessLog> snapshot;
 
-  public Witnesses(Replica replica, Turn turn) {
+  public Witnesses(int self, Replica replica, Turn turn) {
+    logs.addAll(Collections.nCopies(self + 1, WitnessLog.EMPTY));
     this.replica = replica;
     this.turn = turn;
     this.savedAtMillis = turn.millis();
@@ -63,11 +68,21 @@ public final class Witnesses {
     return saved;
   }
 
-  /** Makes room for every hub that the roster has ever had. */
+  /**
+   * Makes room for every hub that the roster has ever had, and forgets any that had its id on
+   * another branch of the roster.
+   */
   public void enrol(Roster roster) {
     while (logs.size() < roster.hubs().size()) {
       logs.add(WitnessLog.EMPTY);
       snapshot = null;
+    }
+    for (HubInfo hub : roster.hubs()) {
+      if (!hub.key().equals(keys.put(hub.id(), hub.key()))) {
+        clear(hub.id());
+        standings.remove(hub.id());
+        saved.computeIfPresent(hub.id(), (_, last) -> last.verifies(roster) ? last : null);
+      }
     }
   }
 

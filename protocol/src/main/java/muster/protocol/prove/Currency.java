@@ -34,7 +34,8 @@ record Currency(Moment asOf, List<Sighting> witnesses) {
             view.holdings(),
             view.witnesses(),
             madeSince(roster, monotonicNanos),
-            roster.quorum().witnesses());
+            roster.quorum().witnesses(),
+            Coverage.Extent.TO_CUT_OFFS);
     if (witnesses == null) {
       return null;
     }
@@ -129,6 +130,6 @@ record Currency(Moment asOf, List<Sighting> witnesses) {
     Roster roster = view.roster();
     Predicate<Sighting> admitted = madeSince(roster, monotonicNanos);
     return new Coverage(view.holdings(), view.witnesses(), admitted, roster.quorum().witnesses())
-        .coversAll();
+        .coversAll(Coverage.Extent.TO_CUT_OFFS);
   }
 }

@@ -1,5 +1,6 @@
 package muster.protocol.prove;
 
+import muster.proof.claim.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.log.Head;
@@ -34,6 +35,10 @@ public record Reasons(
     EXHAUSTED,
     DAMAGED,
     ROSTER_FORKED,
+    /** The chosen branch of the roster undoes another, and no loss has been declared. */
+    ROSTER_UNDONE,
+    /** Only an abandoned branch of the roster has this hub. */
+    NOT_ENROLLED,
     /** It lacks records that a forced change of hubs expects. */
     RESTORING,
     /** It lacks a cut-off of the first rule, which then hides records below it. */
@@ -69,6 +74,10 @@ public record Reasons(
     }
     if (view.holdings().rosterForked()) {
       faults.add(Fault.ROSTER_FORKED);
+    } else if (!view.enrolled()) {
+      faults.add(Fault.NOT_ENROLLED);
+    } else if (view.standing().settledEpoch() == Standing.NO_EPOCH && !view.damaged()) {
+      faults.add(Fault.ROSTER_UNDONE);
     }
     if (!view.awaited().isEmpty()) {
       faults.add(Fault.RESTORING);

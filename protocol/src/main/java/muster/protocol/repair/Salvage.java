@@ -45,51 +45,47 @@ public final class Salvage {
     if (since == null || turn.millis() - since.millis() < ledger.roster().maxAgeMillis()) {
       return false;
     }
-    for (Damage range : damage) {
-      if (range.unit() != UnitId.ROSTER
-          && ledger.isSynced(range.unit())
-          && wasNeverSaved(range, logs)) {
-        identity.lose("it has damaged records that no other hub holds");
-        ledger.forget(range);
-        return true;
-      }
+    boolean cut = false;
+    for (Damage range = unsaved(logs); range != null; range = unsaved(logs)) {
+      identity.loseRecords("it has damaged records that no other hub holds");
+      ledger.forget(range);
+      cut = true;
     }
-    return false;
+    return cut;
+  }
+
+  private @Nullable Damage unsaved(List<WitnessLog> logs) {
+    return replica.damage().stream()
+        .filter(range -> range.unit() != UnitId.ROSTER && ledger.isSynced(range.unit()))
+        .filter(range -> wasNeverSaved(range, logs))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean wasNeverSaved(Damage range, List<WitnessLog> logs) {
-    Roster roster = ledger.roster();
-    Quorum quorum = roster.quorum();
-    int lacking = 0;
-    for (WitnessLog log : logs) {
-      Sighting newest = log.newest();
-      Moment after = newest == null ? null : newest.after();
-      if (newest != null
-          && after != null
-          && turn.now().millisSince(after) < roster.maxAgeMillis()
-          && newest.standing().countsFor(newest.hub(), roster, quorum.epoch())
-          && !newest.standing().isDamaged(range.unit())
-          && lacks(newest, range)) {
-        lacking++;
-      }
-    }
-    return lacking >= quorum.witnesses();
+    long lacking =
+        logs.stream()
+            .flatMap(log -> log.sightings().reversed().stream().filter(this::isBelieved).limit(1))
+            .filter(newest -> !newest.standing().isDamaged(range.unit()) && lacks(newest, range))
+            .count();
+    return lacking >= ledger.roster().quorum().witnesses();
+  }
+
+  /** A report's sizes are unsigned until they give its state root, and a relay could forge them. */
+  private boolean isBelieved(Sighting sighting) {
+    Holdings held = ledger.holdings();
+    Roster roster = held.roster();
+    Moment after = sighting.after();
+    return after != null
+        && turn.now().millisSince(after) < roster.maxAgeMillis()
+        && sighting.standing().countsFor(sighting.hub(), roster, roster.quorum().epoch())
+        && sighting.gaps(held) != null
+        && sighting.confirm(held);
   }
 
   private boolean lacks(Sighting sighting, Damage range) {
     Holdings held = ledger.holdings();
-    int ordinal = UnitId.ordinal(range.unit());
-    if (sighting.sizeAt(ordinal) <= range.from()) {
-      return true;
-    }
-    // It has as many records, but they may be another branch's.
-    List<Entry> entries = sighting.spelled().get(ordinal);
-    if (entries == null) {
-      if (sighting.gaps(held) == null || !sighting.confirm(held)) {
-        return false;
-      }
-      entries = sighting.frontier(held).entriesOf(range.unit());
-    }
+    List<Entry> entries = sighting.frontier(held).entriesOf(range.unit());
     Hash through = ledger.written(range.unit()).get(range.branch()).rootAt(range.from() + 1);
     return entries.stream()
         .allMatch(entry -> {

@@ -1,5 +1,7 @@
 package muster.protocol.standing;
 
+import muster.proof.roster.HubInfo;
+import muster.protocol.view.Holdings;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +46,13 @@ public final class Identity {
   private boolean lostInThisRun;
   private boolean yielded;
   private long lastCounter;
+  private List<Roster> followedBranches = List.of();
+  private @Nullable Roster followed;
+  private boolean enrolled = true;
+  private boolean sureOfRoster;
+
+  /** Notices of hubs that only another branch of the roster has. */
+  private List<LossNotice> foreign = List.of();
 
   /** Records this start, as the replica's first write. */
   public Identity(HubSetup setup, int hub, Replica replica, Turn turn) {
@@ -51,7 +60,9 @@ public final class Identity {
     this.hub = hub;
     this.replica = replica;
     this.turn = turn;
-    this.boot = setup.random().nextLong();
+    // Of two runs with one key, the higher number gives way, and that should be the newcomer.
+    long startSeconds = turn.now().wallMillis() / 1000;
+    this.boot = startSeconds << (Integer.SIZE - 1) | (setup.random().nextInt() >>> 1);
     Bytes note = replica.notes().get(SelfRecord.NOTE);
     this.durable = note == null ? SelfRecord.NEW : Decoder.whole(note.toArray(), SelfRecord::read);
     this.written = durable.booted(boot, replica.mark());
@@ -61,6 +72,8 @@ public final class Identity {
       lose("its disk is empty");
     } else if (setup.restored()) {
       lose("its disk was restored from a copy");
+    } else if (written.lastLoss() != null && written.lastLoss().hub() != hub) {
+      lose("its disk is from an enrolment that was undone");
     } else {
       writeBeforeSigning(written);
     }
@@ -80,7 +93,12 @@ public final class Identity {
 
   /** Whether the hub may sign receipts and inventories. */
   public boolean maySign() {
-    return !silent && !yielded;
+    return !silent && !yielded && enrolled;
+  }
+
+  /** False if the branch of the roster that enrolled this hub has been abandoned. */
+  public boolean isEnrolled() {
+    return enrolled;
   }
 
   /** Whether this run has left the hub's key to another that is running with it. */
@@ -93,10 +111,49 @@ public final class Identity {
     return lastCounter;
   }
 
-  public Standing standing(Roster roster, List<Long> damaged) {
+  /** Takes note of the roster's branches, if they have changed. */
+  void follow(Holdings held) {
+    if (held.rosterBranches().equals(followedBranches)) {
+      return;
+    }
+    Roster roster = held.roster();
+    HubInfo self = roster.hubWithKey(key().verifyingKey());
+    enrolled = self != null && self.id() == hub;
+    sureOfRoster =
+        enrolled
+            && !held.rosterForked()
+            && held.rosterBranches().stream().noneMatch(roster::undoes);
+    if (followed == null || !roster.hasPrefix(followed.entry()) || !foreign.isEmpty()) {
+      foreign = written.notices().stream().filter(notice -> !notice.verifies(roster)).toList();
+    }
+    List<LossNotice> displaced = foreign.stream().filter(n -> roster.hub(n.hub()) != null).toList();
+    if (sureOfRoster && !displaced.isEmpty()) {
+      write(written.without(displaced));
+    }
+    followed = roster;
+    followedBranches = held.rosterBranches();
+  }
+
+  /** Whether the roster names this hub, has been chosen, and undoes no other branch. */
+  boolean isSureOfRoster() {
+    return sureOfRoster;
+  }
+
+  /** {@code whole} is false while part of the roster awaits repair. */
+  Standing standing(Holdings held, boolean whole, List<Long> damaged) {
     boolean lost = written.lost() || durable.lost();
-    int settledEpoch = lost ? 0 : durable.settledEpochIn(roster);
-    return new Standing(roster.entry(), settledEpoch, lost, durable.notices(), damaged);
+    int settled = lost ? 0 : durable.settledEpochIn(held.roster(), held.rosterBranches());
+    return new Standing(
+        held.roster().entry(),
+        sureOfRoster && whole ? settled : Standing.NO_EPOCH,
+        lost,
+        durable.without(foreign).notices(),
+        damaged);
+  }
+
+  /** The earliest epoch whose hubs this one may still need. */
+  public int oldestNeededEpoch(Holdings held) {
+    return written.lost() ? 0 : durable.settledEpochIn(held.roster(), held.rosterBranches());
   }
 
   /** Takes note of a sync, and says whether the standing may have changed. */
@@ -176,6 +233,13 @@ public final class Identity {
     lose(cause, boot);
   }
 
+  /** As {@link #lose}, for records of units. A hub that is lost already has signed for none. */
+  public void loseRecords(String cause) {
+    if (!written.isCertainlyLost()) {
+      lose(cause);
+    }
+  }
+
   private void lose(String cause, long rival) {
     markLost(written.lostWith(notice(rival)), cause);
   }
@@ -206,16 +270,16 @@ public final class Identity {
     return written.lost() ? written.lastLoss() : null;
   }
 
-  boolean isOnlyInDoubt(Roster roster) {
-    return written.isOnlyInDoubtIn(roster);
+  boolean isOnlyInDoubt(Holdings held) {
+    return written.isOnlyInDoubtIn(held.roster(), held.rosterBranches());
   }
 
   List<LossNotice> notices() {
-    return written.notices();
+    return written.without(foreign).notices();
   }
 
-  int settledEpoch(Roster roster) {
-    return written.settledEpochIn(roster);
+  int settledEpoch(Holdings held) {
+    return written.settledEpochIn(held.roster(), held.rosterBranches());
   }
 
   /** Clears the lost mark, if any, and counts toward that epoch's quorum from the next sync. */

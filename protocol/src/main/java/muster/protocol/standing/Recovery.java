@@ -1,14 +1,13 @@
 package muster.protocol.standing;
 
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import muster.proof.claim.LossNotice;
 import muster.proof.claim.Standing;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Turn;
-import muster.protocol.view.Coverage;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.Sighting;
 import muster.protocol.view.WitnessLog;
@@ -19,138 +18,85 @@ import muster.protocol.view.WitnessLog;
  */
 public final class Recovery {
   private final Identity identity;
+  private final RosterRepair repair;
   private final Turn turn;
 
-  public Recovery(Identity identity, Turn turn) {
+  public Recovery(Identity identity, RosterRepair repair, Turn turn) {
     this.identity = identity;
+    this.repair = repair;
     this.turn = turn;
   }
 
   public void check(Holdings held, List<WitnessLog> logs) {
     Roster roster = held.roster();
     int epoch = roster.quorum().epoch();
-    LossNotice loss = identity.openLoss();
-    int settled = identity.settledEpoch(roster);
-    if ((loss == null && settled == epoch) || held.rosterForked()) {
+    if (repair.isPending(held)) {
+      giveUpWhatNoPeerHas(held, logs);
+      return;
+    }
+    int settled = identity.settledEpoch(held);
+    if ((identity.openLoss() == null && settled == epoch) || !identity.isSureOfRoster()) {
       return;
     }
     // A notice may have come before the roster by which it can be checked.
     for (WitnessLog log : logs) {
       log.sightings().forEach(sighting -> identity.learn(sighting.standing(), roster));
     }
-    if (loss != null) {
-      if (hasRecovered(held, logs, loss) || hasNothingToWaitFor(held, logs)) {
-        turn.note("this hub has recovered from its loss, and counts again");
-        identity.settle(epoch, roster);
-      }
-    } else if (identity.openLoss() == null) {
-      int next = nextSettled(held, logs, settled);
+    HeardInventories heard = new HeardInventories(held, logs, identity.notices());
+    LossNotice loss = identity.openLoss();
+    if (loss == null) {
+      int next = new HandOverRule(roster, heard).advance(settled);
       if (next > settled) {
         turn.note("this hub has taken over for epoch " + next + " of the roster");
         identity.settle(next, roster);
       }
+    } else if (hasRecovered(heard, loss) || hasNothingToWaitFor(heard)) {
+      turn.note("this hub has recovered from its loss, and counts again");
+      identity.settle(epoch, roster);
+    }
+  }
+
+  /** Damaged records of the roster that R other hubs lack were never saved. */
+  private void giveUpWhatNoPeerHas(Holdings held, List<WitnessLog> logs) {
+    HeardInventories heard = new HeardInventories(held, logs, identity.notices());
+    if (heard.coveredBy(countingPeers(held.roster()), held.roster().quorum().witnesses())) {
+      identity.lose("it has damaged records of the roster that no other hub holds");
+      repair.giveUp();
     }
   }
 
   /** R other hubs, none of them lost, made inventories after the loss, and we hold all of it. */
-  private boolean hasRecovered(Holdings held, List<WitnessLog> logs, LossNotice loss) {
-    Quorum quorum = held.roster().quorum();
-    Predicate<Sighting> admitted =
-        sighting ->
-            sighting.hub() != identity.hub()
-                && sighting.after() != null
-                && sighting.standing().lists(loss)
-                && sighting.standing().countsFor(sighting.hub(), held.roster(), quorum.epoch());
-    return covered(held, logs, admitted, quorum.witnesses());
+  private boolean hasRecovered(HeardInventories heard, LossNotice loss) {
+    Roster roster = heard.held().roster();
+    return heard.coveredBy(
+        countingPeers(roster).and(sighting -> sighting.standing().lists(loss)),
+        roster.quorum().witnesses());
   }
 
   /**
    * A disk that is only in doubt must not wait for hubs that wait for it. It is enough to hold all
    * that every other hub had after the last loss of any, since a saved record was then on one.
    */
-  private boolean hasNothingToWaitFor(Holdings held, List<WitnessLog> logs) {
-    Roster roster = held.roster();
+  private boolean hasNothingToWaitFor(HeardInventories heard) {
+    Roster roster = heard.held().roster();
     Quorum quorum = roster.quorum();
+    BiPredicate<Integer, Standing> present = HandOverRule.reached(roster, quorum, quorum.epoch());
     Predicate<Sighting> admitted =
-        holdsChange(roster, quorum, quorum.epoch())
-            .and(sighting ->
-                sighting.hub() != identity.hub()
-                    && sighting.after() != null
-                    && identity.notices().stream().allMatch(sighting.standing()::lists));
-    return identity.isOnlyInDoubt(roster)
-        && covered(held, logs, admitted, quorum.hubs().size() - 1);
+        sighting ->
+            isFromAPeerInThisRun(sighting)
+                && present.test(sighting.hub(), sighting.standing())
+                && heard.notices().stream().allMatch(sighting.standing()::lists);
+    return identity.isOnlyInDoubt(heard.held())
+        && heard.coveredBy(admitted, quorum.hubs().size() - 1);
   }
 
-  private int nextSettled(Holdings held, List<WitnessLog> logs, int settled) {
-    Roster roster = held.roster();
-    int epoch = roster.quorum().epoch();
-    if (followsSettledHubs(held, logs)) {
-      return epoch;
-    }
-    int forced = roster.lastForcedEpoch();
-    if (forced > settled) {
-      Quorum quorum = roster.quorum(forced);
-      boolean done =
-          roster.expected().stream().allMatch(held::holds)
-              && covered(
-                  held,
-                  logs,
-                  holdsChange(roster, quorum, forced).and(Recovery::isSound),
-                  quorum.witnesses());
-      return done ? forced : settled;
-    }
-    Quorum old = roster.quorum(settled);
-    Predicate<Sighting> admitted = holdsChange(roster, old, settled + 1);
-    // With W of them holding the change, no R can still prove a hub current under the old roster.
-    // A lost hub serves for that, or hubs that wait to recover could block the hand-over for ever.
-    boolean changeSaved = countSigned(roster, logs, admitted) >= old.receipts();
-    return changeSaved && covered(held, logs, admitted.and(Recovery::isSound), old.witnesses())
-        ? settled + 1
-        : settled;
+  private Predicate<Sighting> countingPeers(Roster roster) {
+    return sighting ->
+        isFromAPeerInThisRun(sighting)
+            && sighting.standing().countsFor(sighting.hub(), roster, roster.quorum().epoch());
   }
 
-  /** Among b + 1 settled hubs one is honest, and has done the hand-over for us. */
-  private boolean followsSettledHubs(Holdings held, List<WitnessLog> logs) {
-    Roster roster = held.roster();
-    int epoch = roster.quorum().epoch();
-    int liars = IntStream.rangeClosed(0, epoch).map(e -> roster.quorum(e).liars()).max().orElse(0);
-    Predicate<Sighting> settled = other -> other.standing().countsFor(other.hub(), roster, epoch);
-    return covered(held, logs, settled, liars + 1);
-  }
-
-  private static Predicate<Sighting> holdsChange(Roster roster, Quorum of, int epoch) {
-    return sighting -> {
-      Standing standing = sighting.standing();
-      return of.contains(sighting.hub())
-          && roster.hasPrefix(standing.roster())
-          && roster.epochAt(standing.roster().size()) >= epoch;
-    };
-  }
-
-  private long countSigned(Roster roster, List<WitnessLog> logs, Predicate<Sighting> admitted) {
-    return logs.stream()
-        .map(WitnessLog::newest)
-        .filter(
-            s -> s != null && admitted.test(s) && isCurrent(s) && s.statement().verifies(roster))
-        .count();
-  }
-
-  private boolean covered(
-      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
-    return Coverage.confirmed(held, logs, admitted.and(this::isCurrent), needed) != null;
-  }
-
-  /** An inventory that lacks a notice of its own hub is from a disk that has since been lost. */
-  private boolean isCurrent(Sighting sighting) {
-    for (LossNotice notice : identity.notices()) {
-      if (notice.hub() == sighting.hub() && !sighting.standing().lists(notice)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private static boolean isSound(Sighting sighting) {
-    return !sighting.standing().lost();
+  private boolean isFromAPeerInThisRun(Sighting sighting) {
+    return sighting.hub() != identity.hub() && sighting.after() != null;
   }
 }

@@ -107,8 +107,19 @@ record SelfRecord(
   }
 
   /** Whether nothing but such a doubt keeps it from counting under this roster. */
-  boolean isOnlyInDoubtIn(Roster roster) {
-    return lost && roster.hasPrefix(settledAt) && settledEpoch == roster.quorum().epoch();
+  boolean isOnlyInDoubtIn(Roster roster, List<Roster> branches) {
+    return lost
+        && !isCertainlyLost()
+        && settledEpochIn(roster, branches) == roster.quorum().epoch();
+  }
+
+  boolean isCertainlyLost() {
+    return lost && settledAt.size() == 0;
+  }
+
+  SelfRecord without(List<LossNotice> foreign) {
+    List<LossNotice> kept = notices.stream().filter(notice -> !foreign.contains(notice)).toList();
+    return new SelfRecord(generation, boots, lost, lastLoss, kept, settledEpoch, settledAt);
   }
 
   SelfRecord settledIn(int epoch, Entry roster) {
@@ -119,9 +130,13 @@ record SelfRecord(
     return new SelfRecord(generation, boots, false, lastLoss, ordered, epoch, roster);
   }
 
-  /** The epoch in which it is settled, which holds only on the same branch of the roster. */
-  int settledEpochIn(Roster roster) {
-    return settledEpoch > 0 && roster.hasPrefix(settledAt) ? settledEpoch : 0;
+  /** The epoch in which it is settled, or the last that this roster shares with that branch. */
+  int settledEpochIn(Roster roster, List<Roster> branches) {
+    return branches.stream()
+        .filter(branch -> branch.hasPrefix(settledAt))
+        .mapToInt(branch -> Math.min(settledEpoch, roster.epochAt(roster.sharedSize(branch))))
+        .max()
+        .orElse(0);
   }
 
   Bytes encode() {

@@ -1,5 +1,8 @@
 package muster.protocol.standing;
 
+import muster.proof.log.UnitId;
+import java.util.ArrayList;
+import muster.protocol.view.Holdings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,7 @@ import muster.protocol.replica.Replica;
 /** The standing under which this hub signs, kept up to date with its disk. */
 public final class Voice {
   private final Identity identity;
+  private final RosterRepair repair;
   private final Ledger ledger;
   private final Replica replica;
   private final Turn turn;
@@ -24,12 +28,13 @@ public final class Voice {
 
   private Standing standing;
 
-  public Voice(Identity identity, Ledger ledger, Replica replica, Turn turn) {
+  public Voice(Identity identity, RosterRepair repair, Ledger ledger, Replica replica, Turn turn) {
     this.identity = identity;
+    this.repair = repair;
     this.ledger = ledger;
     this.replica = replica;
     this.turn = turn;
-    this.standing = identity.standing(ledger.roster(), List.of());
+    this.standing = current();
     refresh();
   }
 
@@ -45,7 +50,6 @@ public final class Voice {
   public boolean mayVouch() {
     Roster roster = ledger.roster();
     return identity.maySign()
-        && !ledger.holdings().rosterForked()
         && standing.countsFor(identity.hub(), roster, roster.quorum().epoch());
   }
 
@@ -64,11 +68,22 @@ public final class Voice {
     }
     damaged.replaceAll((unit, mark) -> now.contains(unit) ? mark : Math.min(mark, replica.mark()));
     damaged.values().removeIf(mark -> mark <= ledger.syncedMark());
-    Standing next = identity.standing(ledger.roster(), List.copyOf(damaged.keySet()));
+    Standing next = current();
     if (next.equals(standing)) {
       return false;
     }
     standing = next;
     return true;
+  }
+
+  private Standing current() {
+    Holdings held = ledger.holdings();
+    identity.follow(held);
+    boolean whole = !repair.isPending(held);
+    List<Long> logs = new ArrayList<>(damaged.keySet());
+    if (!whole) {
+      logs.add(UnitId.ROSTER);
+    }
+    return identity.standing(held, whole, logs);
   }
 }

@@ -22,6 +22,13 @@ public final class Coverage {
   /** All that it lists is held already, so without a handicap it would be among the first. */
   private static final long STRAGGLER_WAIT_MILLIS = 400;
 
+  /** How much of a revoked unit's log must be held. */
+  public enum Extent {
+    /** Enough for an answer under the present roster. */
+    TO_CUT_OFFS,
+    WHOLE_LOGS
+  }
+
   private final Holdings held;
   private final int needed;
   private final List<Sighting> whole = new ArrayList<>();
@@ -60,10 +67,10 @@ public final class Coverage {
    * @param logs by hub id
    */
   public static @Nullable List<Sighting> confirmed(
-      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed) {
+      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed, Extent extent) {
     while (true) {
       Coverage coverage = new Coverage(held, logs, admitted, needed);
-      if (!coverage.coversAll()) {
+      if (!coverage.coversAll(extent)) {
         return null;
       }
       List<Sighting> witnesses = coverage.witnesses(logs, admitted);
@@ -74,9 +81,9 @@ public final class Coverage {
     }
   }
 
-  public boolean coversAll() {
+  public boolean coversAll(Extent extent) {
     return whole.size() >= needed
-        || (whole.size() + partial.size() >= needed && uncovered().isEmpty());
+        || (whole.size() + partial.size() >= needed && uncovered(extent).isEmpty());
   }
 
   /** The inventories that a proof must carry. */
@@ -117,13 +124,13 @@ public final class Coverage {
   }
 
   /** The logs for which too few hubs vouch. */
-  private List<Long> uncovered() {
+  private List<Long> uncovered(Extent extent) {
     int[] gapCounts = new int[held.count()];
     partialGaps.forEach(gaps -> gaps.stream().forEach(ordinal -> gapCounts[ordinal]++));
     int spare = whole.size() + partial.size() - needed;
     List<Long> uncovered = new ArrayList<>();
     for (int ordinal = 0; ordinal < gapCounts.length; ordinal++) {
-      if (gapCounts[ordinal] > spare && !holdsCutOff(ordinal)) {
+      if (gapCounts[ordinal] > spare && (extent == Extent.WHOLE_LOGS || !holdsCutOff(ordinal))) {
         uncovered.add(held.unitAt(ordinal));
       }
     }

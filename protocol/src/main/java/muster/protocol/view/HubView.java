@@ -9,6 +9,7 @@ import muster.proof.roster.Roster;
 /**
  * All that a read needs to know of a hub at one moment.
  *
+ * @param enrolled false if the branch of the roster that enrolled this hub has been abandoned
  * @param standing what the hub would say of itself now; lost and damaged show here at once
  * @param witnesses by hub id, this hub included
  * @param own this hub's recent inventories, oldest first
@@ -16,6 +17,7 @@ import muster.proof.roster.Roster;
  */
 public record HubView(
     int hub,
+    boolean enrolled,
     Holdings holdings,
     Standing standing,
     boolean writable,
@@ -26,7 +28,7 @@ public record HubView(
 
   /** The records that a forced change expects, and that keep this hub from taking over. */
   public List<Entry> awaited() {
-    return standing.lost() || standing.settledEpoch() >= roster().lastForcedEpoch()
+    return standing.lost() || standing.settledEpoch() == Standing.NO_EPOCH || standing.settledEpoch() >= roster().lastForcedEpoch()
         ? List.of()
         : roster().expected().stream().filter(entry -> !holdings.holds(entry)).toList();
   }

@@ -1,0 +1,74 @@
+package muster.cli.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
+
+/** What it takes to keep one branch of a forked roster, and to lose as little as can be. */
+public final class ForkResolution {
+  private final Roster kept;
+  private final List<Roster> tips;
+  private final List<RosterChange> carried = new ArrayList<>();
+  private Roster carrying;
+
+  /** {@code tips} are the ends of all the branches. */
+  public ForkResolution(Roster kept, List<Roster> tips) {
+    this.kept = kept;
+    this.tips = tips;
+    this.carrying = kept;
+    for (Roster tip : tips) {
+      for (FieldRecord record : tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
+        RosterChange change = RosterChange.from(record);
+        if (carriesOver(change, tip) && carrying.objection(change) == null) {
+          carried.add(change);
+          carrying = carrying.apply(change.toRecord(0));
+        }
+      }
+    }
+  }
+
+  /** The other branches' revocations, and their enrolments that give each unit the same id. */
+  public List<RosterChange> carried() {
+    return List.copyOf(carried);
+  }
+
+  /** The kept branch with those changes. */
+  Roster carrying() {
+    return carrying;
+  }
+
+  /** Whether saved records may be lost all the same, so that a change of hubs must be forced. */
+  public boolean losesRecords() {
+    return tips.stream().anyMatch(carrying::undoes);
+  }
+
+  /** The record that ends the fork. It comes last, so no hub acts on it without the others. */
+  public RosterChange choice() {
+    List<Entry> abandoned = new ArrayList<>();
+    for (Roster tip : tips) {
+      // A hub may hold any earlier end of an abandoned branch, and each must be named.
+      for (long size = kept.sharedSize(tip) + 1; size <= tip.size(); size++) {
+        abandoned.add(tip.at(size).entry());
+      }
+    }
+    return new RosterChange.ResolveFork(abandoned);
+  }
+
+  private boolean carriesOver(RosterChange change, Roster tip) {
+    return switch (change) {
+      case RosterChange.EnrolUnits(List<RosterChange.NewUnit> units) ->
+          !units.isEmpty()
+              && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
+      case RosterChange.Revoke(Entry cutOff) -> {
+        UnitInfo own = kept.unit(cutOff.unit());
+        yield own == null || !own.revoked();
+      }
+      default -> false;
+    };
+  }
+}

@@ -1,0 +1,180 @@
+package muster.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import muster.protocol.view.WitnessLog;
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.proof.log.Entry;
+import muster.proof.log.Op;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.roster.RosterChange.Revoke;
+import muster.protocol.prove.Reasons;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of hubs that follow each other, or meet a cut-off or a fork of the roster. */
+class HandOverTest {
+  private final Stage stage = new Stage(4, 1, 0);
+  private final World world = stage.world;
+  private final Authority authority = world.authority;
+  private final SimUnit unit = stage.unit(0);
+
+  @Test
+  void hubsAreReplacedAgainAndAgainWithTheRetiredOnesOff() {
+    stage.add(unit, 7);
+    stage.settle();
+
+    for (int round = 0; round < 3; round++) {
+      List<SimHub> old = world.serving();
+      replaceAll();
+      stage.settle();
+      old.forEach(world::switchOff);
+    }
+
+    assertThat(stage.total(12)).isEqualTo(7);
+  }
+
+  @Test
+  void retiredHubsHearThatTheHandOverIsDone() {
+    replaceAll();
+
+    stage.until(() -> stage.view(0).roster().quorum().epoch() == 1);
+
+    stage.until(() ->
+        stage.view(0).witnesses().subList(4, 8).stream()
+            .map(WitnessLog::newest)
+            .allMatch(newest -> newest != null && newest.standing().settledEpoch() == 1));
+
+    stage.until(() -> stage.view(4).sync().peers().size() == 3);
+  }
+
+  @Test
+  void aHandOverCarriesWhatALaterCutOffKeeps() {
+    unit.append(IntStream.range(0, 100).mapToObj(_ -> stage.record(unit, Op.ADD, "1", "", 20_000)).toList());
+    stage.settle();
+    Entry all = stage.view(0).holdings().branches(unit.id).getFirst().entry();
+    authority.change(new Revoke(Entry.empty(unit.id)));
+    stage.run(2_000);
+    replaceAll();
+    world.serving().forEach(hub -> world.network.throttle(hub, 100_000));
+    stage.until(() -> allSettledIn(1));
+    world.hubs.subList(0, 4).forEach(world::switchOff);
+
+    authority.change(new Revoke(all));
+    stage.settle();
+
+    assertThat(stage.total(4)).isEqualTo(100);
+  }
+
+  @Test
+  void undoingAnEditDoesNotUndoTheHandOverBeforeIt() {
+    List<SimHub> old = world.serving();
+    replaceAll();
+    authority.edit();
+    stage.settle();
+    old.forEach(world::switchOff);
+    world.serving().forEach(SimHub::restart);
+
+    authority.forkAt(authority.roster().size() - 1);
+    authority.resolve(authority.roster());
+    stage.add(unit, 7);
+    stage.settle();
+
+    assertThat(authority.roster().lastForcedEpoch()).isZero();
+  }
+
+  @Test
+  void noHubIsCompleteAfterAChangeOfHubsIsUndoneUntilTheLossIsDeclared() {
+    saveAtTwoAddedHubsAndFork();
+
+    authority.resolveBlindly(authority.roster());
+    world.serving().forEach(hub -> authority.submit(authority.roster(), hub));
+    stage.run(Stage.MAX_AGE_MILLIS);
+
+    stage.throughout(() -> !stage.isComplete(0));
+    assertThat(Reasons.faultsOf(stage.view(0))).containsExactly(Reasons.Fault.ROSTER_UNDONE);
+    stage.settle();
+    assertThat(stage.view(0).roster().lastForcedEpoch()).isPositive();
+  }
+
+  @Test
+  void aHubOfAnAbandonedBranchSaysSoAndStillGivesUpItsRecords() {
+    saveAtTwoAddedHubsAndFork();
+
+    authority.resolve(authority.roster());
+    authority.submit(authority.roster(), stage.hub(5));
+    stage.run(1_000);
+    stage.hub(5).restart();
+    stage.run(1_000);
+
+    assertThat(Reasons.faultsOf(stage.view(5))).containsExactly(Reasons.Fault.NOT_ENROLLED);
+    stage.hub(0).ingest(stage.hub(5).export());
+    stage.settle();
+    assertThat(stage.total(0)).isEqualTo(7);
+  }
+
+  @Test
+  void aUnitThatTheAbandonedBranchEnrolledKeepsItsRecordsAndARevocationStands() {
+    long shared = authority.roster().size();
+    authority.enrolUnit();
+    authority.change(new Revoke(Entry.empty(unit.id)));
+    stage.add(stage.unit(3), 7);
+    stage.settle();
+
+    authority.forkAt(shared);
+    authority.resolve(authority.roster());
+    stage.settle();
+
+    Roster roster = stage.view(0).roster();
+    assertThat(stage.total(0)).isEqualTo(7);
+    assertThat(roster.unit(unit.id).revoked()).isTrue();
+    assertThat(roster.lastForcedEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHubThatGetsTheIdOfAnAbandonedOneCounts(boolean firstWasLost) {
+    long shared = authority.roster().size();
+    authority.addHubs(1, stage.hub(0));
+    stage.settle();
+    if (firstWasLost) {
+      stage.wipe(4);
+    }
+    stage.hub(4).restart();
+    stage.settle();
+    authority.forkAt(shared);
+    authority.resolve(authority.roster());
+    stage.settle();
+    world.switchOff(stage.hub(4));
+
+    authority.addHubs(1, stage.hub(0));
+    stage.settle();
+
+    assertThat(stage.hub(5).id).isEqualTo(4);
+    assertThat(stage.view(0).standing().notices()).isEmpty();
+    assertThat(stage.view(5).standing().lost()).isFalse();
+  }
+
+  private void replaceAll() {
+    List<Integer> all = authority.roster().quorum().hubs();
+    authority.changeHubs(new ChangeHubs(authority.newHubs(4), all, 1, 0, false));
+  }
+
+  private boolean allSettledIn(int epoch) {
+    return world.serving().stream().allMatch(hub -> hub.view().standing().settledEpoch() == epoch);
+  }
+
+  private void saveAtTwoAddedHubsAndFork() {
+    long shared = authority.roster().size();
+    authority.addHubs(2, stage.hub(0));
+    stage.settle();
+    stage.isolate(unit, 4, 5);
+    stage.add(unit, 7);
+    stage.awaitSaved(unit);
+    unit.cutPower();
+    authority.forkAt(shared);
+  }
+}
