@@ -22,7 +22,8 @@ public final class ForkResolution {
     this.tips = tips;
     this.carrying = kept;
     for (Roster tip : tips) {
-      for (FieldRecord record : tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
+      for (FieldRecord record :
+          tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
         RosterChange change = RosterChange.from(record);
         if (carriesOver(change, tip) && carrying.objection(change) == null) {
           carried.add(change);

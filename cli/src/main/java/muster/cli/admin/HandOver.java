@@ -21,7 +21,11 @@ final class HandOver {
    */
   static void requirePossible(HubClient client, List<Roster> held, Roster change, Duration wait)
       throws IOException {
-    int epoch = held.stream().mapToInt(branch -> change.epochAt(change.sharedSize(branch))).max().orElseThrow();
+    int epoch =
+        held.stream()
+            .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))
+            .max()
+            .orElseThrow();
     if (change.quorum().epoch() <= epoch || change.lastForcedEpoch() > epoch) {
       return;
     }

@@ -1,15 +1,14 @@
 package muster.cli.admin;
 
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.cli.CommandFailure;
-import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code muster roster resolve-fork}. */

@@ -148,7 +148,8 @@ class RosterCommandsTest {
     site.sign("set", "u0", "--region", "north").exitedWith(0);
     String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
 
-    assertThat(site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept).exitedWith(2).err())
+    assertThat(
+            site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept).exitedWith(2).err())
         .contains("saved records could be lost", "--force");
     site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept, "--force").exitedWith(0);
     site.submit("h0").exitedWith(0);
@@ -166,7 +167,9 @@ class RosterCommandsTest {
 
     eventually(
         () -> muster("status", site.dir("h3")),
-        ran -> ran.out().contains("after the change of hubs: h3, h4") && !ran.out().contains("Restore"));
+        ran ->
+            ran.out().contains("after the change of hubs: h3, h4")
+                && !ran.out().contains("Restore"));
   }
 
   @Test

@@ -327,7 +327,8 @@ class SharingProofsTest {
 
   private static HubView with(HubView view, Standing standing) {
     return new HubView(
-        view.hub(), view.enrolled(),
+        view.hub(),
+        view.enrolled(),
         view.holdings(),
         standing,
         view.writable(),

@@ -1,12 +1,12 @@
 package muster.hub.read;
 
-import muster.protocol.view.HubView;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.Names;
 import muster.client.read.Reading;
 import muster.client.read.Words;
 import muster.protocol.prove.Reasons;
+import muster.protocol.view.HubView;
 
 /** Says in words why a read is provisional, and what would clear it. */
 final class Advice {

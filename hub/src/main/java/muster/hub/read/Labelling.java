@@ -2,7 +2,6 @@ package muster.hub.read;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.client.read.Names;
 import muster.proof.file.Label;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
@@ -43,10 +42,7 @@ record Labelling(
             && basis.maxAgeMillis() == view.roster().maxAgeMillis();
     Reasons reasons = explained ? claim.reasons() : reasonsNow(basis, view, now);
     List<String> advice =
-        Advice.on(
-            reasons,
-            basis.proof().choice() == SharedProof.Choice.INDEXED,
-            view);
+        Advice.on(reasons, basis.proof().choice() == SharedProof.Choice.INDEXED, view);
     return new Labelling(Label.PROVISIONAL, ageMillis, reasons, advice, withdrawn);
   }
 

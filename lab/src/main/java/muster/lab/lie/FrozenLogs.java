@@ -54,7 +54,8 @@ final class FrozenLogs {
     var heard = new HashMap<>(view.heard());
     heard.keySet().removeAll(followed.omitted());
     return new HubView(
-        view.hub(), view.enrolled(),
+        view.hub(),
+        view.enrolled(),
         shown(view.holdings()),
         view.standing(),
         view.writable(),

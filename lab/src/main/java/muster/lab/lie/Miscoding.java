@@ -44,7 +44,8 @@ public final class Miscoding {
             held.forked(),
             held.mark());
     return new HubView(
-        view.hub(), view.enrolled(),
+        view.hub(),
+        view.enrolled(),
         shown,
         view.standing(),
         view.writable(),

@@ -156,7 +156,8 @@ final class Authority {
     List<RosterChange.NewHub> added = new ArrayList<>();
     while (added.size() < count) {
       String name = "h" + hubKeys++;
-      added.add(new RosterChange.NewHub(name, "r", plan.keyOf(name).verifyingKey(), "sim", hubKeys));
+      added.add(
+          new RosterChange.NewHub(name, "r", plan.keyOf(name).verifyingKey(), "sim", hubKeys));
     }
     return added;
   }

@@ -1,7 +1,5 @@
 package muster.lab.sim;
 
-import muster.proof.roster.UnitInfo;
-import muster.protocol.prove.Reasons;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -10,8 +8,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
-import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import muster.protocol.prove.Reasons;
 import muster.protocol.view.HubView;
 
 /** The time after the faults, in which everything must be saved and proved. */
@@ -123,8 +122,9 @@ final class Calm {
   }
 
   private boolean isStranded(SimUnit unit) {
-    return unit.roster().unit(unit.id) == null || survivors().stream()
-        .noneMatch(hub -> unit.roster().hubWithKey(hub.key().verifyingKey()) != null);
+    return unit.roster().unit(unit.id) == null
+        || survivors().stream()
+            .noneMatch(hub -> unit.roster().hubWithKey(hub.key().verifyingKey()) != null);
   }
 
   private void audit() {

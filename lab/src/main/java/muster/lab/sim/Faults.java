@@ -8,13 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import muster.lab.disk.MemoryDisk;
 import muster.lab.lie.Lies;
 import muster.lab.scenario.LieMode;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
-import muster.proof.roster.Roster;
 import muster.protocol.view.HubView;
 
 /**
@@ -281,7 +279,9 @@ final class Faults {
   /** Leaves enough hubs to save records, and so to hand over, in every epoch. */
   private void destroy(SimHub hub) {
     boolean spared =
-        world.authority.quorums()
+        world
+            .authority
+            .quorums()
             .allMatch(quorum -> quorum.hubs().size() - world.gone() > quorum.receipts());
     if (spared && world.mayBeHarmed(hub)) {
       world.destroy(hub);

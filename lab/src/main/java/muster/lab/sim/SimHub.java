@@ -1,10 +1,7 @@
 package muster.lab.sim;
 
-import muster.protocol.replica.Branch;
-import muster.protocol.intake.Ledger;
-import java.util.ArrayList;
-import muster.proof.roster.HubInfo;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,12 +25,15 @@ import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.hub.HubNode;
+import muster.protocol.intake.Ledger;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
+import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.crypto.SigningKey;
@@ -158,9 +159,25 @@ final class SimUnit extends Machine {
       world.truth.wrote(id, before, records);
       live.outbox().append(records.iterator(), null);
       later(world.random.nextLong(200, 8_000), this::sync);
+    } catch (IdInUseException e) {
+      // Ids then clash only where a unit cannot know, as after a restore.
+      world.marks.reach("an id was refused");
+      append(records.stream().map(SimUnit::withoutId).toList());
     } catch (IOException e) {
       diskFailed(e);
     }
+  }
+
+  private static FieldRecord withoutId(FieldRecord old) {
+    return FieldRecord.of(
+        old.kind(),
+        old.key(),
+        old.op(),
+        old.timeMillis(),
+        "",
+        old.supersedes(),
+        old.value(),
+        old.blob());
   }
 
   private void sync() {

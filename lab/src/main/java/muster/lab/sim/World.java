@@ -1,7 +1,5 @@
 package muster.lab.sim;
 
-import muster.proof.roster.Quorum;
-import muster.proof.roster.HubInfo;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +13,8 @@ import muster.cli.cluster.ClusterPlan;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,6 @@ package muster.lab.save;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.protocol.standing.RosterRepair;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -27,6 +26,7 @@ import muster.protocol.node.Turn;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.standing.Identity;
+import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.Voice;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Bundle;

@@ -2,7 +2,6 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.protocol.view.WitnessLog;
 import java.util.List;
 import java.util.stream.IntStream;
 import muster.proof.log.Entry;
@@ -11,6 +10,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.Revoke;
 import muster.protocol.prove.Reasons;
+import muster.protocol.view.WitnessLog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,7 +53,10 @@ class HandOverTest {
 
   @Test
   void aHandOverCarriesWhatALaterCutOffKeeps() {
-    unit.append(IntStream.range(0, 100).mapToObj(_ -> stage.record(unit, Op.ADD, "1", "", 20_000)).toList());
+    unit.append(
+        IntStream.range(0, 100)
+            .mapToObj(_ -> stage.record(unit, Op.ADD, "1", "", 20_000))
+            .toList());
     stage.settle();
     Entry all = stage.view(0).holdings().branches(unit.id).getFirst().entry();
     authority.change(new Revoke(Entry.empty(unit.id)));

@@ -111,7 +111,9 @@ class RejoinTest {
 
   private List<Integer> witnesses(int needed) {
     HubView view = stage.view(1);
-    return requireNonNull(Coverage.confirmed(view.holdings(), view.witnesses(), _ -> true, needed, Coverage.Extent.TO_CUT_OFFS))
+    return requireNonNull(
+            Coverage.confirmed(
+                view.holdings(), view.witnesses(), _ -> true, needed, Coverage.Extent.TO_CUT_OFFS))
         .stream()
         .map(witness -> witness.hub())
         .toList();

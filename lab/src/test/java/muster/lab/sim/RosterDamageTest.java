@@ -35,7 +35,8 @@ class RosterDamageTest {
 
     for (int start = 0; start < 2; start++) {
       stage.hub(0).restart();
-      stage.throughout(() -> stage.view(0).damaged() && stage.view(0).standing().settledEpoch() < 0);
+      stage.throughout(
+          () -> stage.view(0).damaged() && stage.view(0).standing().settledEpoch() < 0);
     }
   }
 

@@ -82,7 +82,8 @@ class ShortProofTest {
   private long provedSize(List<WitnessLog> witnesses, long floorSize) {
     HubView view =
         new HubView(
-            0, true,
+            0,
+            true,
             withTwo.holdings(),
             withTwo.standing(),
             true,

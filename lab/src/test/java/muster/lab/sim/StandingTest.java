@@ -2,17 +2,17 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.protocol.wire.PeerMessage.Report;
-import muster.protocol.wire.Wire;
-import muster.proof.codec.Encoder;
-import muster.proof.codec.Deltas;
-import muster.proof.codec.Bytes;
-import muster.proof.claim.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import muster.lab.disk.MemoryDisk;
+import muster.proof.claim.Standing;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Deltas;
+import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,6 +1,5 @@
 package muster.protocol.hub;
 
-import muster.protocol.standing.RosterRepair;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -44,6 +43,7 @@ import muster.protocol.save.Release;
 import muster.protocol.save.UnitDesk;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.Recovery;
+import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.Voice;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.HubMessage;
@@ -353,7 +353,8 @@ public final class HubNode implements Node {
     long now = turn.millis();
     company.note(identity.oldestNeededEpoch(ledger.holdings()), intake.keptBytes() > 0, now);
     boolean apart = identity.hasYielded() || !identity.isEnrolled();
-    Effect.Enrolled next = new Effect.Enrolled(roster, apart ? List.of() : company.linked(roster, now));
+    Effect.Enrolled next =
+        new Effect.Enrolled(roster, apart ? List.of() : company.linked(roster, now));
     peers.enrol(next.peers(), company.partners(roster));
     if (!next.equals(enrolled)) {
       enrolled = next;

@@ -1,8 +1,6 @@
 package muster.protocol.hub;
 
-import muster.protocol.standing.RosterRepair;
 import java.util.List;
-import java.util.Objects;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
@@ -12,11 +10,8 @@ import muster.proof.tree.Peaks;
 import muster.protocol.intake.Ledger;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Branch;
-import muster.protocol.replica.Damage;
-import muster.protocol.replica.DamagedException;
 import muster.protocol.replica.Replica;
-import muster.protocol.standing.Identity;
-import org.jspecify.annotations.Nullable;
+import muster.protocol.standing.RosterRepair;
 
 /** Brings a replica to the state that the rest of the protocol relies on. */
 final class Opening {

@@ -1,10 +1,8 @@
 package muster.protocol.inventory;
 
-import muster.proof.roster.HubInfo;
-import muster.proof.crypto.VerifyingKey;
-import java.util.Collections;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -18,6 +16,8 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.VerifyingKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;

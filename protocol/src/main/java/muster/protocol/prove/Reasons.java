@@ -1,8 +1,8 @@
 package muster.protocol.prove;
 
-import muster.proof.claim.Standing;
 import java.util.ArrayList;
 import java.util.List;
+import muster.proof.claim.Standing;
 import muster.proof.log.Head;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;

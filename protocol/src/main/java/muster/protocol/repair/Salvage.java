@@ -4,7 +4,6 @@ import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
-import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.intake.Ledger;

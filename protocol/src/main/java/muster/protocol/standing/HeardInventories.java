@@ -38,7 +38,8 @@ record HeardInventories(Holdings held, List<WitnessLog> logs, List<LossNotice> n
 
   /** Revoked logs are no exception, since a cut-off can move up again. */
   boolean coveredBy(Predicate<Sighting> admitted, int needed) {
-    return Coverage.confirmed(held, logs, admitted.and(this::isCurrent), needed, Coverage.Extent.WHOLE_LOGS)
+    return Coverage.confirmed(
+            held, logs, admitted.and(this::isCurrent), needed, Coverage.Extent.WHOLE_LOGS)
         != null;
   }
 

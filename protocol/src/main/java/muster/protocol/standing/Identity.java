@@ -1,7 +1,5 @@
 package muster.protocol.standing;
 
-import muster.proof.roster.HubInfo;
-import muster.protocol.view.Holdings;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,10 +11,12 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;
+import muster.protocol.view.Holdings;
 import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 

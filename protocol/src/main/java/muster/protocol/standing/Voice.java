@@ -1,19 +1,19 @@
 package muster.protocol.standing;
 
-import muster.proof.log.UnitId;
 import java.util.ArrayList;
-import muster.protocol.view.Holdings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import muster.proof.claim.Standing;
+import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.intake.Ledger;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
+import muster.protocol.view.Holdings;
 
 /** The standing under which this hub signs, kept up to date with its disk. */
 public final class Voice {

@@ -67,7 +67,11 @@ public final class Coverage {
    * @param logs by hub id
    */
   public static @Nullable List<Sighting> confirmed(
-      Holdings held, List<WitnessLog> logs, Predicate<Sighting> admitted, int needed, Extent extent) {
+      Holdings held,
+      List<WitnessLog> logs,
+      Predicate<Sighting> admitted,
+      int needed,
+      Extent extent) {
     while (true) {
       Coverage coverage = new Coverage(held, logs, admitted, needed);
       if (!coverage.coversAll(extent)) {

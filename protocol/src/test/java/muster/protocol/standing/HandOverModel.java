@@ -59,7 +59,12 @@ final class HandOverModel {
 
   /** {@code late} is an old inventory of {@code lateFrom}, which any hub may still be given. */
   private record State(
-      List<Disk> disks, List<Tally> tallies, int off, int lateFrom, @Nullable Disk late, boolean wiped) {
+      List<Disk> disks,
+      List<Tally> tallies,
+      int off,
+      int lateFrom,
+      @Nullable Disk late,
+      boolean wiped) {
     State with(int machine, Disk disk) {
       return new State(replaced(disks, machine, disk), tallies, off, lateFrom, late, wiped);
     }
@@ -103,7 +108,10 @@ final class HandOverModel {
         new State(
             machines().mapToObj(machine -> newDisk(machine, false)).toList(),
             IntStream.range(0, records).mapToObj(_ -> new Tally(0, -1, false)).toList(),
-            0, -1, null, false);
+            0,
+            -1,
+            null,
+            false);
     Map<State, Step> reachedBy = new HashMap<>(Map.of(first, new Step(first, "", 0, first)));
     for (Deque<State> queue = new ArrayDeque<>(List.of(first)); !queue.isEmpty(); ) {
       State state = queue.remove();
@@ -115,7 +123,9 @@ final class HandOverModel {
         violation = "stalled for good";
       }
       if (violation != null) {
-        for (Step at = reachedBy.get(state); !at.action().isEmpty(); at = reachedBy.get(at.from())) {
+        for (Step at = reachedBy.get(state);
+            !at.action().isEmpty();
+            at = reachedBy.get(at.from())) {
           violation = "h" + at.machine() + " " + at.action() + "; " + violation;
         }
         return new Outcome(reachedBy.size(), violation);
@@ -133,7 +143,8 @@ final class HandOverModel {
       for (int version = 0; version < versions.size(); version++) {
         if (!has(disk.known(), version)) {
           int known = disk.known() | prefixes(version);
-          Disk told = new Disk(known, disk.settled(), disk.settledAt(), disk.records(), disk.lost());
+          Disk told =
+              new Disk(known, disk.settled(), disk.settledAt(), disk.records(), disk.lost());
           out.accept(new Step(state, "learns v" + version, machine, state.with(machine, told)));
         }
       }
@@ -157,7 +168,9 @@ final class HandOverModel {
     Roster roster = versions.get(view.version());
     Quorum quorum = roster.quorum();
     if (unitIn(roster) == null
-        || !view.standings().getFirst().countsFor(ids[view.version()][machine], roster, quorum.epoch())) {
+        || !view.standings()
+            .getFirst()
+            .countsFor(ids[view.version()][machine], roster, quorum.epoch())) {
       return;
     }
     for (int record = 0; record < records; record++) {
@@ -328,7 +341,8 @@ final class HandOverModel {
         boolean late = handingOver && machine == state.lateFrom();
         if (id >= 0
             && (serves(state.disks().get(machine), id, admitted, known, held)
-                || (late && serves(Objects.requireNonNull(state.late()), id, admitted, known, held)))) {
+                || (late
+                    && serves(Objects.requireNonNull(state.late()), id, admitted, known, held)))) {
           count++;
         }
       }
@@ -351,7 +365,10 @@ final class HandOverModel {
   /** A restart may put a forked hub on any of its branches, so it has a standing for each. */
   private View viewOf(Disk disk) {
     List<Roster> known =
-        IntStream.range(0, versions.size()).filter(v -> has(disk.known(), v)).mapToObj(versions::get).toList();
+        IntStream.range(0, versions.size())
+            .filter(v -> has(disk.known(), v))
+            .mapToObj(versions::get)
+            .toList();
     List<Roster> tips =
         known.stream()
             .filter(a -> known.stream().noneMatch(b -> !b.equals(a) && b.hasPrefix(a.entry())))
@@ -359,7 +376,8 @@ final class HandOverModel {
     Roster chosen = Roster.choose(tips);
     boolean sure =
         chosen != null
-            && (flaws.contains(Flaw.IGNORES_UNDONE_CHANGES) || tips.stream().noneMatch(chosen::undoes));
+            && (flaws.contains(Flaw.IGNORES_UNDONE_CHANGES)
+                || tips.stream().noneMatch(chosen::undoes));
     boolean speaks = sure || (chosen == null && flaws.contains(Flaw.COUNTS_FORKED_HUBS));
     List<Standing> standings = new ArrayList<>();
     for (Roster roster : chosen == null ? tips : List.of(chosen)) {
@@ -368,7 +386,10 @@ final class HandOverModel {
     }
     int listed = chosen != null && unitIn(chosen) == null ? 0 : disk.records();
     return new View(
-        sure ? versions.indexOf(chosen) : -1, standings.getFirst().settledEpoch(), standings, listed);
+        sure ? versions.indexOf(chosen) : -1,
+        standings.getFirst().settledEpoch(),
+        standings,
+        listed);
   }
 
   private int settled(Disk disk, Roster roster, List<Roster> tips) {

@@ -16,7 +16,9 @@ import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.NewHub;
 
-/** The versions of a roster that an authority signs, on any branches. The last is the one to stay. */
+/**
+ * The versions of a roster that an authority signs, on any branches. The last is the one to stay.
+ */
 final class RosterScript {
   final List<Roster> versions = new ArrayList<>();
 
@@ -41,7 +43,8 @@ final class RosterScript {
   }
 
   RosterChange enrolment() {
-    return new RosterChange.EnrolUnits(List.of(new RosterChange.NewUnit("u", "", unitKey, List.of())));
+    return new RosterChange.EnrolUnits(
+        List.of(new RosterChange.NewUnit("u", "", unitKey, List.of())));
   }
 
   /** The unit's first record on one of its branches. */
@@ -69,7 +72,8 @@ final class RosterScript {
   Roster replace(Roster base) {
     List<Integer> hubs = base.quorum().hubs();
     List<Integer> retired = hubs.subList(hubs.size() - 2, hubs.size());
-    return sign(base, new ChangeHubs(newHubs(2), retired, genesis.crashes(), genesis.liars(), false));
+    return sign(
+        base, new ChangeHubs(newHubs(2), retired, genesis.crashes(), genesis.liars(), false));
   }
 
   /** Leaves one new hub, which keeps the states few. */
