@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.client.read.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,7 @@ final class RosterRevoke extends SigningCommand {
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
-    UnitInfo unit = own.unitNamed(name);
+    UnitInfo unit = new Names(own).find(name);
     if (unit == null) {
       throw CommandFailure.badInput(
           "No unit is named " + name + ".",
@@ -57,6 +58,12 @@ final class RosterRevoke extends SigningCommand {
               .formatted(name));
     }
     CommandFailure.requireWithin("--keep", keep, 0, Long.MAX_VALUE);
+    if (unit.cutOff() != null && keep > unit.cutOff().size() && !unit.equals(own.unitNamed(unit.name()))) {
+      throw CommandFailure.badInput(
+          "A later unit has taken the name %s, and may have carried over the records past its cut-off, which would then count twice."
+              .formatted(unit.name()),
+          "Give a --keep of at most " + unit.cutOff().size() + ".");
+    }
     UnitListing records = UnitListing.find(sources, own.cluster(), unit);
     if (records == null) {
       throw CommandFailure.badInput(

@@ -56,7 +56,7 @@ final class RosterText {
     for (UnitInfo unit : roster.units()) {
       List<String> homes = unit.homes().stream().map(names::hub).toList();
       Long cutOff = unit.cutOff() == null ? null : unit.cutOff().size();
-      units.add(new Unit(unit.name(), unit.region(), homes, unit.key().hex(), cutOff));
+      units.add(new Unit(names.unit(unit.id()), unit.region(), homes, unit.key().hex(), cutOff));
     }
     return new Listing(
         roster.cluster().hex(),

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.log.UnitId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,7 +35,7 @@ interface UnitListing {
     Path hub = sources.hub();
     if (hub != null) {
       return (from, action) ->
-          Hubs.use(hub, client -> page(client, Question.ofUnit(unit.name(), from), unit, action));
+          Hubs.use(hub, client -> page(client, Question.ofUnit(unit.name() + "@" + UnitId.ordinal(unit.id()), from), unit, action));
     }
     for (ProofFile proof : sources.proofs(cluster)) {
       List<Attested> pages = proof.reads();

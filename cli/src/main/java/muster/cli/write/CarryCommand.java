@@ -55,7 +55,7 @@ public final class CarryCommand implements Callable<Integer> {
           "The roster in %s has no revocation of the unit in %s.".formatted(successor, old),
           "Revoke it, submit the change, and run `muster join` on " + successor + ".");
     }
-    // Once its name is taken, no command can move the cut-off, or carry to a second unit.
+    // Once its name is taken, no command can raise the cut-off, or carry to a second unit.
     if (!successor.self().equals(successor.roster().unitNamed(known.name()))) {
       throw CommandFailure.badInput(
           "The unit in %s has not taken the name %s.".formatted(successor, known.name()),

@@ -81,6 +81,27 @@ class RosterCommandsTest {
   }
 
   @Test
+  void aRevokedUnitsLogStaysReachableWhenItsNameIsUsedAgain() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 1, 20, 300).exitedWith(0);
+    site.sign("revoke", "u0", "--hub", site.dir("h0"), "--keep", 2).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("next")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("next", 0).exitedWith(0);
+    site.add("next", "60s", 4_000).exitedWith(0);
+
+    JsonNode sum = muster("query", site.dir("h0"), "--kind=supply", "--fresh=60s", "--json").json();
+    assertThat(sum.at("/results/0/parts").findValuesAsText("unit")).containsExactly("u0@1", "u0");
+    JsonNode old = muster("query", site.dir("h0"), "--unit=u0@1", "--json").exitedWith(0).json();
+    assertThat(old.findValuesAsText("state")).containsExactly("counted", "counted", "excluded");
+    assertThat(muster("status", site.dir("h0"), "--units").out()).contains("u0@1");
+    assertThat(site.sign("revoke", "u0@1", "--hub", site.dir("h0"), "--keep", 3).exitedWith(2).err())
+        .contains("count twice");
+    site.sign("revoke", "u0@1", "--hub", site.dir("h0"), "--keep", 1).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(4_001);
+  }
+
+  @Test
   void revokingAClonedUnitAsksWhichBranchToKeep() throws IOException {
     site.copy("u0", "clone");
     site.add("clone", "0s", 500).exitedWith(3);

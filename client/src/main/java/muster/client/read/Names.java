@@ -1,18 +1,28 @@
 package muster.client.read;
 
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import muster.proof.log.UnitId;
 import java.util.List;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.prove.Reasons;
 
-/** Turns ids into the names that readers use, and back. */
+/**
+ * Turns ids into the names that readers use, and back. A revoked unit whose name has been taken
+ * again is {@code NAME@ORDINAL}.
+ */
 public record Names(Roster roster) {
+  private static final Pattern WITH_ORDINAL = Pattern.compile("(?s)(.+)@([1-9][0-9]{0,8})");
+
   /** A unit that this roster lacks is shown by its id. */
   public String unit(long id) {
     UnitInfo unit = roster.unit(id);
     if (unit != null) {
-      return unit.name();
+      boolean plain = !unit.revoked() && unit.name().indexOf('@') < 0;
+      return plain || unit.equals(find(unit.name())) ? unit.name() : unit.name() + "@" + UnitId.ordinal(id);
     }
     return id == 0 ? "(roster)" : Long.toHexString(id);
   }
@@ -30,8 +40,15 @@ public record Names(Roster roster) {
     return ranges.stream().map(r -> new Reading.Range(unit(r.unit()), r.from(), r.to())).toList();
   }
 
+  public @Nullable UnitInfo find(String unitName) {
+    Matcher parts = WITH_ORDINAL.matcher(unitName);
+    int ordinal = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+    UnitInfo numbered = ordinal > 0 && ordinal <= roster.units().size() ? roster.units().get(ordinal - 1) : null;
+    return numbered != null && numbered.name().equals(parts.group(1)) ? numbered : roster.unitNamed(unitName);
+  }
+
   public long idOf(String unitName) throws ApiException {
-    UnitInfo unit = roster.unitNamed(unitName);
+    UnitInfo unit = find(unitName);
     if (unit == null) {
       throw ApiException.badRequest(
           "No unit is named %s on this frontier's roster. `muster status HUB --units` lists them."

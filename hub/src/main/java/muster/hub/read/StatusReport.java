@@ -121,7 +121,7 @@ final class StatusReport {
       Heard heard = view.heard().get(ordinal);
       units.add(
           new HubStatus.Unit(
-              unit.name(),
+              names.unit(unit.id()),
               unit.region(),
               view.holdings().sizeAt(ordinal),
               heard == null ? null : now.millisSince(heard.at()),

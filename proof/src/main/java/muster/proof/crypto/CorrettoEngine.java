@@ -36,8 +36,8 @@ final class CorrettoEngine implements Ed25519Engine {
     T run() throws GeneralSecurityException;
   }
 
-  /** A program that embeds the client may have loaded the provider first, with no key factory. */
-  static boolean isAvailable() {
+  /** Whether the provider works. A program may have loaded it first, with no key factory. */
+  static boolean loads() {
     return AmazonCorrettoCryptoProvider.INSTANCE.getLoadingError() == null
         && AmazonCorrettoCryptoProvider.INSTANCE.getService("KeyFactory", ALGORITHM) != null;
   }

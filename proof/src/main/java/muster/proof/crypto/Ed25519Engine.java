@@ -20,8 +20,14 @@ sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine {
   /** A verifier that accepts nothing if {@code key} is not a canonical prime-order point. */
   Verifier verifier(byte[] key);
 
+  /** A program that embeds Muster need not have the native library on its class path. */
+  static boolean hasNative() {
+    return Ed25519Engine.class.getResource("/com/amazon/corretto/crypto/provider/AmazonCorrettoCryptoProvider.class") != null
+        && CorrettoEngine.loads();
+  }
+
   /** The native engine where its library loads, otherwise the portable one. */
   static Ed25519Engine fastest() {
-    return CorrettoEngine.isAvailable() ? new CorrettoEngine() : new BouncyCastleEngine();
+    return hasNative() ? new CorrettoEngine() : new BouncyCastleEngine();
   }
 }

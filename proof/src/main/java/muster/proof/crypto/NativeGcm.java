@@ -31,7 +31,7 @@ public final class NativeGcm extends Provider {
 
   /** Affects the whole JVM, so it is not for a library to call. Does nothing without Corretto. */
   public static void install() {
-    if (CorrettoEngine.isAvailable()) {
+    if (Ed25519Engine.hasNative()) {
       Service real = AmazonCorrettoCryptoProvider.INSTANCE.getService("Cipher", CIPHER);
       Security.insertProviderAt(new NativeGcm(Objects.requireNonNull(real)), 1);
     }

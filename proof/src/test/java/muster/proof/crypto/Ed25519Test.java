@@ -39,7 +39,7 @@ class Ed25519Test {
 
   @BeforeEach
   void load() {
-    assumeTrue(name.equals("portable") || CorrettoEngine.isAvailable(), "no native library here");
+    assumeTrue(name.equals("portable") || Ed25519Engine.hasNative(), "no native library here");
     engine = name.equals("native") ? new CorrettoEngine() : new BouncyCastleEngine();
   }
 
