@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,79 +54,27 @@ public final class ResolveCommand implements Callable<Integer> {
       description = "How long to wait for all the candidates (default: ${DEFAULT-VALUE}).")
   private Duration fresh;
 
+  @Option(
+      names = "--seen",
+      paramLabel = "RECORD_ID",
+      description = "A candidate that you have read. With any, one that has come since stops the command. May be repeated.")
+  private List<String> seen = new ArrayList<>();
+
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
-  private record Read(Reading reading, Settlement settlement) {}
-
   @Override
   public Integer call() throws IOException {
-    String json = canonicalValue();
+    Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
-    Read read = Hubs.use(hub, this::read);
-    List<FieldRecord> records = records(read, json);
-    int superseded = read.settlement().superseded().size();
-    output.progress("Superseding " + Words.count(superseded, "candidate") + ".");
-    int saving = delivery.deliver(unit, records, output).print(output);
-    if (read.reading().complete()) {
+    Resolver.Resolution resolution = Hubs.use(hub, client -> resolver.resolve(client, fresh));
+    output.progress("Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
+    int saving = delivery.deliver(unit, resolution.records(), output).print(output);
+    if (resolution.reading().complete()) {
       return saving;
     }
     output.progress(
         "The read was PROVISIONAL. A report that this hub lacks will contest it again.");
     return saving == Exit.DONE ? Exit.NOT_YET : saving;
-  }
-
-  private String canonicalValue() {
-    try {
-      return CanonicalJson.of(value);
-    } catch (MalformedException e) {
-      throw CommandFailure.badInput(
-          "Bad --value: " + e.getMessage() + ".", "Write it like '{\"state\": \"open\"}'.");
-    }
-  }
-
-  private Read read(HubClient client) throws IOException {
-    Reading values =
-        client.query(
-            Question.ofKey(kind, key).canonicalOnly(), ReadOptions.RECENT.withFresh(fresh));
-    Evidence signed = evidenceIn(values);
-    Reading doubts =
-        client.query(
-            Question.of(new Question.DoubtsOn(kind, key)).withLimit(Page.MAX_LIMIT).canonicalOnly(),
-            ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())));
-    return new Read(
-        values,
-        new Settlement(Keys.one(kind, key), answerIn(signed), answerIn(evidenceIn(doubts))));
-  }
-
-  private static Evidence evidenceIn(Reading reading) throws IOException {
-    if (reading.evidence() == null) {
-      throw new IOException(String.join(" ", reading.reasons()) + " Nothing was written.");
-    }
-    return reading.evidence();
-  }
-
-  private static Answer answerIn(Evidence evidence) {
-    return Answer.decode(evidence.attested().answer().toArray());
-  }
-
-  private List<FieldRecord> records(Read read, String json) {
-    Op op = read.settlement().op();
-    if (op == null) {
-      throw CommandFailure.badInput(
-          "%s has no set value for %s %s, and no doubt about it, so there is nothing to settle."
-              .formatted(read.reading().hub(), kind, key),
-          "Check the kind and key, or report a first value with `muster append`.");
-    }
-    if (op == Op.ADD && !read.reading().complete()) {
-      throw CommandFailure.failed(
-          "The read was PROVISIONAL, so the sum to correct is not known. Nothing was written.",
-          "Try again, or ask another hub.");
-    }
-    try {
-      return read.settlement().records(op, json, System.currentTimeMillis());
-    } catch (MalformedException e) {
-      throw CommandFailure.badInput("Nothing was written: " + e.getMessage() + ".", "");
-    }
   }
 }

@@ -1,5 +1,9 @@
 package muster.cli.write;
 
+import muster.cli.CommandFailure;
+import muster.cli.Exit;
+import java.io.InputStream;
+import muster.client.read.ReadOptions;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
@@ -55,6 +59,12 @@ final class LocalRoutes {
   /** Takes a {@link Spool} from another command, and answers with the log just before it. */
   static final String RECORDS = "/v1/records";
 
+  private static final String OPENAPI = "/v1/openapi.json";
+
+  /** By path. */
+  static final Map<String, String> METHODS =
+      Map.of(APPEND, "POST", STATUS, "GET", RECORDS, "POST", DispatchRoutes.DECIDE, "POST", DispatchRoutes.RESOLVE, "POST", OPENAPI, "GET");
+
   private static final Duration MAX_WAIT = Duration.ofHours(1);
 
   /** How often a waiting request looks whether its app is still there. */
@@ -65,15 +75,17 @@ final class LocalRoutes {
 
   private final Path folder;
   private final Outlet.Local outlet;
+  private final DispatchRoutes dispatch;
   private final NearMisses nearMisses;
   private final byte[] authorization;
   private final Consumer<String> log;
 
-  LocalRoutes(UnitFolder unit, Outlet.Local outlet, String token, Consumer<String> log)
+  LocalRoutes(UnitFolder unit, Outlet.Local outlet, DispatchRoutes dispatch, String token, Consumer<String> log)
       throws IOException {
     this.folder = unit.path();
     this.nearMisses = NearMisses.after(unit);
     this.outlet = outlet;
+    this.dispatch = dispatch;
     this.authorization = ("Bearer " + token).getBytes(UTF_8);
     this.log = log;
   }
@@ -85,6 +97,8 @@ final class LocalRoutes {
       throw e;
     } catch (IllegalArgumentException | TypeConversionException e) {
       refuse(app, HTTP_BAD_REQUEST, "Nothing was written: " + e.getMessage());
+    } catch (CommandFailure e) {
+      refuse(app, e.exitCode() == Exit.BAD_INPUT ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE, (e.getMessage() + " " + e.wayOut()).strip());
     } catch (IdInUseException e) {
       refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
     } catch (InputTooLargeException e) {
@@ -114,9 +128,9 @@ final class LocalRoutes {
       return;
     }
     QueryStringDecoder target = new QueryStringDecoder(request.uri());
-    String method = target.path().equals(STATUS) ? "GET" : "POST";
-    if (!List.of(APPEND, STATUS, RECORDS).contains(target.path())) {
-      refuse(app, HTTP_NOT_FOUND, "A unit serves POST " + APPEND + " and GET " + STATUS + ".");
+    String method = METHODS.get(target.path());
+    if (method == null) {
+      refuse(app, HTTP_NOT_FOUND, "A unit serves POST " + APPEND + ", and what GET " + OPENAPI + " lists.");
     } else if (!request.method().name().equals(method)) {
       HttpResponse refusal = refusal(HTTP_BAD_METHOD, "Use " + method + ".");
       refusal.headers().set(HttpHeaderNames.ALLOW, method);
@@ -126,6 +140,12 @@ final class LocalRoutes {
       append(app, waitOf(parameters(target, "wait"), "30s"));
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));
+    } else if (target.path().equals(OPENAPI)) {
+      try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
+        app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
+      }
+    } else if (!target.path().equals(RECORDS)) {
+      dispatch(app, target.path(), parameters(target, "fresh", "wait"));
     } else {
       takeRecords(app);
     }
@@ -139,14 +159,7 @@ final class LocalRoutes {
       warnings = nearMisses.in(spool);
       span = outlet.append(spool);
     }
-    UnitStatus status;
-    try {
-      status = awaitSaved(app, span.to(), wait);
-    } catch (IOException stopping) {
-      // The records are queued, and an error would invite the app to send them again.
-      status = outlet.unit().status(span.to());
-    }
-    Sent sent = new Sent(folder, span.from(), span.to(), status);
+    Sent sent = sent(app, span.from(), span.to(), wait);
     var code = HttpResponseStatus.valueOf(sent.saved() ? HTTP_OK : HTTP_ACCEPTED);
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
@@ -161,6 +174,25 @@ final class LocalRoutes {
       app.send(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, UTF_8)));
     }
     app.send(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void dispatch(LocalConnection app, String path, Map<String, String> parameters) throws IOException {
+    Duration wait = waitOf(parameters, "30s");
+    Duration fresh = Durations.parse(parameters.getOrDefault("fresh", "5s"));
+    MalformedException.require(fresh.compareTo(ReadOptions.MAX_FRESH) <= 0, "fresh may be at most 60s");
+    DispatchRoutes.Saving saving = (from, to) -> sent(app, from, to, wait);
+    DispatchRoutes.JsonReply reply =
+        path.equals(DispatchRoutes.DECIDE) ? dispatch.decide(app.body(), fresh, saving) : dispatch.resolve(app.body(), fresh, saving);
+    app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
+  }
+
+  private Sent sent(LocalConnection app, long from, long to, Duration wait) {
+    try {
+      return new Sent(folder, from, to, awaitSaved(app, to, wait));
+    } catch (IOException stopping) {
+      // The records are queued, and an error would invite the app to send them again.
+      return new Sent(folder, from, to, outlet.unit().status(to));
+    }
   }
 
   private void takeRecords(LocalConnection app) throws IOException {

@@ -40,6 +40,12 @@ public final class UnitCommand implements Callable<Integer> {
   @Option(names = "--via", paramLabel = "HUB", description = "The name of the only hub to use.")
   private @Nullable String via;
 
+  @Option(
+      names = "--hub",
+      paramLabel = "HUB",
+      description = "The hub that /v1/decide and /v1/resolve read: its folder, or a file like its api.json.")
+  private @Nullable Path hub;
+
   @Mixin private Output output;
 
   private volatile boolean stopping;
@@ -50,6 +56,9 @@ public final class UnitCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     if (port < 0 || port > 65535) {
       throw CommandFailure.badInput(port + " is not a port.", "Give one from 1 to 65535.");
+    }
+    if (hub != null && !Files.exists(hub)) {
+      throw CommandFailure.badInput(hub + " does not exist.", "Give --hub a hub's folder or its api.json.");
     }
     try (Courier courier = new Courier(folder, via, output::progress)) {
       if (!(courier.outlet() instanceof Outlet.Local outlet)) {
@@ -65,8 +74,9 @@ public final class UnitCommand implements Callable<Integer> {
   private void serve(UnitFolder unit, Outlet.Local outlet) throws IOException {
     String token = token();
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
+    DispatchRoutes dispatch = new DispatchRoutes(folder, outlet.unit(), hub);
     try (UnitServer server =
-        new UnitServer(new LocalRoutes(unit, outlet, token, output::progress), port)) {
+        new UnitServer(new LocalRoutes(unit, outlet, dispatch, token, output::progress), port)) {
       PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, outlet, accessFile)));
       String name = outlet.unit().name();

@@ -1,0 +1,172 @@
+package muster.cli.write;
+
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import org.junit.jupiter.api.AfterEach;
+import muster.client.read.ApiJson;
+import java.util.ArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.Callable;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Locale;
+import java.nio.file.Path;
+import muster.cli.read.RunningCluster;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import java.net.URI;
+import muster.client.unit.Unit;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** An app that dispatches through a unit's API. */
+class DispatchApiTest {
+  private static final String ROAD = "{'kind':'road','key':'R12','op':'set','value':{'state':'%s'}%s}";
+  private static final String DECIDE = "/v1/decide?fresh=60s&wait=60s";
+
+  private record Response(int status, JsonNode json) {}
+
+  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  @TempDir Path temp;
+  private RunningCluster cluster;
+  private Unit unit;
+  private UnitServer server;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new RunningCluster(temp);
+    cluster.save(0, "{'kind':'supply','key':'depot-3/water','op':'add','value':250}");
+    Path folder = cluster.folder.unit(2);
+    unit = Unit.open(folder);
+    var dispatch = new DispatchRoutes(folder, unit, cluster.folder.hub(0));
+    server = new UnitServer(new LocalRoutes(UnitFolder.read(folder, UnitOptions.defaults()), new Outlet.Local(unit), dispatch, "t", _ -> {}), 0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    http.shutdownNow();
+    server.close();
+    unit.close();
+    cluster.close();
+  }
+
+  @Test
+  void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
+    JsonNode description = send("GET", "/v1/openapi.json", "").json();
+    List<String> paths = new ArrayList<>(List.of(LocalRoutes.RECORDS));
+    for (var path : description.path("paths").properties()) {
+      paths.add(path.getKey());
+      String method = LocalRoutes.METHODS.get(path.getKey());
+      JsonNode operation = path.getValue().path(method.toLowerCase(Locale.ROOT));
+      String query = operation.toString().contains("/fresh") ? "?fresh=60s" : "";
+
+      Response response = send(method, path.getKey() + query, operation.findPath("example").toString());
+
+      assertThat(response.status()).as("%s", response).isEqualTo(200);
+      JsonNode named = operation.at("/responses/200").findPath("$ref");
+      if (named.isTextual()) {
+        JsonNode schema = description.at(named.asText().substring(1));
+        assertThat(response.json().fieldNames()).toIterable()
+            .allMatch(schema.path("properties")::has)
+            .containsAll(schema.path("required").valueStream().map(JsonNode::asText).toList());
+      }
+    }
+    assertThat(paths).containsExactlyInAnyOrderElementsOf(LocalRoutes.METHODS.keySet());
+    assertThat(water()).isEqualTo(150);
+  }
+
+  @Test
+  void trucksOfOneUnitNeverShareStockAndARefTakesOnce() throws Exception {
+    List<Integer> statuses = new ArrayList<>();
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<Integer>> trucks =
+          IntStream.range(0, 4).<Callable<Integer>>mapToObj(n -> () -> take("T" + n, 100).status()).toList();
+      for (Future<Integer> truck : threads.invokeAll(trucks)) {
+        statuses.add(truck.get());
+      }
+    }
+    assertThat(statuses).containsExactlyInAnyOrder(202, 202, 422, 422);
+
+    assertThat(take("last", 20).json().path("verdict").asText()).isEqualTo("go");
+    assertThat(take("last", 20).status()).isEqualTo(409);
+    unit.flush(RunningCluster.PATIENCE);
+    assertThat(water()).isEqualTo(30);
+    Path file = temp.resolve("decisions");
+    muster("query", cluster.folder.hub(1), "--kind=decision", "--fresh=60s", "-o", file).exitedWith(0);
+    muster("verify", file, "--trust", cluster.folder.trust(), "--audit", cluster.folder.hub(1), "--full").exitedWith(0);
+  }
+
+  @Test
+  void anOldReportIsANoGoAndAResolutionOverrulesOnlyWhatWasSeen() throws Exception {
+    cluster.save(0, ROAD.formatted("open", ",'time':'2021-03-01T00:00:00Z'"));
+    String terms = "{'ref':'T','require':['road:R12:state=open','road:R12:@age<=6h']}";
+    Response old = post(DECIDE, terms);
+    assertThat(old.status()).isEqualTo(422);
+    assertThat(old.json().at("/unmet/0/why").asText()).contains("last reported", "days ago");
+
+    cluster.save(1, ROAD.formatted("closed", ""));
+    String settle = "{'kind':'road','key':'R12','value':{'state':'open'},'seen':%s}";
+    String resolve = "/v1/resolve?fresh=60s&wait=60s";
+    assertThat(post(resolve, settle.formatted(candidatesIn(old))).status()).isEqualTo(400);
+    assertThat(post(resolve, settle.formatted(candidatesIn(post(DECIDE, terms)))).status()).isEqualTo(200);
+
+    Response go = post(DECIDE, terms);
+    assertThat(go.status()).isEqualTo(200);
+    assertThat(go.json().path("overruled").findValuesAsText("unit")).containsExactly("u0", "u1");
+  }
+
+  @Test
+  void unclearTermsAreRefusedAndAnOverrideNeedsNoHub() throws Exception {
+    for (String body :
+        List.of(
+            "", "[]", "{'ref':'T'", "{'require':[]}", "{'ref':'T','override':false}", "{'ref':'T','requires':[]}",
+            "{'ref':'T','require':'road:R12:=open'}", "{'ref':'T','require':['a:b:=c'],'require':[]}",
+            "{'ref':'T','take':['supply:water=-5']}", "{'ref':'T','take':['s:w=1','s:w=2']}",
+            "{'ref':'T','override':'" + "x".repeat(3 << 20) + "'}")) {
+      assertThat(post(DECIDE, body).status()).as("%.80s", body).isEqualTo(400);
+    }
+    assertThat(unit.entry().size()).isZero();
+
+    cluster.hub(0).close();
+    assertThat(post(DECIDE, "{'ref':'T','require':['a:b:=c']}").status()).isEqualTo(422);
+    Response override = post(DECIDE, "{'ref':'T','require':['a:b:=c'],'override':'no radio'}");
+    assertThat(override.json().path("verdict").asText()).isEqualTo("override");
+  }
+
+  /** Does not wait for receipts, so the next take starts while this one is unsaved. */
+  private Response take(String ref, int amount) throws Exception {
+    Response response =
+        post("/v1/decide?fresh=60s&wait=0", "{'ref':'%s','take':['supply:depot-3/water=%d']}".formatted(ref, amount));
+    return new Response(response.status() == 200 ? 202 : response.status(), response.json());
+  }
+
+  private static String candidatesIn(Response decision) {
+    return ApiJson.MAPPER.valueToTree(decision.json().at("/results/0/candidates").findValuesAsText("record_id")).toString();
+  }
+
+  private int water() {
+    return muster("query", cluster.folder.hub(1), "--kind=supply", "--fresh=60s", "--json").json().at("/results/0/value").asInt();
+  }
+
+  private Response post(String target, String body) throws Exception {
+    return send("POST", target, body.replace('\'', '"'));
+  }
+
+  private Response send(String method, String target, String body) throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(server.url() + target))
+            .header("Authorization", "Bearer t")
+            .method(method, HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    return new Response(response.statusCode(), ApiJson.MAPPER.readTree(response.body()));
+  }
+}
