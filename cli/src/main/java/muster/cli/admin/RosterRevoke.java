@@ -1,11 +1,11 @@
 package muster.cli.admin;
 
-import muster.client.read.Names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.read.Names;
 import muster.proof.log.Entry;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
@@ -58,7 +58,9 @@ final class RosterRevoke extends SigningCommand {
               .formatted(name));
     }
     CommandFailure.requireWithin("--keep", keep, 0, Long.MAX_VALUE);
-    if (unit.cutOff() != null && keep > unit.cutOff().size() && !unit.equals(own.unitNamed(unit.name()))) {
+    if (unit.cutOff() != null
+        && keep > unit.cutOff().size()
+        && !unit.equals(own.unitNamed(unit.name()))) {
       throw CommandFailure.badInput(
           "A later unit has taken the name %s, and may have carried over the records past its cut-off, which would then count twice."
               .formatted(unit.name()),

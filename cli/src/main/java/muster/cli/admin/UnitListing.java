@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.log.UnitId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +16,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -35,7 +35,14 @@ interface UnitListing {
     Path hub = sources.hub();
     if (hub != null) {
       return (from, action) ->
-          Hubs.use(hub, client -> page(client, Question.ofUnit(unit.name() + "@" + UnitId.ordinal(unit.id()), from), unit, action));
+          Hubs.use(
+              hub,
+              client ->
+                  page(
+                      client,
+                      Question.ofUnit(unit.name() + "@" + UnitId.ordinal(unit.id()), from),
+                      unit,
+                      action));
     }
     for (ProofFile proof : sources.proofs(cluster)) {
       List<Attested> pages = proof.reads();

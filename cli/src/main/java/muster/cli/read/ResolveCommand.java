@@ -1,29 +1,15 @@
 package muster.cli.read;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.write.Delivery;
-import muster.client.input.CanonicalJson;
-import muster.client.read.Evidence;
-import muster.client.read.HubClient;
-import muster.client.read.Question;
-import muster.client.read.ReadOptions;
-import muster.client.read.Reading;
 import muster.client.read.Words;
-import muster.proof.codec.MalformedException;
-import muster.proof.crypto.Hash;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Page;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +43,8 @@ public final class ResolveCommand implements Callable<Integer> {
   @Option(
       names = "--seen",
       paramLabel = "RECORD_ID",
-      description = "A candidate that you have read. With any, one that has come since stops the command. May be repeated.")
+      description =
+          "A candidate that you have read. With any, one that has come since stops the command. May be repeated.")
   private List<String> seen = new ArrayList<>();
 
   @Mixin private Delivery delivery;
@@ -68,7 +55,8 @@ public final class ResolveCommand implements Callable<Integer> {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
     Resolver.Resolution resolution = Hubs.use(hub, client -> resolver.resolve(client, fresh));
-    output.progress("Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
+    output.progress(
+        "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
     int saving = delivery.deliver(unit, resolution.records(), output).print(output);
     if (resolution.reading().complete()) {
       return saving;

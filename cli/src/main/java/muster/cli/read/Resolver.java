@@ -1,29 +1,32 @@
 package muster.cli.read;
 
-import muster.proof.merge.Answer;
-import muster.client.input.CanonicalJson;
-import java.util.stream.Collectors;
-import java.time.Duration;
-import muster.client.read.Evidence;
-import muster.proof.log.FieldRecord;
-import muster.proof.crypto.Hash;
-import muster.client.read.HubClient;
 import java.io.IOException;
-import muster.proof.merge.Keys;
+import java.time.Duration;
 import java.util.List;
-import muster.proof.codec.MalformedException;
-import muster.proof.merge.Mention;
-import muster.proof.log.Op;
-import muster.proof.merge.Page;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.cli.CommandFailure;
+import muster.client.input.CanonicalJson;
+import muster.client.read.Evidence;
+import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Page;
 import muster.proof.merge.Result;
-import java.util.Set;
-import muster.cli.CommandFailure;
 
-/** Reads a key, and works out the records that settle it. What stops that is a {@link CommandFailure}. */
+/**
+ * Reads a key, and works out the records that settle it. What stops that is a {@link
+ * CommandFailure}.
+ */
 public final class Resolver {
   /** The records to append, with the read that they rest on. */
   public record Resolution(Reading reading, List<RecordId> superseded, List<FieldRecord> records) {}
@@ -37,7 +40,8 @@ public final class Resolver {
     try {
       this.json = CanonicalJson.of(value);
     } catch (MalformedException e) {
-      throw CommandFailure.badInput("Bad value: " + e.getMessage() + ".", "Write it like '{\"state\": \"open\"}'.");
+      throw CommandFailure.badInput(
+          "Bad value: " + e.getMessage() + ".", "Write it like '{\"state\": \"open\"}'.");
     }
     try {
       this.keys = Keys.one(kind, key);
@@ -49,11 +53,15 @@ public final class Resolver {
 
   public Resolution resolve(HubClient hub, Duration fresh) throws IOException {
     Reading reading =
-        hub.query(Question.ofKey(keys.kind(), keys.text()).canonicalOnly(), ReadOptions.RECENT.withFresh(fresh));
+        hub.query(
+            Question.ofKey(keys.kind(), keys.text()).canonicalOnly(),
+            ReadOptions.RECENT.withFresh(fresh));
     Evidence signed = evidenceIn(reading);
     Reading doubts =
         hub.query(
-            Question.of(new Question.DoubtsOn(keys.kind(), keys.text())).withLimit(Page.MAX_LIMIT).canonicalOnly(),
+            Question.of(new Question.DoubtsOn(keys.kind(), keys.text()))
+                .withLimit(Page.MAX_LIMIT)
+                .canonicalOnly(),
             ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())));
     Answer values = answerIn(signed);
     requireSeen(values);
@@ -67,7 +75,8 @@ public final class Resolver {
           && !seen.isEmpty()
           && !latest.mentions().stream().map(Mention::id).allMatch(seen::contains)) {
         throw CommandFailure.badInput(
-            "The key has a report that is not among those seen. Nothing was written.", "Read it again.");
+            "The key has a report that is not among those seen. Nothing was written.",
+            "Read it again.");
       }
     }
   }

@@ -1,26 +1,26 @@
 package muster.cli.write;
 
-import muster.client.read.ApiJson;
-import muster.client.decision.Decision;
-import muster.cli.read.DecisionText;
-import muster.client.decision.Dispatcher;
-import java.time.Duration;
-import muster.client.read.HubClient;
-import java.io.IOException;
-import java.io.InputStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import muster.client.outbox.Outbox;
-import java.nio.file.Path;
-import muster.proof.log.RecordId;
-import muster.cli.read.Resolver;
-import muster.client.decision.Terms;
-import muster.client.unit.Unit;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import muster.cli.read.DecisionText;
+import muster.cli.read.Resolver;
+import muster.client.decision.Decision;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.Terms;
+import muster.client.outbox.Outbox;
+import muster.client.read.ApiJson;
+import muster.client.read.HubClient;
+import muster.client.unit.Unit;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /** {@code decide} and {@code resolve} on a unit's HTTP API. */
 final class DispatchRoutes {
@@ -55,7 +55,11 @@ final class DispatchRoutes {
     var fields = new RequestFields(body, "ref", "require", "read", "take", "override");
     Terms terms =
         Terms.parse(
-            fields.text("ref"), fields.texts("require"), fields.texts("read"), fields.texts("take"), fields.optionalText("override"));
+            fields.text("ref"),
+            fields.texts("require"),
+            fields.texts("read"),
+            fields.texts("take"),
+            fields.optionalText("override"));
     Dispatcher.Recorded recorded;
     deciding.acquireUninterruptibly();
     try {
@@ -65,17 +69,20 @@ final class DispatchRoutes {
     }
     Sent sent = saving.await(recorded.from(), recorded.to());
     boolean refused = recorded.ruling().decision().verdict().equals(Decision.NO_GO);
-    return new JsonReply(refused ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
+    return new JsonReply(
+        refused ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
   }
 
   JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields = new RequestFields(body, "kind", "key", "value", "seen");
     Resolver.Resolution resolution =
-        new Resolver(fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
+        new Resolver(
+                fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
             .resolve(openHub(), fresh);
     Outbox.Span span = unit.append(resolution.records().iterator(), null);
     Sent sent = saving.await(span.from(), span.to());
-    ObjectNode json = ApiJson.MAPPER.createObjectNode().put("status", resolution.reading().status());
+    ObjectNode json =
+        ApiJson.MAPPER.createObjectNode().put("status", resolution.reading().status());
     resolution.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);
     json.put("unit", sent.status().unit()).put("seq", sent.from()).put("state", sent.state());
     return new JsonReply(resolution.reading().complete() ? statusOf(sent) : HTTP_ACCEPTED, json);

@@ -1,9 +1,5 @@
 package muster.cli.write;
 
-import muster.cli.CommandFailure;
-import muster.cli.Exit;
-import java.io.InputStream;
-import muster.client.read.ReadOptions;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
@@ -28,6 +24,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -38,13 +35,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import muster.cli.CommandFailure;
 import muster.cli.Durations;
+import muster.cli.Exit;
 import muster.cli.write.LocalConnection.AppGoneException;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiJson;
+import muster.client.read.ReadOptions;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Encoder;
@@ -63,7 +63,19 @@ final class LocalRoutes {
 
   /** By path. */
   static final Map<String, String> METHODS =
-      Map.of(APPEND, "POST", STATUS, "GET", RECORDS, "POST", DispatchRoutes.DECIDE, "POST", DispatchRoutes.RESOLVE, "POST", OPENAPI, "GET");
+      Map.of(
+          APPEND,
+          "POST",
+          STATUS,
+          "GET",
+          RECORDS,
+          "POST",
+          DispatchRoutes.DECIDE,
+          "POST",
+          DispatchRoutes.RESOLVE,
+          "POST",
+          OPENAPI,
+          "GET");
 
   private static final Duration MAX_WAIT = Duration.ofHours(1);
 
@@ -80,7 +92,12 @@ final class LocalRoutes {
   private final byte[] authorization;
   private final Consumer<String> log;
 
-  LocalRoutes(UnitFolder unit, Outlet.Local outlet, DispatchRoutes dispatch, String token, Consumer<String> log)
+  LocalRoutes(
+      UnitFolder unit,
+      Outlet.Local outlet,
+      DispatchRoutes dispatch,
+      String token,
+      Consumer<String> log)
       throws IOException {
     this.folder = unit.path();
     this.nearMisses = NearMisses.after(unit);
@@ -98,7 +115,10 @@ final class LocalRoutes {
     } catch (IllegalArgumentException | TypeConversionException e) {
       refuse(app, HTTP_BAD_REQUEST, "Nothing was written: " + e.getMessage());
     } catch (CommandFailure e) {
-      refuse(app, e.exitCode() == Exit.BAD_INPUT ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE, (e.getMessage() + " " + e.wayOut()).strip());
+      refuse(
+          app,
+          e.exitCode() == Exit.BAD_INPUT ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE,
+          (e.getMessage() + " " + e.wayOut()).strip());
     } catch (IdInUseException e) {
       refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
     } catch (InputTooLargeException e) {
@@ -130,7 +150,10 @@ final class LocalRoutes {
     QueryStringDecoder target = new QueryStringDecoder(request.uri());
     String method = METHODS.get(target.path());
     if (method == null) {
-      refuse(app, HTTP_NOT_FOUND, "A unit serves POST " + APPEND + ", and what GET " + OPENAPI + " lists.");
+      refuse(
+          app,
+          HTTP_NOT_FOUND,
+          "A unit serves POST " + APPEND + ", and what GET " + OPENAPI + " lists.");
     } else if (!request.method().name().equals(method)) {
       HttpResponse refusal = refusal(HTTP_BAD_METHOD, "Use " + method + ".");
       refusal.headers().set(HttpHeaderNames.ALLOW, method);
@@ -176,13 +199,17 @@ final class LocalRoutes {
     app.send(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
-  private void dispatch(LocalConnection app, String path, Map<String, String> parameters) throws IOException {
+  private void dispatch(LocalConnection app, String path, Map<String, String> parameters)
+      throws IOException {
     Duration wait = waitOf(parameters, "30s");
     Duration fresh = Durations.parse(parameters.getOrDefault("fresh", "5s"));
-    MalformedException.require(fresh.compareTo(ReadOptions.MAX_FRESH) <= 0, "fresh may be at most 60s");
+    MalformedException.require(
+        fresh.compareTo(ReadOptions.MAX_FRESH) <= 0, "fresh may be at most 60s");
     DispatchRoutes.Saving saving = (from, to) -> sent(app, from, to, wait);
     DispatchRoutes.JsonReply reply =
-        path.equals(DispatchRoutes.DECIDE) ? dispatch.decide(app.body(), fresh, saving) : dispatch.resolve(app.body(), fresh, saving);
+        path.equals(DispatchRoutes.DECIDE)
+            ? dispatch.decide(app.body(), fresh, saving)
+            : dispatch.resolve(app.body(), fresh, saving);
     app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
 

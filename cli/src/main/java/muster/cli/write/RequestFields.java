@@ -1,15 +1,15 @@
 package muster.cli.write;
 
-import muster.client.read.ApiJson;
-import muster.client.input.CanonicalJson;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
 import java.util.List;
+import muster.client.input.CanonicalJson;
+import muster.client.read.ApiJson;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.core.StreamReadFeature;
 
 /**
  * The JSON object of a request. It converts nothing, so that {@code "override": false} is refused,
@@ -24,7 +24,11 @@ final class RequestFields {
     byte[] bytes = body.readNBytes(MAX_BYTES + 1);
     MalformedException.require(bytes.length <= MAX_BYTES, "this request may be at most 2 MiB");
     try {
-      object = ApiJson.MAPPER.reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION).readTree(bytes);
+      object =
+          ApiJson.MAPPER
+              .reader()
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .readTree(bytes);
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }
@@ -54,7 +58,8 @@ final class RequestFields {
   List<String> texts(String name) {
     JsonNode list = object.path(name);
     MalformedException.require(
-        !object.hasNonNull(name) || (list.isArray() && list.valueStream().allMatch(JsonNode::isTextual)),
+        !object.hasNonNull(name)
+            || (list.isArray() && list.valueStream().allMatch(JsonNode::isTextual)),
         name + " must be a list of strings");
     return list.valueStream().map(JsonNode::asText).toList();
   }

@@ -43,7 +43,8 @@ public final class UnitCommand implements Callable<Integer> {
   @Option(
       names = "--hub",
       paramLabel = "HUB",
-      description = "The hub that /v1/decide and /v1/resolve read: its folder, or a file like its api.json.")
+      description =
+          "The hub that /v1/decide and /v1/resolve read: its folder, or a file like its api.json.")
   private @Nullable Path hub;
 
   @Mixin private Output output;
@@ -58,7 +59,8 @@ public final class UnitCommand implements Callable<Integer> {
       throw CommandFailure.badInput(port + " is not a port.", "Give one from 1 to 65535.");
     }
     if (hub != null && !Files.exists(hub)) {
-      throw CommandFailure.badInput(hub + " does not exist.", "Give --hub a hub's folder or its api.json.");
+      throw CommandFailure.badInput(
+          hub + " does not exist.", "Give --hub a hub's folder or its api.json.");
     }
     try (Courier courier = new Courier(folder, via, output::progress)) {
       if (!(courier.outlet() instanceof Outlet.Local outlet)) {

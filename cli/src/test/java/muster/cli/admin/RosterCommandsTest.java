@@ -94,7 +94,8 @@ class RosterCommandsTest {
     JsonNode old = muster("query", site.dir("h0"), "--unit=u0@1", "--json").exitedWith(0).json();
     assertThat(old.findValuesAsText("state")).containsExactly("counted", "counted", "excluded");
     assertThat(muster("status", site.dir("h0"), "--units").out()).contains("u0@1");
-    assertThat(site.sign("revoke", "u0@1", "--hub", site.dir("h0"), "--keep", 3).exitedWith(2).err())
+    assertThat(
+            site.sign("revoke", "u0@1", "--hub", site.dir("h0"), "--keep", 3).exitedWith(2).err())
         .contains("count twice");
     site.sign("revoke", "u0@1", "--hub", site.dir("h0"), "--keep", 1).exitedWith(0);
     site.submit("h0").exitedWith(0);

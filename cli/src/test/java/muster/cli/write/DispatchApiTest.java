@@ -1,40 +1,42 @@
 package muster.cli.write;
 
-import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
-import org.junit.jupiter.api.AfterEach;
-import muster.client.read.ApiJson;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.Callable;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import java.util.Locale;
-import java.nio.file.Path;
-import muster.cli.read.RunningCluster;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.net.URI;
-import muster.client.unit.Unit;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import muster.cli.read.RunningCluster;
+import muster.client.read.ApiJson;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** An app that dispatches through a unit's API. */
 class DispatchApiTest {
-  private static final String ROAD = "{'kind':'road','key':'R12','op':'set','value':{'state':'%s'}%s}";
+  private static final String ROAD =
+      "{'kind':'road','key':'R12','op':'set','value':{'state':'%s'}%s}";
   private static final String DECIDE = "/v1/decide?fresh=60s&wait=60s";
 
   private record Response(int status, JsonNode json) {}
 
-  private final HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
   @TempDir Path temp;
   private RunningCluster cluster;
   private Unit unit;
@@ -47,7 +49,15 @@ class DispatchApiTest {
     Path folder = cluster.folder.unit(2);
     unit = Unit.open(folder);
     var dispatch = new DispatchRoutes(folder, unit, cluster.folder.hub(0));
-    server = new UnitServer(new LocalRoutes(UnitFolder.read(folder, UnitOptions.defaults()), new Outlet.Local(unit), dispatch, "t", _ -> {}), 0);
+    server =
+        new UnitServer(
+            new LocalRoutes(
+                UnitFolder.read(folder, UnitOptions.defaults()),
+                new Outlet.Local(unit),
+                dispatch,
+                "t",
+                _ -> {}),
+            0);
   }
 
   @AfterEach
@@ -68,13 +78,15 @@ class DispatchApiTest {
       JsonNode operation = path.getValue().path(method.toLowerCase(Locale.ROOT));
       String query = operation.toString().contains("/fresh") ? "?fresh=60s" : "";
 
-      Response response = send(method, path.getKey() + query, operation.findPath("example").toString());
+      Response response =
+          send(method, path.getKey() + query, operation.findPath("example").toString());
 
       assertThat(response.status()).as("%s", response).isEqualTo(200);
       JsonNode named = operation.at("/responses/200").findPath("$ref");
       if (named.isTextual()) {
         JsonNode schema = description.at(named.asText().substring(1));
-        assertThat(response.json().fieldNames()).toIterable()
+        assertThat(response.json().fieldNames())
+            .toIterable()
             .allMatch(schema.path("properties")::has)
             .containsAll(schema.path("required").valueStream().map(JsonNode::asText).toList());
       }
@@ -88,7 +100,9 @@ class DispatchApiTest {
     List<Integer> statuses = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Callable<Integer>> trucks =
-          IntStream.range(0, 4).<Callable<Integer>>mapToObj(n -> () -> take("T" + n, 100).status()).toList();
+          IntStream.range(0, 4)
+              .<Callable<Integer>>mapToObj(n -> () -> take("T" + n, 100).status())
+              .toList();
       for (Future<Integer> truck : threads.invokeAll(trucks)) {
         statuses.add(truck.get());
       }
@@ -100,8 +114,17 @@ class DispatchApiTest {
     unit.flush(RunningCluster.PATIENCE);
     assertThat(water()).isEqualTo(30);
     Path file = temp.resolve("decisions");
-    muster("query", cluster.folder.hub(1), "--kind=decision", "--fresh=60s", "-o", file).exitedWith(0);
-    muster("verify", file, "--trust", cluster.folder.trust(), "--audit", cluster.folder.hub(1), "--full").exitedWith(0);
+    muster("query", cluster.folder.hub(1), "--kind=decision", "--fresh=60s", "-o", file)
+        .exitedWith(0);
+    muster(
+            "verify",
+            file,
+            "--trust",
+            cluster.folder.trust(),
+            "--audit",
+            cluster.folder.hub(1),
+            "--full")
+        .exitedWith(0);
   }
 
   @Test
@@ -116,7 +139,8 @@ class DispatchApiTest {
     String settle = "{'kind':'road','key':'R12','value':{'state':'open'},'seen':%s}";
     String resolve = "/v1/resolve?fresh=60s&wait=60s";
     assertThat(post(resolve, settle.formatted(candidatesIn(old))).status()).isEqualTo(400);
-    assertThat(post(resolve, settle.formatted(candidatesIn(post(DECIDE, terms)))).status()).isEqualTo(200);
+    assertThat(post(resolve, settle.formatted(candidatesIn(post(DECIDE, terms)))).status())
+        .isEqualTo(200);
 
     Response go = post(DECIDE, terms);
     assertThat(go.status()).isEqualTo(200);
@@ -127,9 +151,16 @@ class DispatchApiTest {
   void unclearTermsAreRefusedAndAnOverrideNeedsNoHub() throws Exception {
     for (String body :
         List.of(
-            "", "[]", "{'ref':'T'", "{'require':[]}", "{'ref':'T','override':false}", "{'ref':'T','requires':[]}",
-            "{'ref':'T','require':'road:R12:=open'}", "{'ref':'T','require':['a:b:=c'],'require':[]}",
-            "{'ref':'T','take':['supply:water=-5']}", "{'ref':'T','take':['s:w=1','s:w=2']}",
+            "",
+            "[]",
+            "{'ref':'T'",
+            "{'require':[]}",
+            "{'ref':'T','override':false}",
+            "{'ref':'T','requires':[]}",
+            "{'ref':'T','require':'road:R12:=open'}",
+            "{'ref':'T','require':['a:b:=c'],'require':[]}",
+            "{'ref':'T','take':['supply:water=-5']}",
+            "{'ref':'T','take':['s:w=1','s:w=2']}",
             "{'ref':'T','override':'" + "x".repeat(3 << 20) + "'}")) {
       assertThat(post(DECIDE, body).status()).as("%.80s", body).isEqualTo(400);
     }
@@ -144,16 +175,23 @@ class DispatchApiTest {
   /** Does not wait for receipts, so the next take starts while this one is unsaved. */
   private Response take(String ref, int amount) throws Exception {
     Response response =
-        post("/v1/decide?fresh=60s&wait=0", "{'ref':'%s','take':['supply:depot-3/water=%d']}".formatted(ref, amount));
+        post(
+            "/v1/decide?fresh=60s&wait=0",
+            "{'ref':'%s','take':['supply:depot-3/water=%d']}".formatted(ref, amount));
     return new Response(response.status() == 200 ? 202 : response.status(), response.json());
   }
 
   private static String candidatesIn(Response decision) {
-    return ApiJson.MAPPER.valueToTree(decision.json().at("/results/0/candidates").findValuesAsText("record_id")).toString();
+    return ApiJson.MAPPER
+        .valueToTree(decision.json().at("/results/0/candidates").findValuesAsText("record_id"))
+        .toString();
   }
 
   private int water() {
-    return muster("query", cluster.folder.hub(1), "--kind=supply", "--fresh=60s", "--json").json().at("/results/0/value").asInt();
+    return muster("query", cluster.folder.hub(1), "--kind=supply", "--fresh=60s", "--json")
+        .json()
+        .at("/results/0/value")
+        .asInt();
   }
 
   private Response post(String target, String body) throws Exception {

@@ -1,14 +1,14 @@
 package muster.client.read;
 
+import java.util.List;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
 import muster.proof.log.UnitId;
-import java.util.List;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.prove.Reasons;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns ids into the names that readers use, and back. A revoked unit whose name has been taken
@@ -22,7 +22,9 @@ public record Names(Roster roster) {
     UnitInfo unit = roster.unit(id);
     if (unit != null) {
       boolean plain = !unit.revoked() && unit.name().indexOf('@') < 0;
-      return plain || unit.equals(find(unit.name())) ? unit.name() : unit.name() + "@" + UnitId.ordinal(id);
+      return plain || unit.equals(find(unit.name()))
+          ? unit.name()
+          : unit.name() + "@" + UnitId.ordinal(id);
     }
     return id == 0 ? "(roster)" : Long.toHexString(id);
   }
@@ -43,8 +45,11 @@ public record Names(Roster roster) {
   public @Nullable UnitInfo find(String unitName) {
     Matcher parts = WITH_ORDINAL.matcher(unitName);
     int ordinal = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
-    UnitInfo numbered = ordinal > 0 && ordinal <= roster.units().size() ? roster.units().get(ordinal - 1) : null;
-    return numbered != null && numbered.name().equals(parts.group(1)) ? numbered : roster.unitNamed(unitName);
+    UnitInfo numbered =
+        ordinal > 0 && ordinal <= roster.units().size() ? roster.units().get(ordinal - 1) : null;
+    return numbered != null && numbered.name().equals(parts.group(1))
+        ? numbered
+        : roster.unitNamed(unitName);
   }
 
   public long idOf(String unitName) throws ApiException {

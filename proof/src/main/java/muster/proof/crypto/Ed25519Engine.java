@@ -22,7 +22,9 @@ sealed interface Ed25519Engine permits CorrettoEngine, BouncyCastleEngine {
 
   /** A program that embeds Muster need not have the native library on its class path. */
   static boolean hasNative() {
-    return Ed25519Engine.class.getResource("/com/amazon/corretto/crypto/provider/AmazonCorrettoCryptoProvider.class") != null
+    return Ed25519Engine.class.getResource(
+                "/com/amazon/corretto/crypto/provider/AmazonCorrettoCryptoProvider.class")
+            != null
         && CorrettoEngine.loads();
   }
 
