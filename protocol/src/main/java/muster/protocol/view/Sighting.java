@@ -40,6 +40,9 @@ public final class Sighting {
   private final @Nullable Moment after;
   private volatile Verdict verdict = Verdict.UNCHECKED;
   private volatile boolean prepared;
+
+  /** A waiting reader asks again and again, and the log that was lacking usually still is. */
+  private volatile int lastLacking = -1;
   private volatile boolean foundLean;
 
   /**
@@ -132,12 +135,14 @@ public final class Sighting {
    * damaged there. Null if its frontier cannot be worked out at all.
    */
   public @Nullable BitSet gaps(Holdings held) {
-    if (refuted() || !comparable(held)) {
+    long[] heldSizes = held.sizes();
+    int last = lastLacking;
+    if (refuted() || (last >= 0 && last < heldSizes.length && sizes[last] > heldSizes[last]) || !comparable(held)) {
       return null;
     }
-    long[] heldSizes = held.sizes();
     for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
       if (sizes[ordinal] > heldSizes[ordinal] && !spelled.containsKey(ordinal)) {
+        lastLacking = ordinal;
         return null;
       }
     }
