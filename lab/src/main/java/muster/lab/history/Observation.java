@@ -1,5 +1,6 @@
 package muster.lab.history;
 
+import java.util.Map;
 import java.util.List;
 import muster.proof.log.Entry;
 
@@ -12,7 +13,7 @@ public sealed interface Observation
     permits Observation.OfUnit,
         Observation.Proved,
         Observation.Audited,
-        Observation.Usage,
+        Observation.Usage, Observation.Metered,
         Observation.Alive,
         Read {
   long atMillis();
@@ -89,6 +90,15 @@ public sealed interface Observation
   /** What a hub's processes have used so far, and the memory that it holds now. */
   record Usage(long atMillis, int hub, long cpuMicros, long rssBytes, long wireBytesIn)
       implements Observation {}
+
+  /**
+   * What one hub's links did in the second that has just ended, by name. Names that end in {@code _ms} or {@code _records} are levels, and all others are amounts.
+   */
+  record Metered(long atMillis, int hub, Map<String, Long> figures) implements Observation {
+    public static boolean isLevel(String name) {
+      return name.endsWith("_ms") || name.endsWith("_records");
+    }
+  }
 
   /**
    * The machine was still running.

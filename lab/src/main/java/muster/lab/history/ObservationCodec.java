@@ -1,5 +1,6 @@
 package muster.lab.history;
 
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,8 @@ final class ObservationCodec {
           Fields.writeNote(out.u8(6).varint(hub).bool(full), failure);
       case Usage(long _, int hub, long cpuMicros, long rssBytes, long wireBytesIn) ->
           out.u8(7).varint(hub).varint(cpuMicros).varint(rssBytes).varint(wireBytesIn);
+      case Observation.Metered(long _, int hub, Map<String, Long> figures) ->
+          out.u8(9).varint(hub).list(List.copyOf(figures.entrySet()), (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
     }
   }
@@ -65,7 +68,8 @@ final class ObservationCodec {
       case 6 -> new Audited(at, in.count(MAX), in.bool(), Fields.readNote(in));
       case 7 -> new Usage(at, in.count(MAX), in.varint(), in.varint(), in.varint());
       case 8 -> new Alive(at, in.bool());
-      default -> throw new MalformedException("unknown kind of observation");
+      case 9 -> readMetered(at, in);
+ default -> throw new MalformedException("unknown kind of observation");
     };
   }
 
@@ -109,6 +113,15 @@ final class ObservationCodec {
     lastFrontier = sizes;
     return new Proved(
         atMillis, id, lastRoster, sizes, named, in.i64(), in.count(MAX), in.count(MAX));
+  }
+
+  private static Observation readMetered(long atMillis, Decoder in) {
+    int hub = in.count(MAX);
+    Map<String, Long> figures = new LinkedHashMap<>();
+    for (int left = in.count(MAX); left > 0; left--) {
+      figures.put(Fields.readNote(in), Fields.readSigned(in));
+    }
+    return new Observation.Metered(atMillis, hub, figures);
   }
 
   private long lastSize(int unit) {

@@ -51,7 +51,8 @@ public final class CheckCommand implements Callable<Integer> {
         .writeValue(page.resolveSibling("report.json").toFile(), report);
     Files.writeString(page, Page.of(report));
     Files.writeString(page.resolveSibling("stages.svg"), StagePlots.file(report));
-    return report;
+    Files.write(page.resolveSibling("trace.csv"), new Traces(files.histories()).table());
+ return report;
   }
 
   /** Prints the summary of the report in that folder, and returns the exit code. */

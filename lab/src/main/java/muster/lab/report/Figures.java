@@ -74,7 +74,7 @@ final class Figures {
         Samples.ratio(hubs.wireBytesIn, writes.payloadBytes * scenario.hubs()),
         setAside.catchUps(),
         RejoinFigures.of(run, setAside.catchUps(), reads.reportToProofMillis),
-        byStage(Timed::all),
+        byStage(Timed::all), writes.tail.slowest(), reads.tail.slowest(), new Traces(run.histories()).totals(),
         writes.lagMillis.quantiles(),
         ofProofs(proof -> proof.proofBytes() / 1e3),
         ofProofs(proof -> proof.checkMicros() / 1e3),

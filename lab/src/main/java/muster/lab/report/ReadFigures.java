@@ -1,5 +1,6 @@
 package muster.lab.report;
 
+import muster.lab.scenario.NodeId;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -18,7 +19,8 @@ final class ReadFigures {
 
   final Timed reportToProofMillis = new Timed();
   final Map<Integer, Samples> reportToProofByHub = new HashMap<>();
-  final Timed provedMillis = new Timed();
+  final SlowTail tail = new SlowTail("due_to_saved", "saved_to_proved");
+ final Timed provedMillis = new Timed();
   final Timed queryMillis = new Timed();
   final Samples pastQueryMillis = new Samples();
   final Samples authorMillis = new Samples();
@@ -74,7 +76,8 @@ final class ReadFigures {
       completeness.add(read.dueMillis(), read.complete() ? 1 : 0);
     }
     switch (read.subject()) {
-      case Read.Covering _ -> {
+      case Read.Covering record -> {
+ tail.add(read.dueMillis(), NodeId.hub(read.hub()), savedMillis(read, record), wholeMillis);
         reportToProofMillis.add(read.dueMillis(), wholeMillis);
         reportToProofByHub.computeIfAbsent(read.hub(), _ -> new Samples()).add(wholeMillis);
         provedMillis.add(read.dueMillis(), read.complete() ? tookMillis : Samples.NEVER);
@@ -114,12 +117,14 @@ final class ReadFigures {
     if (proof == null || stretch == null || !read.complete()) {
       return Samples.NEVER;
     }
-    int position = stretch.positionOf(record.serial());
-    int savedMillis = stretch.reachedMillis(Stage.SAVED, position);
-    if (savedMillis == Stretch.NEVER || !run.judgement().holds(proof, stretch, position)) {
-      return Samples.NEVER;
-    }
-    return Math.max(read.tookMicros() / 1e3, (double) (savedMillis - read.dueMillis()));
+    return run.judgement().holds(proof, stretch, stretch.positionOf(record.serial())) ? Math.max(read.tookMicros() / 1e3, savedMillis(read, record)) : Samples.NEVER;
+  }
+
+  /** How long after it was due the record was saved. */
+  private double savedMillis(Read read, Read.Covering record) {
+    Stretch stretch = run.judgement().ledger().stretchOf(record.unit(), record.serial());
+    int atMillis = stretch == null ? Stretch.NEVER : stretch.reachedMillis(Stage.SAVED, stretch.positionOf(record.serial()));
+    return atMillis == Stretch.NEVER ? Samples.NEVER : atMillis - read.dueMillis();
   }
 
   private void noteFailure(Read.Reply reply) {

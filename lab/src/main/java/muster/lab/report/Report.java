@@ -35,8 +35,7 @@ public record Report(
     @Nullable Double wireBytesPerPayloadByte,
     List<CatchUp> catchUp,
     @Nullable Rejoins rejoins,
-    Map<String, Quantiles> stagesMs,
-    Quantiles generatorLagMs,
+    Map<String, Quantiles> stagesMs, Slowest slowestAcks, Slowest slowestProofs, Map<String, Map<String, Long>> hubLinks, Quantiles generatorLagMs,
     Quantiles proofKb,
     Quantiles proofCheckMs,
     Reads reads,
@@ -56,6 +55,15 @@ public record Report(
   /** The work that was due once the rate had reached its last point, which leaves out a warm-up. */
   public record Steady(
       int fromS, Quantiles ackMs, Quantiles reportToProofMs, @Nullable Double hubCpuUsPerRecord) {}
+
+  /**
+   * The slowest 1% of some work.
+   *
+   * @param meanStagesMs of those that finished
+   * @param byNode the units or hubs that had most of them
+   * @param byFiveSeconds the five seconds in which most were due, by their start
+   */
+  public record Slowest(int count, int unfinished, Map<String, Double> meanStagesMs, Map<String, Long> byNode, Map<String, Long> byFiveSeconds) {}
 
   public record CatchUp(String hub, double atS, long records, double seconds, boolean finished) {}
 

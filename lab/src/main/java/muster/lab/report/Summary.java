@@ -1,11 +1,16 @@
 package muster.lab.report;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import muster.lab.history.Observation;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A report in words, for the terminal and for the page. */
@@ -93,7 +98,11 @@ public final class Summary {
             number(report.worstHubP99Ms()),
             number(report.worstTenSecondsP99Ms())));
     rows.add(new Row("acknowledgment", millis(report.ackMs())));
-    rows.add(new Row("query", millis(report.queryMs())));
+    addSlowest("slowest proofs", report.slowestProofs(), rows);
+    addSlowest("slowest acks", report.slowestAcks(), rows);
+    if (report.queryMs().count() > 0) {
+      rows.add(new Row("query", millis(report.queryMs())));
+    }
     if (!report.samples().outcomes().isEmpty()) {
       rows.add(
           row("samples", "%s; %s", report.samples().outcomes(), millis(report.samples().ms())));
@@ -112,7 +121,8 @@ public final class Summary {
             number(report.hubCpuUsPerRecord()),
             number(report.hubRssMbMax()),
             number(report.wireBytesPerPayloadByte())));
-    Rejoins rejoins = report.rejoins();
+    addLinks(report.hubLinks(), rows);
+ Rejoins rejoins = report.rejoins();
     if (rejoins != null) {
       rows.add(row("rejoin", "%s", rejoins.summary()));
     }
@@ -143,6 +153,30 @@ public final class Summary {
               checked.unfinishedMachines()));
     }
     return rows;
+  }
+
+  private static void addSlowest(String name, Report.Slowest slowest, List<Row> rows) {
+    if (slowest.count() > 0) {
+      String stages = slowest.meanStagesMs().entrySet().stream().map(stage -> stage.getKey().replace('_', ' ') + " " + number(stage.getValue()) + " ms, ").collect(Collectors.joining());
+      rows.add(row(name, "%s%d of %d unfinished; most at %s, from second %s", stages, slowest.unfinished(), slowest.count(), slowest.byNode(), slowest.byFiveSeconds()));
+    }
+  }
+
+  /** The amounts of all hubs together, and the hub with the highest of each level. */
+  private static void addLinks(Map<String, Map<String, Long>> hubs, List<Row> rows) {
+    Map<String, Long> amounts = new LinkedHashMap<>();
+    Map<String, Map.Entry<String, Long>> levels = new LinkedHashMap<>();
+    hubs.forEach((hub, figures) -> figures.forEach((name, value) -> {
+      if (Observation.Metered.isLevel(name)) {
+        levels.merge(name, Map.entry(hub, value), BinaryOperator.maxBy(Map.Entry.comparingByValue()));
+      } else {
+        amounts.merge(name, value, Long::sum);
+      }
+    }));
+    if (!hubs.isEmpty()) {
+      rows.add(new Row("all links", amounts.entrySet().stream().map(it -> it.getKey().endsWith("_bytes") ? it.getKey().replace("_bytes", " ") + number(it.getValue() / 1e6) + " MB" : it.getKey() + " " + it.getValue()).collect(Collectors.joining(", "))));
+      rows.add(new Row("highest", levels.entrySet().stream().map(it -> "%s %d at %s".formatted(it.getKey(), it.getValue().getValue(), it.getValue().getKey())).collect(Collectors.joining(", "))));
+    }
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation is not among the dependencies.

@@ -1,5 +1,6 @@
 package muster.lab.report;
 
+import muster.lab.scenario.NodeId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,8 @@ final class WriteFigures {
   /** By the unit's place in the scenario, so the first tenth writes most. */
   final List<Samples> ackMillisByTenth = Stream.generate(Samples::new).limit(10).toList();
 
-  final Samples lagMillis = new Samples();
+  final SlowTail tail = new SlowTail("due_to_queued", "queued_to_accepted", "accepted_to_saved");
+ final Samples lagMillis = new Samples();
   final Map<Integer, Long> madeBySecond = new HashMap<>();
   final Map<Integer, Long> savedBySecond = new HashMap<>();
   long payloadBytes;
@@ -77,7 +79,8 @@ final class WriteFigures {
     int acceptedAt = Math.min(savedAt, stretch.reachedMillis(Stage.ACCEPTED, position));
     int queuedAt = Math.min(acceptedAt, stretch.reachedMillis(Stage.QUEUED, position));
     int madeAt = Math.min(queuedAt, stretch.reachedMillis(Stage.MADE, position));
-    lagMillis.add(between(dueMillis, madeAt));
+    tail.add(dueMillis, NodeId.unit(stretch.unit()), between(dueMillis, queuedAt), between(dueMillis, acceptedAt), between(dueMillis, savedAt));
+ lagMillis.add(between(dueMillis, madeAt));
     toQueuedMillis.add(dueMillis, between(madeAt, queuedAt));
     toAcceptedMillis.add(dueMillis, between(queuedAt, acceptedAt));
     toSavedMillis.add(dueMillis, between(acceptedAt, savedAt));

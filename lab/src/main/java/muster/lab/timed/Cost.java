@@ -3,7 +3,7 @@ package muster.lab.timed;
 /** A hub's CPU time for each step. journal/timed-simulator.md says where each figure is from. */
 enum Cost {
   /** A thread that was asleep starts to run. */
-  WAKE(10_000),
+  WAKE(20_000),
   SIGN(12_000),
   VERIFY(43_000),
   PACKET_OUT(7_000),

@@ -15,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one hub did in each second, and what it logged. */
 final class HubTrace {
-  /** By second. Figures that were nothing are left out. */
-  final List<Map<String, Long>> seconds = new ArrayList<>();
+  
 
   final List<String> log = new ArrayList<>();
   private final Computer computer;
@@ -60,7 +59,7 @@ final class HubTrace {
         new Observation.Usage(
             computer.nowMillis(), computer.id.index(), cpuMicros, 0, card.down.bytes));
     Map<String, Long> second = new LinkedHashMap<>();
-    second.put("cpu_ms", rise("cpu", cpuMicros / 1_000));
+    second.put("cpu_us", rise("cpu", cpuMicros));
     second.put("held_records", view == null ? 0 : view.holdings().records());
     second.put("behind_records", view == null ? 0 : view.sync().behindRecords());
     describe("up", card.up, second);
@@ -70,7 +69,7 @@ final class HubTrace {
     counters.forEach((name, amount) -> second.put(name, amount[0]));
     counters.clear();
     if (computer.nanos() > 0) {
-      seconds.add(second);
+      computer.add(new Observation.Metered(computer.nowMillis(), computer.id.index(), second));
     }
     computer.at(computer.nanos() + Computer.SECOND, this::closeSecond);
   }

@@ -40,7 +40,7 @@ record Playback(Quorum quorum, Hardware hardware, int threads) {
         file.append(history.observations());
       }
     } finally {
-      run.writeTraces(out);
+      run.writeLogs(out.resolve("logs"));
     }
   }
 }

@@ -23,6 +23,15 @@ final class Processor implements SignatureMemo.Observer {
   private static final long LEAST_PAUSE_NANOS = 7 * Computer.MILLI;
   private static final long MEAN_EXTRA_PAUSE_NANOS = 10 * Computer.MILLI;
 
+  /** A new JVM interprets. This extra cost fades as its compiler works. */
+  private static final double COLD_SLOWDOWN = 3;
+
+  /** All that the compiler has to do. It follows the code that is run, at some times its cost. */
+  private static final long COMPILING_NANOS = 8 * Computer.SECOND;
+
+  private static final int COMPILING_FOR_EACH_NANO = 2;
+ private static final long COMPILE_SLICE_NANOS = 10 * Computer.MILLI;
+
   /** A thread of the running program. It does its tasks in order, each for what it is charged. */
   final class Worker {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
@@ -50,6 +59,7 @@ final class Processor implements SignatureMemo.Observer {
         return;
       }
       working = true;
+ 
       if (freeNanos < computer.nanos()) {
         charge(Cost.WAKE, 1);
       }
@@ -68,7 +78,7 @@ final class Processor implements SignatureMemo.Observer {
     private int busyWorkers() {
       int busy = 0;
       for (Worker other : workers) {
-        if (!other.equals(this) && (other.scheduled || other.freeNanos > computer.nanos())) {
+        if (!other.equals(this) && other.freeNanos >= computer.nanos()) {
           busy++;
         }
       }
@@ -84,6 +94,9 @@ final class Processor implements SignatureMemo.Observer {
   private boolean working;
   private long taskNanos;
   private long usedNanos;
+ private long hotNanos;
+ private long compiledNanos;
+ private double coldness;
   private long pausedUntilNanos = Long.MIN_VALUE;
 
   Processor(Computer computer, int cores, double factor) {
@@ -104,14 +117,35 @@ final class Processor implements SignatureMemo.Observer {
 
   void reset() {
     workers.clear();
+ hotNanos = 0;
+    compiledNanos = 0;
+    coldness = 1 + COLD_SLOWDOWN;
+    if (factor > 0) {
+      Worker compiler = newWorker();
+      compiler.run(() -> compile(compiler));
+    }
+  }
+
+  private void compile(Worker compiler) {
+    long nanos = Math.min(COMPILE_SLICE_NANOS, COMPILING_FOR_EACH_NANO * hotNanos - compiledNanos);
+    compiledNanos += nanos;
+    spend(nanos);
+    coldness = 1 + COLD_SLOWDOWN * Math.max(0, 1 - (double) compiledNanos / COMPILING_NANOS);
+    if (compiledNanos < COMPILING_NANOS) {
+      compiler.then(() -> computer.later(computer.nanos() + COMPILE_SLICE_NANOS - nanos, () -> compiler.run(() -> compile(compiler))));
+    }
+  }
+
+  private void spend(long nanos) {
+    taskNanos += nanos;
+    usedNanos += nanos;
   }
 
   /** Charges the running task. What is done outside any task is the simulator's own, and free. */
   void charge(Cost cost, long times) {
     if (working) {
-      long nanos = (long) ((double) (cost.nanos * times) * factor);
-      taskNanos += nanos;
-      usedNanos += nanos;
+      spend((long) ((double) (cost.nanos * times) * factor * coldness));
+      hotNanos += cost.nanos * times;
     }
   }
 

@@ -96,23 +96,12 @@ public final class TimedRun {
     return history();
   }
 
-  /** Writes {@code trace.csv}, with a row for each hub and second, and the hubs' logs. */
-  public void writeTraces(Path folder) throws IOException {
-    Set<String> columns = new LinkedHashSet<>();
-    hubs.forEach(hub -> hub.trace.seconds.forEach(second -> columns.addAll(second.keySet())));
-    List<String> rows = new ArrayList<>(List.of("s,hub," + String.join(",", columns)));
-    Files.createDirectories(folder.resolve("logs"));
+  /** Writes what each hub has logged so far into this folder. */
+  public void writeLogs(Path folder) throws IOException {
+    Files.createDirectories(folder);
     for (HubSite hub : hubs) {
-      for (int at = 0; at < hub.trace.seconds.size(); at++) {
-        Map<String, Long> second = hub.trace.seconds.get(at);
-        rows.add(
-            columns.stream()
-                .map(name -> second.getOrDefault(name, 0L).toString())
-                .collect(Collectors.joining(",", at + "," + hub.computer.id + ",", "")));
-      }
-      Files.write(folder.resolve("logs").resolve(hub.computer.id + ".log"), hub.trace.log);
+      Files.write(folder.resolve(hub.computer.id + ".log"), hub.trace.log);
     }
-    Files.write(folder.resolve("trace.csv"), rows);
   }
 
   private long nowMillis() {

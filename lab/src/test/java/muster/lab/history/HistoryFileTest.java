@@ -1,5 +1,6 @@
 package muster.lab.history;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +56,7 @@ class HistoryFileTest {
           new Read(Purpose.FINAL, 2, new Read.Nothing(), 70, 70, 9, new Read.Failed("é")),
           new Read(Purpose.COMPARE, 2, new Read.Nothing(), 70, 70, 9, new Read.Unproved()),
           new Observation.Usage(100, 2, 1, 2, 3),
+ new Observation.Metered(100, 2, Map.of("live_bytes", 7L, "up_queue_ms", 0L)),
           new Observation.Audited(101, 2, true, ""),
           new Observation.Alive(102, true));
 

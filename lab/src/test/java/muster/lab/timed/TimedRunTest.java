@@ -1,0 +1,66 @@
+package muster.lab.timed;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import muster.lab.report.Report;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class TimedRunTest {
+  @TempDir Path out;
+
+  @Test
+  void everyEventBreaksNoPromiseAndOneSeedGivesOneRunOnAnyThreads() throws IOException {
+    ObjectNode scenario = Plays.scenario("every-event");
+
+    Report alone = Plays.play(scenario, Hardware.MEASURED, 1, out.resolve("a"));
+    Report shared = Plays.play(scenario, Hardware.MEASURED, 3, out.resolve("b"));
+
+    assertThat(alone.violations()).isEmpty();
+    assertThat(alone.records().saved()).isGreaterThan(1_000);
+    assertThat(alone.catchUp()).extracting(Report.CatchUp::hub).contains("h1", "h3", "h4");
+    assertThat(shared).isEqualTo(alone);
+    assertThat(out.resolve("b/trace.csv")).hasSameTextualContentAs(out.resolve("a/trace.csv"));
+  }
+
+  @Test
+  void aSlowDiskShowsInTheStageThatWaitsForIt() throws IOException {
+    Report quick = Plays.play(light(), Hardware.MEASURED, 1, out.resolve("a"));
+    Report slow = Plays.play(light(), new Hardware(1, 200, 300), 1, out.resolve("b"));
+
+    assertThat(quick.slowestAcks().meanStagesMs().get("queued_to_accepted")).isLessThan(300);
+    assertThat(slow.slowestAcks().meanStagesMs().get("queued_to_accepted")).isGreaterThan(500);
+  }
+
+  @Test
+  void hubsThatAreShortOfCpuUseAllTheirCoresAndSaveLate() throws IOException {
+    Report report = Plays.play(light(), new Hardware(60, 200, 1), 1, out);
+
+    assertThat(report.series().get(2).hubCores()).isBetween(1.5, 2.5);
+    assertThat(report.ackMs().p50()).isGreaterThan(500);
+  }
+
+  @Test
+  void noMoreCrossesABottleneckThanItsSizeAllows() throws IOException {
+    ObjectNode scenario = light();
+    ObjectNode bottleneck = scenario.putArray("bottlenecks").addObject().put("mbit", 0.4);
+    bottleneck.putArray("between").add("h0-6,u*").add("h7");
+
+    Plays.play(scenario, Hardware.MEASURED, 1, out);
+
+    List<String> rows = Files.readAllLines(out.resolve("trace.csv"));
+    int column = List.of(rows.getFirst().split(",", -1)).indexOf("down_bytes");
+    String row = rows.stream().filter(it -> it.startsWith("2,h7,")).findFirst().orElseThrow();
+    assertThat(Long.parseLong(row.split(",", -1)[column])).isBetween(30_000L, 55_000L);
+  }
+
+  /** Three seconds of 100 records a second, on the links of the small peak. */
+  private static ObjectNode light() throws IOException {
+    ObjectNode scenario = Plays.scenario("peak").put("duration_s", 3).put("settle_s", 5);
+    scenario.put("units", 12).putArray("rate").addArray().add(0).add(100);
+    return scenario;
+  }
+}
