@@ -1,7 +1,7 @@
 package muster.lab.history;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import muster.proof.log.Entry;
 
 /**
@@ -13,7 +13,8 @@ public sealed interface Observation
     permits Observation.OfUnit,
         Observation.Proved,
         Observation.Audited,
-        Observation.Usage, Observation.Metered,
+        Observation.Usage,
+        Observation.Metered,
         Observation.Alive,
         Read {
   long atMillis();
@@ -92,7 +93,8 @@ public sealed interface Observation
       implements Observation {}
 
   /**
-   * What one hub's links did in the second that has just ended, by name. Names that end in {@code _ms} or {@code _records} are levels, and all others are amounts.
+   * What one hub's links did in the second that has just ended, by name. Names that end in {@code
+   * _ms} or {@code _records} are levels, and all others are amounts.
    */
   record Metered(long atMillis, int hub, Map<String, Long> figures) implements Observation {
     public static boolean isLevel(String name) {

@@ -1,7 +1,7 @@
 package muster.lab.history;
 
-import java.util.LinkedHashMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import muster.lab.history.Observation.Alive;
@@ -50,7 +50,11 @@ final class ObservationCodec {
       case Usage(long _, int hub, long cpuMicros, long rssBytes, long wireBytesIn) ->
           out.u8(7).varint(hub).varint(cpuMicros).varint(rssBytes).varint(wireBytesIn);
       case Observation.Metered(long _, int hub, Map<String, Long> figures) ->
-          out.u8(9).varint(hub).list(List.copyOf(figures.entrySet()), (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
+          out.u8(9)
+              .varint(hub)
+              .list(
+                  List.copyOf(figures.entrySet()),
+                  (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
     }
   }
@@ -69,7 +73,7 @@ final class ObservationCodec {
       case 7 -> new Usage(at, in.count(MAX), in.varint(), in.varint(), in.varint());
       case 8 -> new Alive(at, in.bool());
       case 9 -> readMetered(at, in);
- default -> throw new MalformedException("unknown kind of observation");
+      default -> throw new MalformedException("unknown kind of observation");
     };
   }
 

@@ -52,7 +52,7 @@ public final class CheckCommand implements Callable<Integer> {
     Files.writeString(page, Page.of(report));
     Files.writeString(page.resolveSibling("stages.svg"), StagePlots.file(report));
     Files.write(page.resolveSibling("trace.csv"), new Traces(files.histories()).table());
- return report;
+    return report;
   }
 
   /** Prints the summary of the report in that folder, and returns the exit code. */

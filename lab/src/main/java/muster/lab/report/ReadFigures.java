@@ -1,6 +1,5 @@
 package muster.lab.report;
 
-import muster.lab.scenario.NodeId;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -10,6 +9,7 @@ import muster.lab.history.Observation.Proved;
 import muster.lab.history.Read;
 import muster.lab.history.Stage;
 import muster.lab.history.Stretch;
+import muster.lab.scenario.NodeId;
 import muster.protocol.stripe.Stripe;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,7 @@ final class ReadFigures {
   final Timed reportToProofMillis = new Timed();
   final Map<Integer, Samples> reportToProofByHub = new HashMap<>();
   final SlowTail tail = new SlowTail("due_to_saved", "saved_to_proved");
- final Timed provedMillis = new Timed();
+  final Timed provedMillis = new Timed();
   final Timed queryMillis = new Timed();
   final Samples pastQueryMillis = new Samples();
   final Samples authorMillis = new Samples();
@@ -77,7 +77,7 @@ final class ReadFigures {
     }
     switch (read.subject()) {
       case Read.Covering record -> {
- tail.add(read.dueMillis(), NodeId.hub(read.hub()), savedMillis(read, record), wholeMillis);
+        tail.add(read.dueMillis(), NodeId.hub(read.hub()), savedMillis(read, record), wholeMillis);
         reportToProofMillis.add(read.dueMillis(), wholeMillis);
         reportToProofByHub.computeIfAbsent(read.hub(), _ -> new Samples()).add(wholeMillis);
         provedMillis.add(read.dueMillis(), read.complete() ? tookMillis : Samples.NEVER);
@@ -117,13 +117,18 @@ final class ReadFigures {
     if (proof == null || stretch == null || !read.complete()) {
       return Samples.NEVER;
     }
-    return run.judgement().holds(proof, stretch, stretch.positionOf(record.serial())) ? Math.max(read.tookMicros() / 1e3, savedMillis(read, record)) : Samples.NEVER;
+    return run.judgement().holds(proof, stretch, stretch.positionOf(record.serial()))
+        ? Math.max(read.tookMicros() / 1e3, savedMillis(read, record))
+        : Samples.NEVER;
   }
 
   /** How long after it was due the record was saved. */
   private double savedMillis(Read read, Read.Covering record) {
     Stretch stretch = run.judgement().ledger().stretchOf(record.unit(), record.serial());
-    int atMillis = stretch == null ? Stretch.NEVER : stretch.reachedMillis(Stage.SAVED, stretch.positionOf(record.serial()));
+    int atMillis =
+        stretch == null
+            ? Stretch.NEVER
+            : stretch.reachedMillis(Stage.SAVED, stretch.positionOf(record.serial()));
     return atMillis == Stretch.NEVER ? Samples.NEVER : atMillis - read.dueMillis();
   }
 

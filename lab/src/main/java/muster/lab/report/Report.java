@@ -35,7 +35,11 @@ public record Report(
     @Nullable Double wireBytesPerPayloadByte,
     List<CatchUp> catchUp,
     @Nullable Rejoins rejoins,
-    Map<String, Quantiles> stagesMs, Slowest slowestAcks, Slowest slowestProofs, Map<String, Map<String, Long>> hubLinks, Quantiles generatorLagMs,
+    Map<String, Quantiles> stagesMs,
+    Slowest slowestAcks,
+    Slowest slowestProofs,
+    Map<String, Map<String, Long>> hubLinks,
+    Quantiles generatorLagMs,
     Quantiles proofKb,
     Quantiles proofCheckMs,
     Reads reads,
@@ -63,7 +67,12 @@ public record Report(
    * @param byNode the units or hubs that had most of them
    * @param byFiveSeconds the five seconds in which most were due, by their start
    */
-  public record Slowest(int count, int unfinished, Map<String, Double> meanStagesMs, Map<String, Long> byNode, Map<String, Long> byFiveSeconds) {}
+  public record Slowest(
+      int count,
+      int unfinished,
+      Map<String, Double> meanStagesMs,
+      Map<String, Long> byNode,
+      Map<String, Long> byFiveSeconds) {}
 
   public record CatchUp(String hub, double atS, long records, double seconds, boolean finished) {}
 

@@ -1,14 +1,15 @@
 package muster.lab.report;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import java.util.function.Function;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import muster.lab.scenario.NodeId;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import muster.lab.scenario.NodeId;
+
 /** Finds where the time of the slowest 1% of some work went. */
 final class SlowTail {
   private static final int PLACES_LISTED = 5;
@@ -32,7 +33,11 @@ final class SlowTail {
   }
 
   Report.Slowest slowest() {
-    List<Item> slowest = items.stream().sorted(Comparator.comparingDouble(Item::wholeMillis).reversed()).limit(Math.ceilDiv(items.size(), 100)).toList();
+    List<Item> slowest =
+        items.stream()
+            .sorted(Comparator.comparingDouble(Item::wholeMillis).reversed())
+            .limit(Math.ceilDiv(items.size(), 100))
+            .toList();
     List<Item> finished = slowest.stream().filter(it -> it.wholeMillis < Samples.NEVER).toList();
     Map<String, Double> means = new LinkedHashMap<>();
     for (int stage = 0; stage < stages.size() && !finished.isEmpty(); stage++) {
@@ -47,12 +52,17 @@ final class SlowTail {
         slowest.size() - finished.size(),
         means,
         commonest(slowest, item -> item.node.toString()),
-        commonest(slowest, item -> Long.toString(item.dueMillis / 1_000 / WINDOW_SECONDS * WINDOW_SECONDS)));
+        commonest(
+            slowest,
+            item -> Long.toString(item.dueMillis / 1_000 / WINDOW_SECONDS * WINDOW_SECONDS)));
   }
 
   private static Map<String, Long> commonest(List<Item> items, Function<Item, String> place) {
     Map<String, Long> commonest = new LinkedHashMap<>();
-    items.stream().collect(Collectors.groupingBy(place, TreeMap::new, Collectors.counting())).entrySet().stream()
+    items.stream()
+        .collect(Collectors.groupingBy(place, TreeMap::new, Collectors.counting()))
+        .entrySet()
+        .stream()
         .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
         .limit(PLACES_LISTED)
         .forEach(entry -> commonest.put(entry.getKey(), entry.getValue()));

@@ -1,16 +1,16 @@
 package muster.lab.report;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import muster.lab.history.Observation;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import muster.lab.history.Observation;
 import org.jspecify.annotations.Nullable;
 
 /** A report in words, for the terminal and for the page. */
@@ -122,7 +122,7 @@ public final class Summary {
             number(report.hubRssMbMax()),
             number(report.wireBytesPerPayloadByte())));
     addLinks(report.hubLinks(), rows);
- Rejoins rejoins = report.rejoins();
+    Rejoins rejoins = report.rejoins();
     if (rejoins != null) {
       rows.add(row("rejoin", "%s", rejoins.summary()));
     }
@@ -157,8 +157,20 @@ public final class Summary {
 
   private static void addSlowest(String name, Report.Slowest slowest, List<Row> rows) {
     if (slowest.count() > 0) {
-      String stages = slowest.meanStagesMs().entrySet().stream().map(stage -> stage.getKey().replace('_', ' ') + " " + number(stage.getValue()) + " ms, ").collect(Collectors.joining());
-      rows.add(row(name, "%s%d of %d unfinished; most at %s, from second %s", stages, slowest.unfinished(), slowest.count(), slowest.byNode(), slowest.byFiveSeconds()));
+      String stages =
+          slowest.meanStagesMs().entrySet().stream()
+              .map(stage ->
+                  stage.getKey().replace('_', ' ') + " " + number(stage.getValue()) + " ms, ")
+              .collect(Collectors.joining());
+      rows.add(
+          row(
+              name,
+              "%s%d of %d unfinished; most at %s, from second %s",
+              stages,
+              slowest.unfinished(),
+              slowest.count(),
+              slowest.byNode(),
+              slowest.byFiveSeconds()));
     }
   }
 
@@ -166,16 +178,33 @@ public final class Summary {
   private static void addLinks(Map<String, Map<String, Long>> hubs, List<Row> rows) {
     Map<String, Long> amounts = new LinkedHashMap<>();
     Map<String, Map.Entry<String, Long>> levels = new LinkedHashMap<>();
-    hubs.forEach((hub, figures) -> figures.forEach((name, value) -> {
-      if (Observation.Metered.isLevel(name)) {
-        levels.merge(name, Map.entry(hub, value), BinaryOperator.maxBy(Map.Entry.comparingByValue()));
-      } else {
-        amounts.merge(name, value, Long::sum);
-      }
-    }));
+    hubs.forEach((hub, figures) ->
+        figures.forEach((name, value) -> {
+          if (Observation.Metered.isLevel(name)) {
+            levels.merge(
+                name, Map.entry(hub, value), BinaryOperator.maxBy(Map.Entry.comparingByValue()));
+          } else {
+            amounts.merge(name, value, Long::sum);
+          }
+        }));
     if (!hubs.isEmpty()) {
-      rows.add(new Row("all links", amounts.entrySet().stream().map(it -> it.getKey().endsWith("_bytes") ? it.getKey().replace("_bytes", " ") + number(it.getValue() / 1e6) + " MB" : it.getKey() + " " + it.getValue()).collect(Collectors.joining(", "))));
-      rows.add(new Row("highest", levels.entrySet().stream().map(it -> "%s %d at %s".formatted(it.getKey(), it.getValue().getValue(), it.getValue().getKey())).collect(Collectors.joining(", "))));
+      rows.add(
+          new Row(
+              "all links",
+              amounts.entrySet().stream()
+                  .map(it ->
+                      it.getKey().endsWith("_bytes")
+                          ? it.getKey().replace("_bytes", " ") + number(it.getValue() / 1e6) + " MB"
+                          : it.getKey() + " " + it.getValue())
+                  .collect(Collectors.joining(", "))));
+      rows.add(
+          new Row(
+              "highest",
+              levels.entrySet().stream()
+                  .map(it ->
+                      "%s %d at %s"
+                          .formatted(it.getKey(), it.getValue().getValue(), it.getValue().getKey()))
+                  .collect(Collectors.joining(", "))));
     }
   }
 

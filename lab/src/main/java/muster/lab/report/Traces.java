@@ -1,15 +1,16 @@
 package muster.lab.report;
 
 import java.util.ArrayList;
-import java.util.stream.Collectors;
 import java.util.Comparator;
-import muster.lab.history.History;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import muster.lab.history.Observation;
 import java.util.Set;
+import java.util.stream.Collectors;
+import muster.lab.history.History;
+import muster.lab.history.Observation;
+
 /** What each hub's links did: over the whole run, and second by second. */
 final class Traces {
   private final List<Observation.Metered> seconds;
@@ -19,7 +20,9 @@ final class Traces {
     seconds =
         histories.stream()
             .flatMap(history -> history.all(Observation.Metered.class).stream())
-            .sorted(Comparator.comparingInt(Observation.Metered::hub).thenComparingLong(Observation.Metered::atMillis))
+            .sorted(
+                Comparator.comparingInt(Observation.Metered::hub)
+                    .thenComparingLong(Observation.Metered::atMillis))
             .toList();
     seconds.forEach(second -> names.addAll(second.figures().keySet()));
   }
@@ -28,8 +31,12 @@ final class Traces {
   Map<String, Map<String, Long>> totals() {
     Map<String, Map<String, Long>> totals = new LinkedHashMap<>();
     for (Observation.Metered second : seconds) {
-      Map<String, Long> own = totals.computeIfAbsent("h" + second.hub(), _ -> new LinkedHashMap<>());
-      second.figures().forEach((name, value) -> own.merge(name, value, Observation.Metered.isLevel(name) ? Math::max : Long::sum));
+      Map<String, Long> own =
+          totals.computeIfAbsent("h" + second.hub(), _ -> new LinkedHashMap<>());
+      second
+          .figures()
+          .forEach((name, value) ->
+              own.merge(name, value, Observation.Metered.isLevel(name) ? Math::max : Long::sum));
     }
     return totals;
   }
@@ -39,7 +46,10 @@ final class Traces {
     List<String> rows = new ArrayList<>(List.of("s,hub," + String.join(",", names)));
     for (Observation.Metered second : seconds) {
       String place = (second.atMillis() / 1_000 - 1) + ",h" + second.hub() + ",";
-      rows.add(names.stream().map(name -> second.figures().getOrDefault(name, 0L).toString()).collect(Collectors.joining(",", place, "")));
+      rows.add(
+          names.stream()
+              .map(name -> second.figures().getOrDefault(name, 0L).toString())
+              .collect(Collectors.joining(",", place, "")));
     }
     return rows;
   }

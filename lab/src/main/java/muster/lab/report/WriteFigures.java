@@ -1,6 +1,5 @@
 package muster.lab.report;
 
-import muster.lab.scenario.NodeId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import muster.lab.history.Sampling;
 import muster.lab.history.Stage;
 import muster.lab.history.Stretch;
 import muster.lab.load.Workload;
+import muster.lab.scenario.NodeId;
 
 /** What became of each record that was due. */
 final class WriteFigures {
@@ -19,7 +19,7 @@ final class WriteFigures {
   final List<Samples> ackMillisByTenth = Stream.generate(Samples::new).limit(10).toList();
 
   final SlowTail tail = new SlowTail("due_to_queued", "queued_to_accepted", "accepted_to_saved");
- final Samples lagMillis = new Samples();
+  final Samples lagMillis = new Samples();
   final Map<Integer, Long> madeBySecond = new HashMap<>();
   final Map<Integer, Long> savedBySecond = new HashMap<>();
   long payloadBytes;
@@ -79,8 +79,13 @@ final class WriteFigures {
     int acceptedAt = Math.min(savedAt, stretch.reachedMillis(Stage.ACCEPTED, position));
     int queuedAt = Math.min(acceptedAt, stretch.reachedMillis(Stage.QUEUED, position));
     int madeAt = Math.min(queuedAt, stretch.reachedMillis(Stage.MADE, position));
-    tail.add(dueMillis, NodeId.unit(stretch.unit()), between(dueMillis, queuedAt), between(dueMillis, acceptedAt), between(dueMillis, savedAt));
- lagMillis.add(between(dueMillis, madeAt));
+    tail.add(
+        dueMillis,
+        NodeId.unit(stretch.unit()),
+        between(dueMillis, queuedAt),
+        between(dueMillis, acceptedAt),
+        between(dueMillis, savedAt));
+    lagMillis.add(between(dueMillis, madeAt));
     toQueuedMillis.add(dueMillis, between(madeAt, queuedAt));
     toAcceptedMillis.add(dueMillis, between(queuedAt, acceptedAt));
     toSavedMillis.add(dueMillis, between(acceptedAt, savedAt));

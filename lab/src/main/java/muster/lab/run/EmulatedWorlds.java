@@ -10,7 +10,7 @@ import muster.lab.scenario.Scenario;
 import muster.lab.scenario.World;
 
 /** The part of a timeline's worlds that the hubs' own processes have to bring about. */
-record EmulatedWorlds(Scenario scenario, Set<Outside> outside) {
+public record EmulatedWorlds(Scenario scenario, Set<Outside> outside) {
   World of(World world) {
     boolean cut = !outside.contains(Outside.PARTITIONS);
     return new World(
@@ -23,7 +23,7 @@ record EmulatedWorlds(Scenario scenario, Set<Outside> outside) {
    * The world while the cluster is starting. Hubs whose preloads differ are kept apart, or they
    * would catch up before time zero.
    */
-  World beforeStart(World initial) {
+  public World beforeStart(World initial) {
     List<List<Boolean>> preloadsByHub =
         IntStream.range(0, scenario.hubs())
             .mapToObj(

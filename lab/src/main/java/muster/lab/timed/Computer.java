@@ -38,7 +38,7 @@ final class Computer implements Notebook {
     this.id = id;
     this.random = random;
     this.nowNanos = TimedRun.START_NANOS;
-    this.world = setting.script().timeline().initial();
+    this.world = setting.beforeStart();
     this.state = world.of(id);
     double cpuFactor = id.isHub() ? setting.hardware().cpuFactor() : 0;
     this.processor = new Processor(this, setting.scenario().hubCores(), cpuFactor);

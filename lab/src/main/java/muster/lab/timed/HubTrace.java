@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one hub did in each second, and what it logged. */
 final class HubTrace {
-  
 
   final List<String> log = new ArrayList<>();
   private final Computer computer;

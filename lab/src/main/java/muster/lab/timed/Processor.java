@@ -30,7 +30,7 @@ final class Processor implements SignatureMemo.Observer {
   private static final long COMPILING_NANOS = 8 * Computer.SECOND;
 
   private static final int COMPILING_FOR_EACH_NANO = 2;
- private static final long COMPILE_SLICE_NANOS = 10 * Computer.MILLI;
+  private static final long COMPILE_SLICE_NANOS = 10 * Computer.MILLI;
 
   /** A thread of the running program. It does its tasks in order, each for what it is charged. */
   final class Worker {
@@ -59,7 +59,7 @@ final class Processor implements SignatureMemo.Observer {
         return;
       }
       working = true;
- 
+
       if (freeNanos < computer.nanos()) {
         charge(Cost.WAKE, 1);
       }
@@ -94,9 +94,9 @@ final class Processor implements SignatureMemo.Observer {
   private boolean working;
   private long taskNanos;
   private long usedNanos;
- private long hotNanos;
- private long compiledNanos;
- private double coldness;
+  private long hotNanos;
+  private long compiledNanos;
+  private double coldness;
   private long pausedUntilNanos = Long.MIN_VALUE;
 
   Processor(Computer computer, int cores, double factor) {
@@ -117,7 +117,7 @@ final class Processor implements SignatureMemo.Observer {
 
   void reset() {
     workers.clear();
- hotNanos = 0;
+    hotNanos = 0;
     compiledNanos = 0;
     coldness = 1 + COLD_SLOWDOWN;
     if (factor > 0) {
@@ -132,7 +132,10 @@ final class Processor implements SignatureMemo.Observer {
     spend(nanos);
     coldness = 1 + COLD_SLOWDOWN * Math.max(0, 1 - (double) compiledNanos / COMPILING_NANOS);
     if (compiledNanos < COMPILING_NANOS) {
-      compiler.then(() -> computer.later(computer.nanos() + COMPILE_SLICE_NANOS - nanos, () -> compiler.run(() -> compile(compiler))));
+      compiler.then(() ->
+          computer.later(
+              computer.nanos() + COMPILE_SLICE_NANOS - nanos,
+              () -> compiler.run(() -> compile(compiler))));
     }
   }
 

@@ -1,11 +1,14 @@
 package muster.lab.timed;
 
+import java.util.Set;
 import muster.cli.cluster.ClusterPlan;
 import muster.lab.history.Cluster;
 import muster.lab.load.Script;
+import muster.lab.run.EmulatedWorlds;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
+import muster.lab.scenario.World;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SignatureMemo;
@@ -18,6 +21,7 @@ import muster.protocol.unit.SharedChecks;
 /** What all the nodes of a run share. Nothing that one of them does here changes another's run. */
 record Setting(
     Script script,
+    World beforeStart,
     Hardware hardware,
     ClusterPlan plan,
     Run enrolment,
@@ -44,6 +48,7 @@ record Setting(
     Script script = Script.of(scenario, timeline, Cluster.of(roster));
     return new Setting(
         script,
+        new EmulatedWorlds(scenario, Set.of()).beforeStart(timeline.initial()),
         hardware,
         plan,
         enrolment,

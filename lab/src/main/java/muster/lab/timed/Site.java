@@ -44,6 +44,7 @@ abstract class Site<D> {
   void plan() {
     computer.at(TimedRun.START_NANOS, () -> restart(copyDisk(), false));
     Timeline timeline = setting.script().timeline();
+    computer.at(0, () -> enter(timeline.initial()));
     for (long atMillis : timeline.copyTimesMillis(computer.id)) {
       computer.at(atMillis * Computer.MILLI, () -> copies.put(atMillis, copyDisk()));
     }

@@ -45,7 +45,10 @@ final class Stepper implements AutoCloseable {
           due.add(computer);
         }
       }
-      step(due, toNanos, stepNanos < MIN_SHARED_STEP_NANOS ? 0 : Math.clamp(due.size() - 1L, 0, helpers));
+      step(
+          due,
+          toNanos,
+          stepNanos < MIN_SHARED_STEP_NANOS ? 0 : Math.clamp(due.size() - 1L, 0, helpers));
       due.forEach(computer -> computer.card.flush(bottlenecks));
     }
   }

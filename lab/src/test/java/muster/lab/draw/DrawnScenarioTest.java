@@ -1,20 +1,22 @@
 package muster.lab.draw;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.EnumSet;
-import org.junit.jupiter.params.provider.EnumSource;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import muster.lab.load.Workload;
 import muster.lab.scenario.NodeState;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.ScenarioFile;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
 import muster.lab.scenario.Timeline;
-import muster.lab.load.Workload;
 import muster.lab.scenario.World;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 class DrawnScenarioTest {
   private static DrawPlan plan(Set<Hardship> hardships, @Nullable Double load) {
     return new DrawPlan(20, 4_000, 90, hardships, load, true);

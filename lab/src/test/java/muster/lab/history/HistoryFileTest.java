@@ -1,6 +1,5 @@
 package muster.lab.history;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import muster.client.disk.FolderDisk;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Reached;
@@ -56,7 +56,7 @@ class HistoryFileTest {
           new Read(Purpose.FINAL, 2, new Read.Nothing(), 70, 70, 9, new Read.Failed("é")),
           new Read(Purpose.COMPARE, 2, new Read.Nothing(), 70, 70, 9, new Read.Unproved()),
           new Observation.Usage(100, 2, 1, 2, 3),
- new Observation.Metered(100, 2, Map.of("live_bytes", 7L, "up_queue_ms", 0L)),
+          new Observation.Metered(100, 2, Map.of("live_bytes", 7L, "up_queue_ms", 0L)),
           new Observation.Audited(101, 2, true, ""),
           new Observation.Alive(102, true));
 

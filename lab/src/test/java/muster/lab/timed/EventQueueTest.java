@@ -1,11 +1,13 @@
 package muster.lab.timed;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class EventQueueTest {
   @Test
   void eventsComeOutAsAStableSortWouldGiveThem() {

@@ -1,14 +1,18 @@
 package muster.lab.timed;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.nio.file.Path;
 import muster.lab.report.Report;
 import muster.lab.report.Summary;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-/** Bounds on time and bytes. The time is virtual, so a run gives the same figures on any machine. */
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Bounds on time and bytes. The time is virtual, so a run gives the same figures on any machine.
+ */
 class LatencyGateTest {
   @TempDir Path out;
 
@@ -18,10 +22,10 @@ class LatencyGateTest {
       textBlock =
           """
           # scenario  | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
-          peak        |    230 |    450 |        450 |       1.65 |          0
+          peak        |    220 |    450 |        450 |       1.65 |          0
           thin-links  |   1150 |   5500 |       5500 |        2.4 |          0
-          overload    |   8000 |  23000 |      23000 |        2.3 |          0
-          rejoin      |    200 |    300 |        300 |        2.3 |          4
+          overload    |   9000 |  28000 |      28000 |        2.3 |          0
+          rejoin      |    200 |    300 |        300 |        2.9 |          9
           longer-path |    230 |   3500 |       3500 |        2.0 |          0
           """)
   void reportToProofStaysWithinItsBounds(

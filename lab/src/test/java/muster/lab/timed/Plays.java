@@ -1,13 +1,15 @@
 package muster.lab.timed;
 
-import muster.cli.cluster.BudgetOptions;
-import java.io.IOException;
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.nio.file.Path;
-import muster.proof.roster.Quorum;
+import muster.cli.cluster.BudgetOptions;
 import muster.lab.report.Report;
-import static java.util.Objects.requireNonNull;
+import muster.proof.roster.Quorum;
+
 /** Plays the small scenarios in {@code resources/timed}, which all have eight hubs. */
 final class Plays {
   private static final Quorum QUORUM = BudgetOptions.quorum(8, 2, 1);
@@ -16,7 +18,8 @@ final class Plays {
 
   static ObjectNode scenario(String name) throws IOException {
     return new ObjectMapper()
-        .readValue(requireNonNull(Plays.class.getResource("/timed/" + name + ".json")), ObjectNode.class);
+        .readValue(
+            requireNonNull(Plays.class.getResource("/timed/" + name + ".json")), ObjectNode.class);
   }
 
   static Report play(ObjectNode scenario, Hardware hardware, int threads, Path out)

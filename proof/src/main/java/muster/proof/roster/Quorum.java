@@ -33,6 +33,7 @@ public record Quorum(int epoch, List<Integer> hubs, int crashes, int liars, bool
 
   public boolean contains(int hub) {
     // Until a hub is retired, each id is its own place in the list.
-    return (hub >= 0 && hub < hubs.size() && hubs.get(hub) == hub) || Collections.binarySearch(hubs, hub) >= 0;
+    return (hub >= 0 && hub < hubs.size() && hubs.get(hub) == hub)
+        || Collections.binarySearch(hubs, hub) >= 0;
   }
 }

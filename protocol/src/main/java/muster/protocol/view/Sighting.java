@@ -43,6 +43,7 @@ public final class Sighting {
 
   /** A waiting reader asks again and again, and the log that was lacking usually still is. */
   private volatile int lastLacking = -1;
+
   private volatile boolean foundLean;
 
   /**
@@ -137,7 +138,9 @@ public final class Sighting {
   public @Nullable BitSet gaps(Holdings held) {
     long[] heldSizes = held.sizes();
     int last = lastLacking;
-    if (refuted() || (last >= 0 && last < heldSizes.length && sizes[last] > heldSizes[last]) || !comparable(held)) {
+    if (refuted()
+        || (last >= 0 && last < heldSizes.length && sizes[last] > heldSizes[last])
+        || !comparable(held)) {
       return null;
     }
     for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
