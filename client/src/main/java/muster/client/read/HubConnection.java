@@ -7,85 +7,114 @@ import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
-import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
-import javax.net.ssl.HttpsURLConnection;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import muster.client.address.AddressBook;
+import okhttp3.Call;
+import okhttp3.ConnectionPool;
+import okhttp3.ConnectionSpec;
+import okhttp3.Dns;
+import okhttp3.EventListener;
+import okhttp3.MediaType;
+import okhttp3.OkHttpClient;
+import okhttp3.Protocol;
+import okhttp3.Request;
+import okhttp3.RequestBody;
+import okhttp3.Response;
 import org.jspecify.annotations.Nullable;
 
-/**
- * HTTP requests to one hub. {@link HttpURLConnection} has no threads of its own and loads no TLS
- * code for a plain URL, which suits both a short command and many virtual threads.
- */
+/** HTTP requests to one hub, at whichever of its addresses answers first. */
 final class HubConnection {
   private static final int MAX_ERROR_BYTES = 16 << 10;
+  private static final MediaType BINARY = MediaType.get("application/octet-stream");
+  private static final AddressBook ADDRESSES = AddressBook.on(null);
+
+  /** One for each thread of a busy program, for less time than a hub keeps an idle connection. */
+  private static final ConnectionPool POOL = new ConnectionPool(1_024, 5, TimeUnit.SECONDS);
 
   private final ApiAccess access;
   private final Duration timeout;
-  private final @Nullable SSLSocketFactory tls;
+  private final OkHttpClient http;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
+    this(access, timeout, ADDRESSES);
+  }
+
+  HubConnection(ApiAccess access, Duration timeout, AddressBook addresses) throws IOException {
     this.access = access;
     this.timeout = timeout;
-    this.tls = access.certificate() == null ? null : trusting(access.certificate());
+    boolean secure = access.url().startsWith("https:");
+    OkHttpClient.Builder builder =
+        new OkHttpClient.Builder()
+            .connectionPool(POOL)
+            .proxy(Proxy.NO_PROXY)
+            .dns(new Book(addresses))
+            .eventListener(new Reached(addresses))
+            .protocols(List.of(Protocol.HTTP_1_1))
+            // A plain URL then loads no TLS code.
+            .connectionSpecs(List.of(secure ? ConnectionSpec.MODERN_TLS : ConnectionSpec.CLEARTEXT))
+            // A redirect would carry the token to wherever the hub says.
+            .followRedirects(false)
+            .connectTimeout(timeout)
+            .writeTimeout(timeout);
+    if (access.certificate() != null) {
+      trustOnly(access.certificate(), builder);
+    }
+    this.http = builder.build();
   }
 
   /** Sends a GET, or a POST if there is a body. The hub may hold the request for {@code wait}. */
   InputStream open(
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException {
-    HttpURLConnection http = prepare(path + queryString(parameters), wait);
-    int status;
+    Response reply;
     try {
+      Request.Builder request =
+          new Request.Builder()
+              .url(access.url() + path + queryString(parameters))
+              .header("Authorization", "Bearer " + access.token())
+              // Or else a lying hub could send a little that expands to a lot.
+              .header("Accept-Encoding", "identity");
       if (body != null) {
-        http.setDoOutput(true);
-        http.setRequestProperty("Content-Type", "application/octet-stream");
-        try (OutputStream out = http.getOutputStream()) {
-          out.write(body);
-        }
+        request.post(RequestBody.create(body, BINARY));
       }
-      status = http.getResponseCode();
+      long readMillis = Math.min(Integer.MAX_VALUE, timeout.plus(wait).toMillis());
+      OkHttpClient patient = http.newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
+      reply = patient.newCall(request.build()).execute();
+    } catch (IllegalArgumentException _) {
+      throw new IOException(
+          "The \"url\" or \"token\" in api.json has a character that HTTP does not allow. Copy the file again.");
     } catch (IOException e) {
       throw new IOException(
           "No answer from the hub at %s (%s). Check that it is running, or ask another hub."
               .formatted(access.url(), e.getMessage()),
           e);
     }
-    if (status != HttpURLConnection.HTTP_OK) {
-      throw refusal(http, status);
+    if (reply.code() != HttpURLConnection.HTTP_OK) {
+      throw refusal(reply);
     }
-    return new Body(http.getInputStream());
+    return new Body(reply.body().byteStream());
   }
 
-  private HttpURLConnection prepare(String target, Duration wait) throws IOException {
-    var http =
-        (HttpURLConnection)
-            URI.create(access.url() + target).toURL().openConnection(Proxy.NO_PROXY);
-    if (tls != null && http instanceof HttpsURLConnection https) {
-      https.setSSLSocketFactory(tls);
-    }
-    // A redirect would carry the token to wherever the hub says.
-    http.setInstanceFollowRedirects(false);
-    http.setConnectTimeout((int) timeout.toMillis());
-    http.setReadTimeout((int) Math.min(Integer.MAX_VALUE, timeout.plus(wait).toMillis()));
-    http.setRequestProperty("Authorization", "Bearer " + access.token());
-    return http;
-  }
-
-  private ApiException refusal(HttpURLConnection http, int status) throws IOException {
+  private ApiException refusal(Response reply) throws IOException {
+    int status = reply.code();
     String unexplained = access.url() + " answered HTTP " + status + ". Is it a Muster hub?";
-    try (InputStream in = http.getErrorStream()) {
-      byte[] body = in == null ? new byte[0] : in.readNBytes(MAX_ERROR_BYTES);
+    try (reply) {
+      byte[] body = reply.body().byteStream().readNBytes(MAX_ERROR_BYTES);
       return new ApiException(
           status, ApiJson.MAPPER.readTree(body).path("error").asText(unexplained));
     } catch (JsonProcessingException e) {
@@ -104,7 +133,7 @@ final class HubConnection {
     return text.toString();
   }
 
-  private static SSLSocketFactory trusting(String pem) throws IOException {
+  private static void trustOnly(String pem, OkHttpClient.Builder client) throws IOException {
     try {
       KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
       roots.load(null, null);
@@ -116,14 +145,41 @@ final class HubConnection {
       trust.init(roots);
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
+      client.sslSocketFactory(
+          context.getSocketFactory(), (X509TrustManager) trust.getTrustManagers()[0]);
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "The \"certificate\" in api.json is not a PEM certificate. Copy the file again.", e);
     }
   }
 
-  /** Names the hub when a reply stops part-way, which the JDK does not. */
+  private record Book(AddressBook addresses) implements Dns {
+    @Override
+    public List<InetAddress> lookup(String host) throws UnknownHostException {
+      try {
+        return addresses.await(host);
+      } catch (IOException e) {
+        throw new UnknownHostException(e.getMessage());
+      }
+    }
+  }
+
+  /** Tells the address book where a hub has answered. */
+  private static final class Reached extends EventListener {
+    private final AddressBook addresses;
+
+    Reached(AddressBook addresses) {
+      this.addresses = addresses;
+    }
+
+    @Override
+    public void connectEnd(
+        Call call, InetSocketAddress at, Proxy proxy, @Nullable Protocol protocol) {
+      addresses.worked(call.request().url().host(), at.getAddress());
+    }
+  }
+
+  /** Names the hub when a reply stops part-way. */
   private final class Body extends FilterInputStream {
     Body(InputStream reply) {
       super(reply);

@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -8,9 +9,15 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import muster.client.address.AddressBook;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -60,6 +67,33 @@ class HubClientTest {
     assertThatIOException()
         .isThrownBy(() -> client.prove(ReadOptions.RECENT))
         .withMessageContainingAll(url, "broke off", "ask another hub");
+  }
+
+  @Test
+  void aHubIsReachedAtItsSecondAddressAndThenWhileItsNameHangs() throws IOException {
+    clientOf(exchange -> {
+      exchange.getResponseHeaders().add("Connection", "close");
+      exchange.sendResponseHeaders(200, 0);
+      try (var reply = exchange.getResponseBody()) {
+        reply.write(exchange.getRequestHeaders().getFirst("Host").getBytes(UTF_8));
+      }
+    });
+    var answers = new ArrayDeque<InetAddress[]>();
+    answers.add(
+        new InetAddress[] {InetAddress.ofLiteral("127.0.0.2"), hub.getAddress().getAddress()});
+    var testOver = new CompletableFuture<InetAddress[]>();
+    var book = new AddressBook(_ -> answers.isEmpty() ? testOver.join() : answers.remove(), null);
+    String host = "hub.test:" + hub.getAddress().getPort();
+    var connection =
+        new HubConnection(
+            new ApiAccess("http://" + host, "token", null), HubClient.DEFAULT_TIMEOUT, book);
+
+    for (int request = 0; request < 2; request++) {
+      try (InputStream reply = connection.open("/", Map.of(), null, Duration.ZERO)) {
+        assertThat(reply).hasContent(host);
+      }
+    }
+    testOver.complete(new InetAddress[0]);
   }
 
   private HubClient clientOf(HttpHandler replies) throws IOException {

@@ -53,8 +53,6 @@ public final class Load implements AutoCloseable {
   /** Works out the schedule, and starts and connects this machine's units. */
   public static Load open(Scenario scenario, Timeline timeline, Rig rig)
       throws IOException, InterruptedException {
-    // By default the JDK keeps five idle connections to a hub, and would open one for most reads.
-    System.setProperty("http.maxConnections", "256");
     Load load = new Load(Script.of(scenario, timeline, Cluster.of(rig.roster())), rig);
     try (Crew opening = new Crew()) {
       load.units.forEach(unit -> opening.start(unit::open));
