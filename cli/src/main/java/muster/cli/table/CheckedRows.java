@@ -112,7 +112,11 @@ final class CheckedRows {
     return () -> records.hasNext() ? records.next() : null;
   }
 
-  private void take(Row row) throws IOException {
+  static long keyHash(FieldRecord record) {
+return Hash.of(record.key().getBytes(UTF_8)).w0();
+}
+
+private void take(Row row) throws IOException {
     FieldRecord record = mapping.record(row);
     if (record == null
         || (record.op() == Op.ADD
@@ -123,8 +127,7 @@ final class CheckedRows {
     fingerprint = fingerprint.with(record, row.json());
     long offset = spool.add(record);
     if (record.op() == Op.SET) {
-      long keyHash = Hash.of(record.key().getBytes(UTF_8)).w0();
-      setRows.add(new SetRow(keyHash, record.timeMillis(), offset, row.number()));
+      setRows.add(new SetRow(keyHash(record), record.timeMillis(), offset, row.number()));
     }
   }
 

@@ -1,5 +1,7 @@
 package muster.cli.table;
 
+import java.util.function.Consumer;
+import muster.proof.log.FieldRecord;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -120,10 +122,11 @@ final class ImportBook implements Closeable {
   }
 
   /** Keeps the records. The next {@link #put} makes the file's name durable. */
-  void keep(String id, Spool records) throws IOException {
+  void keep(String id, Spool.Source records) throws IOException {
     String name = id + ".records";
-    try (OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) {
-      records.copyTo(out);
+    try (Spool spool = new Spool(folder);
+OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) { spool.addAll(records, _ -> {});
+spool.copyTo(out);
     }
     try (DiskFile file = disk.open(name + ".tmp")) {
       file.sync();
@@ -131,7 +134,7 @@ final class ImportBook implements Closeable {
     disk.rename(name + ".tmp", name);
   }
 
-  /** Gives an unfinished import the very records that its first attempt had, times included. */
+  /** Gives every attempt at an import the very same records, times included. */
   void restore(String id, Spool into) throws IOException {
     try (InputStream in = records(id)) {
       into.addAll(Spool.source(in), _ -> {});
@@ -140,6 +143,21 @@ final class ImportBook implements Closeable {
 
   boolean hasRecords(String id) {
     return Files.exists(folder.resolve(id + ".records"));
+  }
+
+  void forEachRecord(String id, Consumer<FieldRecord> action) throws IOException {
+    try (InputStream in = records(id)) {
+      Spool.Source source = Spool.source(in);
+      for (FieldRecord record; (record = source.next()) != null; ) {
+        action.accept(record);
+      }
+    }
+  }
+
+  /** The id of the import that a record is a row of, or "". */
+  static String importOf(FieldRecord record) {
+    String[] parts = record.requestId().split(":", -1);
+    return parts.length == 3 && parts[0].equals("import") ? parts[1] : "";
   }
 
   InputStream records(String id) throws IOException {

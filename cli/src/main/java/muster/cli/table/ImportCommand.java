@@ -86,7 +86,7 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
-  private final long nowMillis = System.currentTimeMillis();
+  
 
   private record Report(
       @JsonProperty("import") String id,
@@ -123,7 +123,7 @@ public final class ImportCommand implements Callable<Integer> {
           report(plan, rows, null);
           return Exit.DONE;
         }
-        queued = plan.changesNothing() ? plan.entry() : queue(plan, rows, book, courier);
+        queued = plan.changesNothing() ? plan.entry() : new ImportWriter(book, courier).queue(plan, undo ? () -> null : rows.records());
       }
       Sent sent = delivery.await(courier, queued.from(), queued.to());
       report(plan, rows, sent);
@@ -168,63 +168,6 @@ public final class ImportCommand implements Callable<Integer> {
     for (Entry earlier : plan.rivals(book)) {
       repeats.requireApartFrom(earlier);
     }
-  }
-
-  /** Appends the rows and the withdrawal together, so that either both are queued or neither. */
-  private Entry queue(ImportPlan plan, CheckedRows rows, ImportBook book, Courier courier)
-      throws IOException {
-    Entry entry = plan.entry();
-    Entry old = plan.withdrawn();
-    if (old != null && !old.queued()) {
-      // Only an import that is surely in the log can be taken back.
-      old = queue(new ImportPlan(old, null), rows, book, courier);
-    }
-    boolean hasRows = !entry.queued();
-    try (Spool spool = new Spool(folder)) {
-      Span empty = courier.append(spool);
-      if (hasRows) {
-        if (entry.starts().isEmpty()) {
-          name(undo ? () -> null : rows.records(), entry.id(), spool);
-          book.keep(entry.id(), spool);
-        } else {
-          book.restore(entry.id(), spool);
-        }
-        entry = entry.attempted(startOf(empty));
-        book.put(entry);
-      }
-      if (old != null) {
-        new Withdrawal(old, courier.folder().self().id(), nowMillis, spool).write(book);
-      }
-      Span span = courier.append(spool);
-      entry = (hasRows ? entry.attempted(startOf(span)) : entry).queuedAt(span.from(), span.to());
-    }
-    book.put(entry);
-    if (old != null) {
-      book.put(old.replaced(entry.id()));
-    }
-    return entry;
-  }
-
-  /** Request ids make a repeat count once even if the unit has lost its book of imports. */
-  private void name(Spool.Source records, String id, Spool out) throws IOException {
-    for (FieldRecord row = records.next(); row != null; row = records.next()) {
-      out.add(
-          FieldRecord.of(
-              row.kind(),
-              row.key(),
-              row.op(),
-              mapping.hasTimes() ? row.timeMillis() : nowMillis,
-              "import:" + id + ":" + out.count(),
-              List.of(),
-              row.value(),
-              row.blob()));
-    }
-  }
-
-  private static byte[] startOf(Span span) {
-    Encoder out = new Encoder();
-    span.before().write(out);
-    return out.toByteArray();
   }
 
   private void preview(CheckedRows rows) throws IOException {

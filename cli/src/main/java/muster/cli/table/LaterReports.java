@@ -49,7 +49,7 @@ final class LaterReports {
     keys = new long[Math.toIntExact(rows.count())];
     Spool.Source own = rows.records();
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = keyHash(Objects.requireNonNull(own.next()));
+      keys[i] = CheckedRows.keyHash(Objects.requireNonNull(own.next()));
     }
     Arrays.sort(keys);
     millis = new long[keys.length];
@@ -58,7 +58,7 @@ final class LaterReports {
     // They come in order of time, and a search finds the same one of equal keys every time.
     own = rows.records();
     for (FieldRecord row; (row = own.next()) != null; ) {
-      int index = Arrays.binarySearch(keys, keyHash(row));
+      int index = Arrays.binarySearch(keys, CheckedRows.keyHash(row));
       millis[index] = fresh.timed() ? row.timeMillis() : savedMillis;
       values[index] = Hash.of(row.value()).w0();
     }
@@ -72,17 +72,12 @@ final class LaterReports {
       if (earlier.isLike(fresh)
           && (earlier.timed() || fresh.timed())
           && book.hasRecords(earlier.id())) {
-        try (InputStream in = book.records(earlier.id())) {
-          Spool.Source records = Spool.source(in);
-          for (FieldRecord record; (record = records.next()) != null; ) {
+        book.forEachRecord(earlier.id(), record -> {
             if (wouldBeHidden(record)) {
               throw refusal(
                   record,
                   "import %s (%s)".formatted(earlier.id(), earlier.file()),
-                  "--replaces " + earlier.id());
-            }
-          }
-        }
+                  "--replaces " + earlier.id()); } });
       }
     }
   }
@@ -101,7 +96,7 @@ final class LaterReports {
               hidden.remove(id.position());
             }
           }
-          if (wouldBeHidden(record) && !imports.contains(importOf(record))) {
+          if (wouldBeHidden(record) && !imports.contains(ImportBook.importOf(record))) {
             hidden.put(position, record);
             if (hidden.size() > MAX_HELD) {
               hidden.pollFirstEntry();
@@ -117,19 +112,10 @@ final class LaterReports {
     if (record.op() != Op.SET || !record.kind().equals(fresh.kind())) {
       return false;
     }
-    int index = Arrays.binarySearch(keys, keyHash(record));
+    int index = Arrays.binarySearch(keys, CheckedRows.keyHash(record));
     return index >= 0
         && millis[index] < record.timeMillis()
         && values[index] != Hash.of(record.value()).w0();
-  }
-
-  private static String importOf(FieldRecord record) {
-    String[] parts = record.requestId().split(":", -1);
-    return parts.length == 3 && parts[0].equals("import") ? parts[1] : "";
-  }
-
-  private static long keyHash(FieldRecord record) {
-    return Hash.of(record.key().getBytes(UTF_8)).w0();
   }
 
   private CommandFailure refusal(FieldRecord later, String where, String option) {

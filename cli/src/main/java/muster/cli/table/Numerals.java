@@ -60,8 +60,7 @@ record Numerals(@Nullable Character thousands) {
           "%s is \"%s\", which could be more than one number; give the mark between thousands, such as --thousands ',' or --thousands '.'"
               .formatted(column, text));
     }
-    return PLAIN.matcher(text).matches() && !(hasFraction && thousands != null)
-        ? CanonicalJson.of(text)
+    return PLAIN.matcher(text).matches() && !(hasFraction && thousands != null) ? CanonicalJson.of(text)
         : CanonicalJson.string(text);
   }
 

@@ -72,14 +72,9 @@ final class Repeats {
 
   private void requireUnlike(Entry earlier, Likeness likeness, String how) throws IOException {
     long[] own = marks(likeness);
-    try (InputStream in = book.records(earlier.id())) {
-      Spool.Source records = Spool.source(in);
-      for (FieldRecord record; (record = records.next()) != null; ) {
+    book.forEachRecord(earlier.id(), record -> {
         if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
-          throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
-        }
-      }
-    }
+          throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how); } });
   }
 
   private long[] marks(Likeness likeness) throws IOException {

@@ -42,6 +42,7 @@ final class Totals {
 
   private final Subtotal ofKey = new Subtotal();
   private String lastKey = "";
+private @Nullable Row lastAdded;
 
   private static final class Subtotal {
     private BigInteger sum = BigInteger.ZERO;
@@ -89,7 +90,8 @@ final class Totals {
     }
     sum = sum.add(amount);
     rows++;
-    sinceTotal.add(amount);
+lastAdded = row;
+sinceTotal.add(amount);
     ofKey.add(amount);
     if (largest == null || amount.abs().compareTo(largest.amount().abs()) > 0) {
       largest = new Largest(amount, row.number(), key);
@@ -109,9 +111,12 @@ final class Totals {
         : null;
   }
 
-  /** Other cells say "total" for many reasons, so there the amount must agree. */
+  /** Other cells say "total" for many reasons, so there the amount must agree, and the row above not say it. */
   private boolean isLabelledSubtotal(Row row, BigInteger amount) {
     return (sinceTotal.is(amount) || ofKey.is(amount) || (rows > 1 && sum.equals(amount)))
-        && row.texts().stream().anyMatch(LABEL.asPredicate());
-  }
+        && hasLabel(row) && !hasLabel(lastAdded); }
+
+private static boolean hasLabel(@Nullable Row row) {
+return row != null && row.texts().stream().anyMatch(LABEL.asPredicate());
+}
 }

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.proof.merge.Retries;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,21 +32,25 @@ final class CarriedLog {
   }
 
   /**
-   * A record that supersedes another of these is made to name the other's copy. A retry of one that
-   * stands is left out, since a request id is known only within its own log.
+   * A record that supersedes another of these is made to name the other's copy. A retry is left
+   * out, since a request id is known only within its own log. A different record under a used id was
+   * called saved and never counted, so it is carried without the id.
    */
   void copyTo(Spool spool, long newUnit) throws IOException {
     Map<RecordId, RecordId> superseded = new HashMap<>();
-    Set<String> standing = new HashSet<>();
-    visit(outbox.keptFrom(), from, (record, _) -> standing.add(record.requestId()));
-    standing.remove("");
+    Set<String> usedIds = new HashSet<>();
+Set<Map.Entry<String, Long>> said = new HashSet<>();
+visit(outbox.keptFrom(), from, (record, _) -> {
+if (!record.requestId().isEmpty()) {
+usedIds.add(record.requestId());
+said.add(Map.entry(record.requestId(), Retries.digest(record)));
+}});
     forEach((record, _) -> record.supersedes().forEach(id -> superseded.put(id, id)));
     Peaks[] copied = {Peaks.EMPTY};
     forEach((record, logAfter) -> {
-      if (standing.contains(record.requestId())) {
-        return;
-      }
-      FieldRecord copy = renamed(record, superseded);
+      String id = record.requestId();
+if (!id.isEmpty() && !said.add(Map.entry(id, Retries.digest(record)))) { return; }
+FieldRecord copy = renamed(record, usedIds.add(id) ? id : "", superseded);
       spool.add(copy);
       copied[0] = copied[0].append(copy.leafHash());
       if (!superseded.isEmpty()) {
@@ -78,15 +83,14 @@ final class CarriedLog {
     return position;
   }
 
-  private static FieldRecord renamed(FieldRecord record, Map<RecordId, RecordId> names) {
+  private static FieldRecord renamed(FieldRecord record, String requestId, Map<RecordId, RecordId> names) {
     List<RecordId> supersedes =
         record.supersedes().stream().map(id -> names.getOrDefault(id, id)).toList();
     return FieldRecord.of(
         record.kind(),
         record.key(),
         record.op(),
-        record.timeMillis(),
-        record.requestId(),
+        record.timeMillis(), requestId,
         supersedes,
         record.value(),
         record.blob());

@@ -160,6 +160,30 @@ class ImportTest {
   }
 
   @Test
+  void aColumnThatSaysTotalInEveryRowMarksNone() throws IOException {
+    Path file = csv("depot,qualifier,n\nA,total,2\nA,total,2\nA,total,4\n");
+    assertThat(run("qualified", file, ADD + " --dry-run").exitedWith(0).json().path("total").asInt())
+        .isEqualTo(8);
+  }
+
+  @Test
+  void undoingAnImportBringsBackWhatTheUnitHadSaid() throws IOException {
+    cluster.save(0, "{'kind':'back','key':'A','op':'set','value':'closed','time':1000}");
+    Path file = csv("road,state\nA,open\nB,open\n");
+    run("back", file, "--op set --key road --value state").exitedWith(0);
+    run("back", file, "--op set --key road --value state --undo").exitedWith(0);
+    assertThat(values("back")).isEqualTo(Map.of("A", "\"closed\""));
+  }
+
+  @Test
+  void noPartOfACorrectionCountsBothVersions() throws IOException {
+    String first = idOf(run("midway", csv("depot,n\nA,40\n"), ADD));
+    run("midway", csv("depot,n\nA,50\n"), ADD + " --replaces " + first).exitedWith(0);
+    Ran history = muster("query", cluster.folder.hub(1), "--kind", "midway", "--history", "--fresh", "60s", "--json");
+    assertThat(history.json().findValuesAsText("value")).containsExactly("40", "-40", "50");
+  }
+
+  @Test
   void anOldSheetDoesNotHideAReportThatWasAppended() throws IOException {
     Path file = csv("road,state,t\nB7,open,2020-12-28\n");
     Files.setLastModifiedTime(file, FileTime.from(Instant.parse("2020-12-28T12:00:00Z")));
