@@ -34,7 +34,7 @@ final class CarriedLog {
   /**
    * A record that supersedes another of these is made to name the other's copy. A retry is left
    * out, since a request id is known only within its own log. A different record under a used id was
-   * called saved and never counted, so it is carried without the id.
+   * called saved and never counted, so it is carried without the id, unless it has been superseded.
    */
   void copyTo(Spool spool, long newUnit) throws IOException {
     Map<RecordId, RecordId> superseded = new HashMap<>();
@@ -50,7 +50,9 @@ said.add(Map.entry(record.requestId(), Retries.digest(record)));
     forEach((record, logAfter) -> {
       String id = record.requestId();
 if (!id.isEmpty() && !said.add(Map.entry(id, Retries.digest(record)))) { return; }
-FieldRecord copy = renamed(record, usedIds.add(id) ? id : "", superseded);
+boolean lost = !id.isEmpty() && !usedIds.add(id);
+if (lost && superseded.containsKey(lastId(oldUnit, logAfter))) { return; }
+FieldRecord copy = renamed(record, lost ? "" : id, superseded);
       spool.add(copy);
       copied[0] = copied[0].append(copy.leafHash());
       if (!superseded.isEmpty()) {
