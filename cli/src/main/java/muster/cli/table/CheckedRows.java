@@ -113,10 +113,10 @@ final class CheckedRows {
   }
 
   static long keyHash(FieldRecord record) {
-return Hash.of(record.key().getBytes(UTF_8)).w0();
-}
+    return Hash.of(record.key().getBytes(UTF_8)).w0();
+  }
 
-private void take(Row row) throws IOException {
+  private void take(Row row) throws IOException {
     FieldRecord record = mapping.record(row);
     if (record == null
         || (record.op() == Op.ADD

@@ -1,17 +1,17 @@
 package muster.cli.table;
 
-import muster.proof.log.FieldRecord;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.List;
-import muster.cli.write.Spool;
-import java.util.Map;
-import muster.client.outbox.KeptRecords;
 import java.io.IOException;
-import muster.client.unit.UnitFolder;
-import muster.proof.log.Op;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import muster.cli.table.ImportBook.Entry;
+import muster.cli.write.Spool;
+import muster.client.outbox.KeptRecords;
+import muster.client.unit.UnitFolder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 
 /**
  * Says again what a unit had reported before a {@code set} import that it takes back. Superseding
@@ -54,7 +54,14 @@ final class EarlierWords {
           FieldRecord said = held.at(word.offset());
           out.add(
               FieldRecord.of(
-                  said.kind(), said.key(), Op.SET, said.timeMillis(), "", List.of(), said.value(), said.blob()));
+                  said.kind(),
+                  said.key(),
+                  Op.SET,
+                  said.timeMillis(),
+                  "",
+                  List.of(),
+                  said.value(),
+                  said.blob()));
         }
       }
     }

@@ -1,7 +1,5 @@
 package muster.cli.table;
 
-import java.util.function.Consumer;
-import muster.proof.log.FieldRecord;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -15,11 +13,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import muster.cli.write.Spool;
 import muster.client.disk.Disk;
 import muster.client.disk.DiskFile;
 import muster.client.disk.FolderDisk;
 import muster.client.read.ApiJson;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -125,8 +125,9 @@ final class ImportBook implements Closeable {
   void keep(String id, Spool.Source records) throws IOException {
     String name = id + ".records";
     try (Spool spool = new Spool(folder);
-OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) { spool.addAll(records, _ -> {});
-spool.copyTo(out);
+        OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) {
+      spool.addAll(records, _ -> {});
+      spool.copyTo(out);
     }
     try (DiskFile file = disk.open(name + ".tmp")) {
       file.sync();

@@ -26,9 +26,7 @@ import muster.cli.write.ReadProgress;
 import muster.cli.write.Sent;
 import muster.cli.write.Spool;
 import muster.client.input.InputTooLargeException;
-import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
-import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -86,8 +84,6 @@ public final class ImportCommand implements Callable<Integer> {
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
-  
-
   private record Report(
       @JsonProperty("import") String id,
       long rows,
@@ -123,7 +119,10 @@ public final class ImportCommand implements Callable<Integer> {
           report(plan, rows, null);
           return Exit.DONE;
         }
-        queued = plan.changesNothing() ? plan.entry() : new ImportWriter(book, courier).queue(plan, undo ? () -> null : rows.records());
+        queued =
+            plan.changesNothing()
+                ? plan.entry()
+                : new ImportWriter(book, courier).queue(plan, undo ? () -> null : rows.records());
       }
       Sent sent = delivery.await(courier, queued.from(), queued.to());
       report(plan, rows, sent);

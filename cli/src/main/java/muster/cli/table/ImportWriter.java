@@ -1,16 +1,16 @@
 package muster.cli.table;
 
-import muster.cli.write.Courier;
-import muster.proof.log.FieldRecord;
-import muster.proof.tree.Peaks;
-import muster.cli.write.Spool;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
-import muster.proof.codec.Encoder;
-import muster.proof.log.Op;
 import muster.cli.table.ImportBook.Entry;
+import muster.cli.write.Courier;
+import muster.cli.write.Spool;
 import muster.client.outbox.Outbox.Span;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.tree.Peaks;
 
 /** Carries out an {@link ImportPlan} in one append, so that all of it is queued or none. */
 final class ImportWriter {

@@ -1,9 +1,6 @@
 package muster.cli.table;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -72,12 +69,16 @@ final class LaterReports {
       if (earlier.isLike(fresh)
           && (earlier.timed() || fresh.timed())
           && book.hasRecords(earlier.id())) {
-        book.forEachRecord(earlier.id(), record -> {
-            if (wouldBeHidden(record)) {
-              throw refusal(
-                  record,
-                  "import %s (%s)".formatted(earlier.id(), earlier.file()),
-                  "--replaces " + earlier.id()); } });
+        book.forEachRecord(
+            earlier.id(),
+            record -> {
+              if (wouldBeHidden(record)) {
+                throw refusal(
+                    record,
+                    "import %s (%s)".formatted(earlier.id(), earlier.file()),
+                    "--replaces " + earlier.id());
+              }
+            });
       }
     }
   }

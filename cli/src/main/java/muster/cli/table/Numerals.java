@@ -34,18 +34,20 @@ record Numerals(@Nullable Character thousands) {
   private static final Pattern FRACTION =
       Pattern.compile("(-?(?:0|[1-9][0-9]{0,49}))([.,])([0-9]{1,50})");
 
-  private static final Pattern SCIENTIFIC = Pattern.compile("-?[1-9](?:\\.[0-9]{1,50})?[eE][-+][0-9]{2}");
+  private static final Pattern SCIENTIFIC =
+      Pattern.compile("-?[1-9](?:\\.[0-9]{1,50})?[eE][-+][0-9]{2}");
 
-private static final Pattern OTHER_DIGIT = Pattern.compile("[^\\P{Nd}0-9]");
+  private static final Pattern OTHER_DIGIT = Pattern.compile("[^\\P{Nd}0-9]");
 
-/** The amount of an {@code add}. */
+  /** The amount of an {@code add}. */
   String whole(String column, String cell) {
-String text = withAsciiDigits(cell);
+    String text = withAsciiDigits(cell);
     // With digits missing, as in 1.2E+11, a spreadsheet may have rounded it.
-if (SCIENTIFIC.matcher(text).matches() && new BigDecimal(text).scale() >= 0) {
-return whole(column, CanonicalJson.of(text));
-}
-String marked = declared(text); Matcher whole = WHOLE.matcher(marked == null ? text : marked);
+    if (SCIENTIFIC.matcher(text).matches() && new BigDecimal(text).scale() >= 0) {
+      return whole(column, CanonicalJson.of(text));
+    }
+    String marked = declared(text);
+    Matcher whole = WHOLE.matcher(marked == null ? text : marked);
     if (!whole.matches()) {
       throw new MalformedException(
           "%s is \"%s\", not a whole number; if it has a mark between thousands, give --thousands"
@@ -56,7 +58,7 @@ String marked = declared(text); Matcher whole = WHOLE.matcher(marked == null ? t
 
   /** A cell as canonical JSON: a number if it surely is one, and otherwise a string. */
   String json(String column, String cell) {
-String text = withAsciiDigits(cell);
+    String text = withAsciiDigits(cell);
     String marked = declared(text);
     if (marked != null) {
       return marked;
@@ -70,7 +72,8 @@ String text = withAsciiDigits(cell);
               .formatted(column, text));
     }
     boolean plain = PLAIN.matcher(text).matches() && !(hasFraction && thousands != null);
-return plain || SCIENTIFIC.matcher(text).matches() ? CanonicalJson.of(text)
+    return plain || SCIENTIFIC.matcher(text).matches()
+        ? CanonicalJson.of(text)
         : CanonicalJson.string(cell);
   }
 
@@ -90,11 +93,13 @@ return plain || SCIENTIFIC.matcher(text).matches() ? CanonicalJson.of(text)
   }
 
   /** Arabic, Devanagari and full-width digits are digits too. */
-private static String withAsciiDigits(String cell) {
-return OTHER_DIGIT.matcher(cell).replaceAll(digit -> String.valueOf(Character.digit(digit.group().codePointAt(0), 10)));
-}
+  private static String withAsciiDigits(String cell) {
+    return OTHER_DIGIT
+        .matcher(cell)
+        .replaceAll(digit -> String.valueOf(Character.digit(digit.group().codePointAt(0), 10)));
+  }
 
-private static String number(String whole, @Nullable String fraction) {
+  private static String number(String whole, @Nullable String fraction) {
     return new BigDecimal(fraction == null ? whole : whole + "." + fraction)
         .stripTrailingZeros()
         .toPlainString();

@@ -1,7 +1,6 @@
 package muster.cli.table;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -72,9 +71,13 @@ final class Repeats {
 
   private void requireUnlike(Entry earlier, Likeness likeness, String how) throws IOException {
     long[] own = marks(likeness);
-    book.forEachRecord(earlier.id(), record -> {
-        if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
-          throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how); } });
+    book.forEachRecord(
+        earlier.id(),
+        record -> {
+          if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
+            throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
+          }
+        });
   }
 
   private long[] marks(Likeness likeness) throws IOException {

@@ -42,7 +42,7 @@ final class Totals {
 
   private final Subtotal ofKey = new Subtotal();
   private String lastKey = "";
-private @Nullable Row lastAdded;
+  private @Nullable Row lastAdded;
 
   private static final class Subtotal {
     private BigInteger sum = BigInteger.ZERO;
@@ -90,8 +90,8 @@ private @Nullable Row lastAdded;
     }
     sum = sum.add(amount);
     rows++;
-lastAdded = row;
-sinceTotal.add(amount);
+    lastAdded = row;
+    sinceTotal.add(amount);
     ofKey.add(amount);
     if (largest == null || amount.abs().compareTo(largest.amount().abs()) > 0) {
       largest = new Largest(amount, row.number(), key);
@@ -111,12 +111,17 @@ sinceTotal.add(amount);
         : null;
   }
 
-  /** Other cells say "total" for many reasons, so there the amount must agree, and the row above not say it. */
+  /**
+   * Other cells say "total" for many reasons, so there the amount must agree, and the row above not
+   * say it.
+   */
   private boolean isLabelledSubtotal(Row row, BigInteger amount) {
     return (sinceTotal.is(amount) || ofKey.is(amount) || (rows > 1 && sum.equals(amount)))
-        && hasLabel(row) && !hasLabel(lastAdded); }
+        && hasLabel(row)
+        && !hasLabel(lastAdded);
+  }
 
-private static boolean hasLabel(@Nullable Row row) {
-return row != null && row.texts().stream().anyMatch(LABEL.asPredicate());
-}
+  private static boolean hasLabel(@Nullable Row row) {
+    return row != null && row.texts().stream().anyMatch(LABEL.asPredicate());
+  }
 }

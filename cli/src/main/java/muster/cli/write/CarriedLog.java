@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.proof.merge.Retries;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,6 +9,7 @@ import java.util.Set;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog.Stretch;
 
@@ -33,26 +33,35 @@ final class CarriedLog {
 
   /**
    * A record that supersedes another of these is made to name the other's copy. A retry is left
-   * out, since a request id is known only within its own log. A different record under a used id was
-   * called saved and never counted, so it is carried without the id, unless it has been superseded.
+   * out, since a request id is known only within its own log. A different record under a used id
+   * was called saved and never counted, so it is carried without the id, unless it has been
+   * superseded.
    */
   void copyTo(Spool spool, long newUnit) throws IOException {
     Map<RecordId, RecordId> superseded = new HashMap<>();
     Set<String> usedIds = new HashSet<>();
-Set<Map.Entry<String, Long>> said = new HashSet<>();
-visit(outbox.keptFrom(), from, (record, _) -> {
-if (!record.requestId().isEmpty()) {
-usedIds.add(record.requestId());
-said.add(Map.entry(record.requestId(), Retries.digest(record)));
-}});
+    Set<Map.Entry<String, Long>> said = new HashSet<>();
+    visit(
+        outbox.keptFrom(),
+        from,
+        (record, _) -> {
+          if (!record.requestId().isEmpty()) {
+            usedIds.add(record.requestId());
+            said.add(Map.entry(record.requestId(), Retries.digest(record)));
+          }
+        });
     forEach((record, _) -> record.supersedes().forEach(id -> superseded.put(id, id)));
     Peaks[] copied = {Peaks.EMPTY};
     forEach((record, logAfter) -> {
       String id = record.requestId();
-if (!id.isEmpty() && !said.add(Map.entry(id, Retries.digest(record)))) { return; }
-boolean lost = !id.isEmpty() && !usedIds.add(id);
-if (lost && superseded.containsKey(lastId(oldUnit, logAfter))) { return; }
-FieldRecord copy = renamed(record, lost ? "" : id, superseded);
+      if (!id.isEmpty() && !said.add(Map.entry(id, Retries.digest(record)))) {
+        return;
+      }
+      boolean lost = !id.isEmpty() && !usedIds.add(id);
+      if (lost && superseded.containsKey(lastId(oldUnit, logAfter))) {
+        return;
+      }
+      FieldRecord copy = renamed(record, lost ? "" : id, superseded);
       spool.add(copy);
       copied[0] = copied[0].append(copy.leafHash());
       if (!superseded.isEmpty()) {
@@ -85,14 +94,16 @@ FieldRecord copy = renamed(record, lost ? "" : id, superseded);
     return position;
   }
 
-  private static FieldRecord renamed(FieldRecord record, String requestId, Map<RecordId, RecordId> names) {
+  private static FieldRecord renamed(
+      FieldRecord record, String requestId, Map<RecordId, RecordId> names) {
     List<RecordId> supersedes =
         record.supersedes().stream().map(id -> names.getOrDefault(id, id)).toList();
     return FieldRecord.of(
         record.kind(),
         record.key(),
         record.op(),
-        record.timeMillis(), requestId,
+        record.timeMillis(),
+        requestId,
         supersedes,
         record.value(),
         record.blob());

@@ -164,7 +164,8 @@ class ImportTest {
   @Test
   void aColumnThatSaysTotalInEveryRowMarksNone() throws IOException {
     Path file = csv("depot,qualifier,n\nA,total,2\nA,total,2\nA,total,4\n");
-    assertThat(run("qualified", file, ADD + " --dry-run").exitedWith(0).json().path("total").asInt())
+    assertThat(
+            run("qualified", file, ADD + " --dry-run").exitedWith(0).json().path("total").asInt())
         .isEqualTo(8);
   }
 
@@ -181,7 +182,16 @@ class ImportTest {
   void noPartOfACorrectionCountsBothVersions() throws IOException {
     String first = idOf(run("midway", csv("depot,n\nA,40\n"), ADD));
     run("midway", csv("depot,n\nA,50\n"), ADD + " --replaces " + first).exitedWith(0);
-    Ran history = muster("query", cluster.folder.hub(1), "--kind", "midway", "--history", "--fresh", "60s", "--json");
+    Ran history =
+        muster(
+            "query",
+            cluster.folder.hub(1),
+            "--kind",
+            "midway",
+            "--history",
+            "--fresh",
+            "60s",
+            "--json");
     assertThat(history.json().findValuesAsText("value")).containsExactly("40", "-40", "50");
   }
 

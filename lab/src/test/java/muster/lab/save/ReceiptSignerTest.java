@@ -85,7 +85,7 @@ class ReceiptSignerTest {
     for (long now = 25; now < 20_000; now += 25) {
       turn.begin(new Moment(now * 1_000_000, now));
       for (Peer peer : peers.all().subList(0, heard)) {
-        peer.measure(new Echo(1, List.of(), now, 0, 0, othersLagMillis, 0, 255), now, now);
+        peer.measure(new Echo(1, List.of(), now, 0, 0, othersLagMillis, 0, 255, true), now, now);
         peers.heard(peer);
       }
       weather.strain().late(lagMillis);

@@ -140,6 +140,7 @@ class HardCasesTest {
     stage.settle();
     full.disk().setFull(true);
     stage.until(() -> !stage.view(0).writable());
+    stage.until(() -> stage.view(1).sync().peers().stream().anyMatch(peer -> !peer.writable()));
     unit.append(List.of(stage.record(unit, Op.ADD, "3", "", 100_000)));
     stage.awaitSaved(unit);
 

@@ -119,7 +119,7 @@ class SabotageTest {
       return frame;
     }
     long seenAt = real.inventory().counter() % 2 == 0 ? 3L << 61 : -3L << 61;
-    Echo echo = new Echo(real.echo().counter(), real.echo().path(), seenAt, 0, 0, 0, 0, 0);
+    Echo echo = new Echo(real.echo().counter(), real.echo().path(), seenAt, 0, 0, 0, 0, 0, true);
     return Wire.encode(
         new Report(real.inventory(), real.base(), real.growth(), real.spelled(), echo));
   }

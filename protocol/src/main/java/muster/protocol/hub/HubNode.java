@@ -375,7 +375,7 @@ public final class HubNode implements Node {
       bundler.flush();
     }
     if (now >= announcer.dueAtMillis()) {
-      announcer.announce(uplink.room(), intake.addedRecords());
+      announcer.announce(uplink.room(), intake.writable(), intake.addedRecords());
     }
     donors.drain();
     long due = Math.min(choresAtMillis, Math.min(signer.dueAtMillis(), bundler.dueAtMillis()));

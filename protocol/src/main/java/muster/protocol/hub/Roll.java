@@ -32,6 +32,7 @@ final class Roll {
               peer.roundTripMillis(),
               newest == null ? 0 : excess(held.sizes(), newest.sizes()),
               newest != null && newest.standing().lost(),
+              newest == null || newest.echo().writable(),
               peer.suspicion(turn.millis())));
     }
     return lines;

@@ -109,7 +109,7 @@ public final class Announcer {
   }
 
   /** Makes and sends an inventory. */
-  public void announce(int room, long recordsSoFar) {
+  public void announce(int room, boolean writable, long recordsSoFar) {
     Holdings held = ledger.holdings();
     List<Hash> seen = new ArrayList<>();
     for (WitnessLog log : witnesses.all()) {
@@ -128,7 +128,7 @@ public final class Announcer {
       Feed feed = feed(peer);
       boolean due = peer.direct() || turn.millis() - feed.sentAtMillis() >= ROUTED_EVERY_MILLIS;
       if (peer.greeted() && due) {
-        Echo echo = echoFor(peer, echoes, room);
+        Echo echo = echoFor(peer, echoes, room, writable);
         PeerMessage report = feed.report(peer, inventory, held, echo, growths, turn.millis());
         peers.sendSigned(peer, voice.standing(), report);
         if (sent++ == 0) {
@@ -171,14 +171,14 @@ public final class Announcer {
     Map<Integer, List<Entry>> spelled = new HashMap<>();
     held.forked().forEach(ordinal -> spelled.put(ordinal, held.entriesAt(ordinal)));
     long echoed = previous == null ? 0 : previous.inventory().counter();
-    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0, 0);
+    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0, 0, true);
     Statement statement = new Statement(inventory, voice.standing());
     witnesses.add(
         new Sighting(statement, held.sizes(), spelled, echo, previous, turn.now()),
         held.roster().maxAgeMillis());
   }
 
-  private Echo echoFor(Peer peer, HashTree echoes, int room) {
+  private Echo echoFor(Peer peer, HashTree echoes, int room, boolean writable) {
     Sighting newest = witnesses.of(peer.hub()).newest();
     if (newest == null) {
       return new Echo(
@@ -189,7 +189,8 @@ public final class Announcer {
           room,
           weather.strain().lagMillis(),
           weather.strain().saveWaitMillis(),
-          weather.widths().own());
+          weather.widths().own(),
+          writable);
     }
     long seenAt = newest.arrivedAt().millis();
     long counter = newest.inventory().counter();
@@ -201,7 +202,8 @@ public final class Announcer {
         room,
         weather.strain().lagMillis(),
         weather.strain().saveWaitMillis(),
-        weather.widths().own());
+        weather.widths().own(),
+        writable);
   }
 
   private Feed feed(Peer peer) {

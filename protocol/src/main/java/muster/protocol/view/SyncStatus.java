@@ -39,6 +39,7 @@ public record SyncStatus(
    * One other hub.
    *
    * @param lagRecords how many of this hub's records its last inventory lacks
+   * @param writable false if its last report said that its disk refuses writes
    * @param suspicion what it has done wrong, if anything
    */
   public record Peer(
@@ -48,5 +49,6 @@ public record SyncStatus(
       long roundTripMillis,
       long lagRecords,
       boolean lost,
+      boolean writable,
       @Nullable String suspicion) {}
 }

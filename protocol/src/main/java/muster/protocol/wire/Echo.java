@@ -17,6 +17,7 @@ import muster.proof.crypto.Hash;
  * @param lagMillis how late the sender is in handling events, for lack of CPU; at most 255
  * @param saveWaitMillis how much longer than distance explains the sender's units wait for saves
  * @param width the most that the sender's uplink bears, as far as it knows, on the scale of room
+ * @param writable whether the sender's disk takes writes
  */
 public record Echo(
     long counter,
@@ -26,11 +27,12 @@ public record Echo(
     int room,
     int lagMillis,
     long saveWaitMillis,
-    int width) {
+    int width,
+    boolean writable) {
   void write(Encoder out) {
     out.varint(counter).list(path, (hash, to) -> to.hash(hash));
     out.i64(seenAtMillis).varint(heldMillis).u8(room).u8(lagMillis).varint(saveWaitMillis);
-    out.u8(width);
+    out.u8(width).bool(writable);
   }
 
   static Echo read(Decoder in) {
@@ -42,6 +44,7 @@ public record Echo(
         in.u8(),
         in.u8(),
         in.varint(),
-        in.u8());
+        in.u8(),
+        in.bool());
   }
 }

@@ -46,7 +46,8 @@ class UplinkTest {
     for (Peer peer : peers.all()) {
       int room = peer.hub() <= widePeers ? WIDE_ROOM : 0;
       long seenAtMillis = now - inwardMillis - awaitedMillis;
-      Echo echo = new Echo(1, List.of(), seenAtMillis, awaitedMillis, room, peersLagMillis, 0, 255);
+      Echo echo =
+          new Echo(1, List.of(), seenAtMillis, awaitedMillis, room, peersLagMillis, 0, 255, true);
       peer.measure(echo, seenAtMillis - outwardMillis, now);
       peer.awaits(echo, seenAtMillis);
       peers.heard(peer);

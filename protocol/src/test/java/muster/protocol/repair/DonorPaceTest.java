@@ -105,7 +105,7 @@ class DonorPaceTest {
       long now = turn.millis() + ROUND_MILLIS;
       turn.begin(new Moment(now * 1_000_000, now));
       for (Peer peer : peers.all()) {
-        Echo echo = new Echo(1, List.of(), now - 40, 0, 0, 0, saveWaitMillis, 255);
+        Echo echo = new Echo(1, List.of(), now - 40, 0, 0, 0, saveWaitMillis, 255, true);
         peer.measure(echo, now - 80 - queueMillis, now);
         peers.heard(peer);
       }

@@ -37,7 +37,8 @@ class StragglersTest {
     Stragglers.mark(
         peers,
         HUBS.stream()
-            .map(hub -> new SyncStatus.Peer(hub, Reach.DIRECT, null, 0, lags[hub], false, null))
+            .map(hub ->
+                new SyncStatus.Peer(hub, Reach.DIRECT, null, 0, lags[hub], false, true, null))
             .toList());
     return peers.all().stream().filter(Peer::farBehind).map(Peer::hub).toList();
   }

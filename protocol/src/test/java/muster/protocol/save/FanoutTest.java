@@ -133,7 +133,8 @@ class FanoutTest {
         if (peer.hub() != quietHub) {
           int lagMillis = peer.hub() == slowHub ? 5 : 0;
           Echo echo =
-              new Echo(1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, lagMillis, 0, width);
+              new Echo(
+                  1, List.of(), now - ROUND_TRIP_MILLIS / 2, 0, 100, lagMillis, 0, width, true);
           peer.measure(echo, now - ROUND_TRIP_MILLIS, now);
           peers.heard(peer);
         }

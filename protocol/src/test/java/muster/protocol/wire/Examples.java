@@ -86,7 +86,7 @@ final class Examples {
   }
 
   private static List<Message> ofPeers() {
-    Echo echo = new Echo(9, PATH, -10, 11, 12, 13, 14, 15);
+    Echo echo = new Echo(9, PATH, -10, 11, 12, 13, 14, 15, true);
     Want named = new Want(UNIT, 1, 2, hash(17), List.of(ENTRY));
     Want longest = new Want(UNIT, 3, 4, null, List.of());
     return List.of(
