@@ -18,6 +18,7 @@ import muster.client.datagram.Tally;
 import muster.client.read.ApiAccess;
 import muster.client.read.HubStatus;
 import muster.hub.api.ApiServer;
+import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
 import muster.hub.datagram.Port;
@@ -134,6 +135,7 @@ public final class Hub implements AutoCloseable {
             network::toBulkLane, loop::ingest, loop::post, store::damage, failure::complete));
     List<Route> more = new ArrayList<>(new TransferRoutes(() -> view, loop::ingest).routes());
     more.add(SampleRoute.of(sampler));
+    more.addAll(new OverviewRoutes(reads::overview).routes());
     access =
         own(ApiServer.start(
                 folder.path(),

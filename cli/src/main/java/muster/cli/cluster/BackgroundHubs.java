@@ -31,11 +31,12 @@ public final class BackgroundHubs {
   private BackgroundHubs() {}
 
   /** Starts the hubs, and returns when each serves or has failed. It returns the failures. */
-  public static List<String> start(List<Path> hubs) throws IOException, InterruptedException {
+  public static List<String> start(List<Path> hubs, List<String> options)
+      throws IOException, InterruptedException {
     // Starting more than the cores can carry only makes each slower.
     int atOnce = Runtime.getRuntime().availableProcessors();
     List<Callable<Optional<String>>> starts =
-        hubs.stream().<Callable<Optional<String>>>map(hub -> () -> start(hub)).toList();
+        hubs.stream().<Callable<Optional<String>>>map(hub -> () -> start(hub, options)).toList();
     List<String> failures = new ArrayList<>();
     try (ExecutorService starters = Executors.newFixedThreadPool(atOnce)) {
       for (Future<Optional<String>> outcome : starters.invokeAll(starts)) {
@@ -70,12 +71,14 @@ public final class BackgroundHubs {
   }
 
   /** A hub prints one line on standard output, once it serves. */
-  private static Optional<String> start(Path hub) throws IOException, InterruptedException {
+  private static Optional<String> start(Path hub, List<String> options)
+      throws IOException, InterruptedException {
     Path log = hub.resolve(LOG);
     if (Files.exists(log) && Files.size(log) > ROTATE_LOG_BYTES) {
       Files.move(log, hub.resolve(LOG + ".1"), StandardCopyOption.REPLACE_EXISTING);
     }
     ProcessBuilder builder = HubProcess.builder(Main.class, "hub", hub.toAbsolutePath().toString());
+    builder.command().addAll(options);
     // So that closing the terminal does not stop the hub.
     builder.command().addFirst("nohup");
     Process process = builder.redirectError(Redirect.appendTo(log.toFile())).start();

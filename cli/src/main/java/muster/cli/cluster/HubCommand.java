@@ -54,6 +54,7 @@ public final class HubCommand implements Callable<Integer> {
   @Option(names = "--api-key", paramLabel = "PEM", description = "That certificate's PKCS #8 key.")
   private @Nullable Path apiKey;
 
+  @Mixin private OriginOptions origins;
   @Mixin private Output output;
 
   private record Serving(String hub, String url, long pid) {}
@@ -62,7 +63,9 @@ public final class HubCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     HubOptions options =
         new HubOptions(
-            restored, listen == null ? null : address("--listen", listen), apiListener());
+            restored,
+            listen == null ? null : address("--listen", listen),
+            apiListener().withOrigins(origins.checked()));
     HubFolder folder = HubFolder.open(dir);
     HubProcess.run(folder, options, HubParts.real(folder), hub -> announce(folder, hub));
     return Exit.FAILED;

@@ -21,19 +21,21 @@ public final class UpCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "The folder that `muster init` made.")
   private Path dir;
 
+  @Mixin private OriginOptions origins;
   @Mixin private Output output;
 
   private record Up(List<String> started, List<String> alreadyRunning) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    List<String> options = origins.arguments();
     List<Path> stopped = new ArrayList<>();
     List<Path> running = new ArrayList<>();
     for (Path hub : ClusterFolder.open(dir).presentHubs()) {
       (HubLock.isHeld(hub) ? running : stopped).add(hub);
     }
     output.progress("Starting " + count(stopped) + ".");
-    List<String> failures = BackgroundHubs.start(stopped);
+    List<String> failures = BackgroundHubs.start(stopped, options);
     if (!failures.isEmpty()) {
       throw CommandFailure.failed(
           String.join("\n", failures),

@@ -30,6 +30,7 @@ interface AnswerPrinter {
     private final ResultText text = new ResultText(Instant.now());
     private final Reading first;
     private final Output output;
+    private boolean printed;
 
     AsText(Reading first, Output output) {
       this.first = first;
@@ -38,12 +39,13 @@ interface AnswerPrinter {
 
     @Override
     public void print(JsonNode result) {
+      printed = true;
       text.lines(result).forEach(output::line);
     }
 
     @Override
     public void finish() {
-      if (first.results().isEmpty() && first.evidence() != null) {
+      if (!printed && first.evidence() != null) {
         output.line("No records.");
       }
       ReadingText.lines(first).forEach(output::line);

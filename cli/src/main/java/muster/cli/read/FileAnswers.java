@@ -70,6 +70,7 @@ final class FileAnswers {
       case Query.History history -> describe(history.keys()) + " --history";
       case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
+      case Query.Contested contested -> describe(contested.keys()) + " --contested";
       case Query.Unit unit -> "--unit " + names.unit(unit.unit()) + " --from " + unit.from();
     };
   }

@@ -57,4 +57,8 @@ final class FormatOptions {
               "There is no format " + chosen + ".", "Choose text, json, csv or geojson.");
     };
   }
+
+  boolean isSet() {
+    return format != null;
+  }
 }

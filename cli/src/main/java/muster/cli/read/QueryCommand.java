@@ -11,14 +11,16 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.decision.Decision;
+import muster.client.read.ChangeFilter;
 import muster.client.read.Evidence;
+import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
 import muster.proof.codec.MalformedException;
-import muster.proof.log.RecordId;
+import muster.proof.crypto.Hash;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,29 +39,7 @@ public final class QueryCommand implements Callable<Integer> {
   @Parameters(paramLabel = "HUB", description = Hubs.DESCRIPTION)
   private Path hub;
 
-  @Option(names = "--kind", paramLabel = "K", description = "The kind of record.")
-  private @Nullable String kind;
-
-  @Option(names = "--key", paramLabel = "KEY", description = "Only this key.")
-  private @Nullable String key;
-
-  @Option(names = "--prefix", paramLabel = "P", description = "Only keys that start with P.")
-  private @Nullable String prefix;
-
-  @Option(names = "--history", description = "List the records behind the values.")
-  private boolean history;
-
-  @Option(
-      names = "--candidate",
-      paramLabel = "ID",
-      description = "With --key: only this candidate of a set value.")
-  private @Nullable String candidate;
-
-  @Option(names = "--unit", paramLabel = "NAME", description = "List one unit's records in order.")
-  private @Nullable String unit;
-
-  @Option(names = "--from", paramLabel = "SEQ", description = "With --unit: the first position.")
-  private @Nullable Long from;
+  @Mixin private SubjectOptions subject;
 
   @Option(names = "--blobs", description = "Include each blob, and not only its hash.")
   private boolean blobs;
@@ -71,6 +51,7 @@ public final class QueryCommand implements Callable<Integer> {
   private @Nullable Path file;
 
   @Mixin private CurrencyOptions currency;
+  @Mixin private FollowOptions following;
   @Mixin private FormatOptions format;
   @Mixin private Output output;
 
@@ -79,29 +60,81 @@ public final class QueryCommand implements Callable<Integer> {
   private boolean fileIsProvisional;
 
   @Override
-  public Integer call() throws IOException {
-    // A decision's own proof is its blob, and an auditor's file must carry it.
-    boolean withBlobs = blobs || (file != null && Decision.KIND.equals(kind));
-    Question question = new Question(subject(), Page.MAX_LIMIT, withBlobs, true, null);
+  public Integer call() throws IOException, InterruptedException {
+    if (!following.wanted() && !subject.contestedOfEveryKind()) {
+      subject.subject(file != null);
+    }
     ReadOptions options = currency.toReadOptions();
     FormatOptions.Start printing = format.printer(output);
     try {
-      return Hubs.use(
-          hub,
-          client -> read(client, question, file == null ? options : options.withProof(), printing));
+      return following.wanted()
+          ? follow(options, printing)
+          : Hubs.use(
+              hub,
+              client ->
+                  exitCode(read(client, file == null ? options : options.withProof(), printing)));
     } catch (MalformedException e) {
       throw CommandFailure.failed(
           "The hub's answer is wrong: " + e.getMessage() + ".", "Ask another hub.");
     }
   }
 
-  private int read(
-      HubClient client, Question question, ReadOptions options, FormatOptions.Start printing)
+  /** With no place to go on from, it prints the answer, and goes on from that answer's frontier. */
+  private int follow(ReadOptions options, FormatOptions.Start printing)
+      throws IOException, InterruptedException {
+    if (file != null || options.at() != null || format.isSet()) {
+      throw CommandFailure.badInput(
+          "Changes cannot be combined with -o, --at or --format.",
+          "Leave that out; --json prints each page as a line.");
+    }
+    ChangeFilter filter = subject.filter(blobs);
+    FeedCursor start = following.start();
+    if (start == null && !subject.isEmpty()) {
+      Evidence signed =
+          Hubs.use(hub, client -> read(client, options.withProof(), printing)).evidence();
+      if (signed == null) {
+        return Exit.NOT_YET;
+      }
+      start = FollowOptions.cursorAt(Evidence.toFile(List.of(signed)));
+    }
+    return new ChangeFollower(hub, filter, following, output).run(start, options);
+  }
+
+  /** Prints the whole answer, and returns the page whose label it has. */
+  private Reading read(HubClient client, ReadOptions options, FormatOptions.Start printing)
       throws IOException {
-    Reading first = client.query(question, options);
-    UnitListing listing =
-        unit == null || first.evidence() == null ? null : new UnitListing(first.evidence());
+    if (!subject.contestedOfEveryKind()) {
+      Question question = question(subject.subject(file != null));
+      Reading first = client.query(question, options);
+      AnswerPrinter printer = printing.with(first);
+      print(client, question, first, printer);
+      printer.finish();
+      return first;
+    }
+    Reading first = client.prove(currency.toReadOptions());
     AnswerPrinter printer = printing.with(first);
+    if (first.evidence() != null) {
+      keepEvidence(first, first);
+      ReadOptions same = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
+      for (String kind : KindsCommand.all(client, client.kinds(null, same))) {
+        Question question = question(new Question.ContestedKeys(kind, ""));
+        print(client, question, client.query(question, same), printer);
+      }
+    }
+    printer.finish();
+    return first;
+  }
+
+  private Question question(Question.Subject about) {
+    // A decision's own proof is its blob, and an auditor's file must carry it.
+    boolean withBlobs = blobs || (file != null && Decision.KIND.equals(subject.kind()));
+    return new Question(about, Page.MAX_LIMIT, withBlobs, true, null);
+  }
+
+  private void print(HubClient client, Question question, Reading first, AnswerPrinter printer)
+      throws IOException {
+    UnitListing listing =
+        !subject.listsUnit() || first.evidence() == null ? null : new UnitListing(first.evidence());
     for (Reading page = first; ; ) {
       keepEvidence(first, page);
       if (listing != null) {
@@ -119,7 +152,10 @@ public final class QueryCommand implements Callable<Integer> {
     if (listing != null) {
       listing.requireWhole();
     }
-    printer.finish();
+  }
+
+  /** Writes the proof file first, if one is wanted. */
+  private int exitCode(Reading first) throws IOException {
     if (file != null) {
       ProofFiles.writeIfAny(file, evidence, output);
     }
@@ -153,36 +189,5 @@ public final class QueryCommand implements Callable<Integer> {
             "Narrow it with --key, --prefix or --from, or leave out -o.");
       }
     }
-  }
-
-  private Question.Subject subject() {
-    if (candidate != null) {
-      if (kind == null
-          || key == null
-          || prefix != null
-          || history
-          || unit != null
-          || from != null
-          || file != null) {
-        throw CommandFailure.badInput(
-            "--candidate goes with --kind and --key alone.",
-            "For a proof of the record, use --history.");
-      }
-      try {
-        return new Question.OneCandidate(kind, key, RecordId.parse(candidate));
-      } catch (MalformedException e) {
-        throw CommandFailure.badInput("Bad --candidate: " + e.getMessage() + ".", "");
-      }
-    }
-    if (kind != null && unit == null && from == null && (key == null || prefix == null)) {
-      String text = key != null ? key : Objects.requireNonNullElse(prefix, "");
-      return new Question.Keyed(kind, text, key != null, history);
-    }
-    if (unit != null && kind == null && key == null && prefix == null && !history) {
-      return new Question.UnitFrom(unit, Objects.requireNonNullElse(from, 0L));
-    }
-    throw CommandFailure.badInput(
-        "These options do not make one query.",
-        "Use --kind K [--key KEY | --prefix P] [--history], or --unit NAME [--from SEQ].");
   }
 }

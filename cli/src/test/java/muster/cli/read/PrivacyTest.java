@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiJson;
 import muster.proof.codec.Encoder;
@@ -124,6 +126,10 @@ class PrivacyTest {
         .contains(
             "GET /v1/query",
             "POST /v1/query",
+            "GET /v1/changes",
+            "POST /v1/changes",
+            "GET /v1/changes/stream",
+            "POST /v1/changes/stream",
             "GET /v1/export",
             "GET /v1/audit/records",
             "GET /v1/audit/sample");
@@ -222,7 +228,8 @@ class PrivacyTest {
             entry + "&from=0&to=6",
             entry + "&size=1");
     Set<String> taken = new HashSet<>(Set.of(""));
-    List<String> options = new ArrayList<>(List.of("", "format=file", "format=split"));
+    List<String> options =
+        new ArrayList<>(List.of("", "format=file", "format=split", "since=start"));
     for (JsonNode listed : operation.path("parameters")) {
       JsonNode parameter =
           listed.has("$ref") ? spec.at(listed.get("$ref").asText().substring(1)) : listed;
@@ -268,7 +275,7 @@ class PrivacyTest {
   private static String send(Path as, String method, String target) throws Exception {
     ApiAccess access = ApiAccess.read(as);
     Encoder body = new Encoder();
-    if (method.equals("POST")) {
+    if (method.equals("POST") && !target.startsWith("/v1/changes")) {
       frontier.write(body);
     }
     HttpRequest request =
@@ -276,6 +283,11 @@ class PrivacyTest {
             .header("Authorization", "Bearer " + access.token())
             .method(method, HttpRequest.BodyPublishers.ofByteArray(body.toByteArray()))
             .build();
+    if (target.startsWith("/v1/changes/stream")) {
+      try (Stream<String> lines = HTTP.send(request, HttpResponse.BodyHandlers.ofLines()).body()) {
+        return lines.takeWhile(line -> !line.isEmpty()).collect(Collectors.joining("\n"));
+      }
+    }
     return HTTP.send(request, HttpResponse.BodyHandlers.ofString(ISO_8859_1)).body();
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -26,11 +27,15 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
+import muster.hub.api.ApiListener;
 import muster.hub.read.Reads;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
 public final class RunningCluster implements AutoCloseable {
   public static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  /** The one origin whose pages the hubs let in. */
+  public static final String ORIGIN = "https://desk.example.org";
 
   public record Ran(int exitCode, String out, String err) {
     public JsonNode json() {
@@ -83,7 +88,11 @@ public final class RunningCluster implements AutoCloseable {
 
   public void start(int index, UnaryOperator<Reads> wrap) throws IOException {
     HubFolder hub = HubFolder.open(folder.hub(index));
-    hubs[index] = Hub.start(hub, HubOptions.DEFAULT, HubParts.real(hub).withReads(wrap));
+    hubs[index] =
+        Hub.start(
+            hub,
+            new HubOptions(false, null, ApiListener.loopback(0).withOrigins(List.of(ORIGIN))),
+            HubParts.real(hub).withReads(wrap));
   }
 
   public Hub hub(int index) {

@@ -1,5 +1,7 @@
 package muster.client.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import muster.client.transfer.SignedRoster;
 import muster.client.transfer.TransferReader;
 import muster.proof.codec.Encoder;
@@ -51,6 +54,54 @@ public final class HubClient {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
     return read("/v1/query", parameters, options);
+  }
+
+  /**
+   * One page of the records since a cursor. Of the options, only the age and the wait may be set.
+   *
+   * @param since null to start now
+   */
+  public Changes changes(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+      throws IOException {
+    return json(openChanges("/v1/changes", filter, since, options), Changes.class);
+  }
+
+  /** The same pages, as they come. */
+  public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+      throws IOException {
+    return new ChangeStream(openChanges("/v1/changes/stream", filter, since, options));
+  }
+
+  /**
+   * One page of the kinds that the token may read, each as a result with the field {@code kind}.
+   */
+  public Reading kinds(@Nullable String cursor, ReadOptions options) throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    parameters.put("cursor", cursor);
+    return json(openCurrent("/v1/kinds", parameters, null, options), Reading.class);
+  }
+
+  private InputStream openChanges(
+      String path, ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+      throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    filter.addTo(parameters);
+    return openCurrent(
+        path, parameters, since == null ? null : since.text().getBytes(UTF_8), options);
+  }
+
+  private InputStream openCurrent(
+      String path,
+      Map<String, @Nullable Object> parameters,
+      byte @Nullable [] body,
+      ReadOptions options)
+      throws IOException {
+    if (options.at() != null) {
+      throw new IllegalArgumentException(path + " reads only at the hub's current frontier");
+    }
+    options.addTo(parameters);
+    return connection.open(
+        path, parameters, body, Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
   }
 
   /** An answer with no results, whose evidence includes the proof. */

@@ -31,6 +31,11 @@ public record Question(
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
 
+  /**
+   * The contested keys of a kind that start with the prefix. A page may be empty, and not the last.
+   */
+  public record ContestedKeys(String kind, String prefix) implements Subject {}
+
   /** A unit's records from a position on. */
   public record UnitFrom(String unit, long from) implements Subject {}
 
@@ -102,6 +107,11 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("candidate", id.text());
+      }
+      case ContestedKeys(String kind, String prefix) -> {
+        parameters.put("kind", kind);
+        parameters.put("prefix", prefix);
+        parameters.put("contested", "true");
       }
       case UnitFrom(String unit, long from) -> {
         parameters.put("unit", unit);

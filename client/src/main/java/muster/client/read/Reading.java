@@ -59,6 +59,11 @@ public record Reading(
     return with(reasons, List.of(), null, null);
   }
 
+  /** The same label over other results. */
+  public Reading withPage(List<JsonNode> others, @Nullable String next) {
+    return with(reasons, others, next, evidence);
+  }
+
   public Reading withReasons(List<String> others) {
     return with(others, results, cursor, evidence);
   }

@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundInvoker;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -23,6 +24,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       String method,
       String uri,
       @Nullable String authorization,
+      @Nullable String lastEventId,
       byte[] body,
       ApiMemory.Lease bodyLease,
       boolean keepAlive) {}
@@ -54,6 +56,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
             request.method().name(),
             request.uri(),
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
+            request.headers().get("last-event-id"),
             ByteBufUtil.getBytes(request.content()),
             bodies.take(),
             HttpUtil.isKeepAlive(request)));
@@ -68,13 +71,14 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void answer(ChannelHandlerContext context, Call call) {
-    Reply reply = router.answer(call.method, call.uri, call.authorization, call.body);
+    Reply reply =
+        router.answer(call.method, call.uri, call.authorization, call.lastEventId, call.body);
     ApiMemory.Lease lease = memory.lease(call.authorization, reply.heldBytes());
     if (lease == null) {
       reply.discard();
       reply = ApiMemory.refusal();
     }
-    Responses.send(context, reply, call.keepAlive)
+    send(context, call, reply)
         .addListener(done -> {
           call.bodyLease.close();
           if (lease != null) {
@@ -82,6 +86,16 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
           }
           finish(context, done.isSuccess() && call.keepAlive);
         });
+  }
+
+  private ChannelFuture send(ChannelHandlerContext context, Call call, Reply reply) {
+    return switch (reply) {
+      case Reply.Whole whole -> Responses.send(context, whole, call.keepAlive);
+      case Reply.Streamed(Reply.Writer writer) -> Responses.stream(context, writer, call.keepAlive);
+      case Reply.Events(Reply.EventSource source) ->
+          Responses.events(
+              context, source, bytes -> memory.lease(call.authorization, bytes), call.keepAlive);
+    };
   }
 
   private void finish(ChannelHandlerContext context, boolean goOn) {

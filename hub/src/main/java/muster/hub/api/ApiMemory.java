@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class ApiMemory {
   static final long DEFAULT_BYTES = 128 << 20;
 
+  static final String FULL =
+      "This hub is sending or taking as much as it has memory for. Try again, ask for a smaller"
+          + " page, or ask another hub.";
+
   /** A lease needs this many times its own size free, or else half of the whole. */
   private static final int HEADROOM = 16;
 
@@ -64,9 +68,7 @@ final class ApiMemory {
   }
 
   static Reply.Whole refusal() {
-    return Reply.error(
-        503,
-        "This hub is sending or taking as much as it has memory for. Try again, ask for a smaller page, or ask another hub.");
+    return Reply.error(503, FULL);
   }
 
   private void add(String token, long bytes) {

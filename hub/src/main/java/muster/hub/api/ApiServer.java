@@ -36,7 +36,7 @@ public final class ApiServer implements AutoCloseable {
   static final int MAX_BODY_BYTES = 50 * Frontier.MAX_ENTRIES;
 
   /** Each has at most one request in progress, so this bounds waiting readers too. */
-  private static final int MAX_CONNECTIONS = 4096;
+  static final int MAX_CONNECTIONS = 4096;
 
   private static final int MAX_HEAD_BYTES = 16 << 10;
 
@@ -49,11 +49,13 @@ public final class ApiServer implements AutoCloseable {
   private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
   private final ChannelGroup connections = new DefaultChannelGroup(loop.next(), true);
   private final ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
+  private final List<String> origins;
   private final Router router;
   private final @Nullable ApiCertificate certificate;
   private final ApiAccess access;
 
   private ApiServer(Path hubFolder, ApiListener listener, List<Route> routes) throws IOException {
+    origins = listener.origins();
     try {
       Tokens tokens = new Tokens(hubFolder);
       ApiAccess last = lastAccess(hubFolder);
@@ -159,7 +161,13 @@ public final class ApiServer implements AutoCloseable {
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                    .setMaxHeaderSize(MAX_HEAD_BYTES)),
+                    .setMaxHeaderSize(MAX_HEAD_BYTES)));
+    if (!origins.isEmpty()) {
+      channel.pipeline().addLast(new CrossOrigin(origins));
+    }
+    channel
+        .pipeline()
+        .addLast(
             new Doorkeeper(router, open > MAX_CONNECTIONS),
             bodies,
             new HttpObjectAggregator(MAX_BODY_BYTES),

@@ -9,7 +9,9 @@ public enum Disclosure {
   NO_RECORDS,
   /** Records of the kind in the parameter {@code kind}, and of any kind if that is absent. */
   NAMED_KIND,
-  /** What the handler finds among {@link Request#kinds()}. It must leave out the rest itself. */
+  /**
+   * As {@link #NAMED_KIND}, but with no kind named the handler keeps to {@link Request#kinds()}.
+   */
   GRANTED_KINDS,
   /** Records of any kind. This is what a route has until it says otherwise. */
   EVERY_KIND

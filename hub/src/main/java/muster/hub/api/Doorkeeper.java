@@ -24,7 +24,7 @@ final class Doorkeeper extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!refused && message instanceof HttpRequest request) {
-      Reply refusal = refusal(request);
+      Reply.Whole refusal = refusal(request);
       if (refusal != null) {
         refused = true;
         Responses.send(context, refusal, false).addListener(ChannelFutureListener.CLOSE);
@@ -37,7 +37,7 @@ final class Doorkeeper extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private @Nullable Reply refusal(HttpRequest request) {
+  private Reply.@Nullable Whole refusal(HttpRequest request) {
     if (crowded) {
       return Reply.error(503, "The hub has too many readers. Try again, or ask another hub.");
     }

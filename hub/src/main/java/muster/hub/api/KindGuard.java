@@ -15,17 +15,27 @@ final class KindGuard {
   void admit(Grant grant, Disclosure disclosure, Request request) throws ApiException {
     switch (disclosure) {
       case NO_RECORDS -> {}
-      case GRANTED_KINDS -> log.read(grant.name(), grant.kinds().text());
+      case GRANTED_KINDS -> {
+        if (!admitsNamedKind(grant, request)) {
+          log.read(grant.name(), grant.kinds().text());
+        }
+      }
       case EVERY_KIND -> admitToEveryKind(grant);
       case NAMED_KIND -> {
-        String kind = request.text("kind");
-        if (kind == null) {
+        if (!admitsNamedKind(grant, request)) {
           admitToEveryKind(grant);
-        } else {
-          require(grant, grant.kinds().includes(kind), ReadLog.kind(kind));
         }
       }
     }
+  }
+
+  /** False if the request names no kind. */
+  private boolean admitsNamedKind(Grant grant, Request request) throws ApiException {
+    String kind = request.text("kind");
+    if (kind != null) {
+      require(grant, grant.kinds().includes(kind), ReadLog.kind(kind));
+    }
+    return kind != null;
   }
 
   private void admitToEveryKind(Grant grant) throws ApiException {

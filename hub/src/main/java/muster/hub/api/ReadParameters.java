@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts candidate unit from last limit blobs"
-          + " canonical_only cursor include_proof";
+          + " contested canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -30,16 +30,21 @@ final class ReadParameters {
   private ReadParameters() {}
 
   static Question question(Request request) throws ApiException {
+    return new Question(
+        subject(request),
+        limit(request),
+        request.flag("blobs"),
+        !request.flag("canonical_only"),
+        request.text("cursor"));
+  }
+
+  /** 0 if the request leaves it to the hub. */
+  static int limit(Request request) throws ApiException {
     Long limit = request.number("limit", Page.MAX_LIMIT);
     if (limit != null && limit == 0) {
       throw ApiException.badRequest("limit must be at least 1.");
     }
-    return new Question(
-        subject(request),
-        limit == null ? 0 : limit.intValue(),
-        request.flag("blobs"),
-        !request.flag("canonical_only"),
-        request.text("cursor"));
+    return limit == null ? 0 : limit.intValue();
   }
 
   static ReadOptions options(Request request, @Nullable Frontier at) throws ApiException {
@@ -69,6 +74,12 @@ final class ReadParameters {
     String candidate = request.text("candidate");
     boolean doubts = request.flag("doubts");
     long aspects = Stream.of(overruled, doubts, candidate != null).filter(asked -> asked).count();
+    if (request.flag("contested")) {
+      if (kind == null || key != null || history || aboutUnit || aspects > 0) {
+        throw ApiException.badRequest("contested goes with kind, and perhaps prefix.");
+      }
+      return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
+    }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(

@@ -46,6 +46,23 @@ public sealed interface Reply {
   /** Frees a reply that will not be sent. */
   default void discard() {}
 
+  /**
+   * Server-sent events, until the reader goes or is refused. Each holds memory only while it is
+   * sent.
+   */
+  record Events(EventSource source) implements Reply {
+    @Override
+    public long heldBytes() {
+      return 0;
+    }
+  }
+
+  /** Makes the events of one reply. */
+  interface EventSource {
+    /** Waits for the next, which the caller must release. Refuses with an {@code ApiException}. */
+    ByteBuf next() throws IOException, InterruptedException;
+  }
+
   /** Writes a streamed reply. The stream blocks while the reader is slow. */
   interface Writer {
     void writeTo(OutputStream out) throws IOException;

@@ -1,5 +1,7 @@
 package muster.hub.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -18,6 +20,7 @@ public final class Request {
 
   private final String path;
   private final Map<String, List<String>> parameters;
+  private final @Nullable String lastEventId;
   private final byte[] body;
   private final Kinds kinds;
   private final TokenCheck check;
@@ -25,11 +28,13 @@ public final class Request {
   Request(
       String path,
       Map<String, List<String>> parameters,
+      @Nullable String lastEventId,
       byte[] body,
       Kinds kinds,
       TokenCheck check) {
     this.path = path;
     this.parameters = parameters;
+    this.lastEventId = lastEventId;
     this.body = body;
     this.kinds = kinds;
     this.check = check;
@@ -105,6 +110,15 @@ public final class Request {
       throw ApiException.badRequest(name + " must be 64 lower-case hex digits.");
     }
     return Hash.fromHex(text);
+  }
+
+  /** The header with which a client of server-sent events goes on. */
+  @Nullable String lastEventId() {
+    return lastEventId == null || lastEventId.isEmpty() ? null : lastEventId;
+  }
+
+  String bodyText() {
+    return new String(body, UTF_8);
   }
 
   /** Decodes the whole body, which {@code what} describes for the error. */

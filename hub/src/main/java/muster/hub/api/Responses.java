@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +19,10 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.System.Logger.Level;
+import java.util.Map;
+import java.util.function.LongFunction;
+import muster.client.read.ApiException;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Reply} to a connection as HTTP. */
 final class Responses {
@@ -30,30 +35,83 @@ final class Responses {
 
   private Responses() {}
 
-  /** Blocks while a streamed reply is written; a whole one is only queued. */
-  static ChannelFuture send(ChannelHandlerContext context, Reply reply, boolean keepAlive) {
-    return switch (reply) {
-      case Reply.Whole(int status, String type, ByteBuf body) -> {
-        var response =
-            new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status), body);
-        HttpUtil.setContentLength(response, body.readableBytes());
-        yield context.writeAndFlush(withHeaders(response, type, keepAlive));
-      }
-      case Reply.Streamed(Reply.Writer writer) -> stream(context, writer, keepAlive);
-    };
+  /** Only queues the reply. */
+  static ChannelFuture send(ChannelHandlerContext context, Reply.Whole reply, boolean keepAlive) {
+    var response =
+        new DefaultFullHttpResponse(
+            HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), reply.body());
+    HttpUtil.setContentLength(response, reply.body().readableBytes());
+    return context.writeAndFlush(withHeaders(response, reply.type(), keepAlive));
   }
 
-  private static ChannelFuture stream(
+  /** Blocks until the events end. {@code leases} gives the memory for so many bytes, or null. */
+  static ChannelFuture events(
+      ChannelHandlerContext context,
+      Reply.EventSource source,
+      LongFunction<ApiMemory.@Nullable Lease> leases,
+      boolean keepAlive) {
+    return chunked(
+        context,
+        "text/event-stream",
+        keepAlive,
+        head -> {
+          try {
+            for (ChannelFuture sent = head; sent.await().isSuccess(); ) {
+              sent = sendEvent(context, source.next(), leases);
+            }
+          } catch (ApiException e) {
+            var refusal = Map.of("code", e.httpStatus(), "error", String.valueOf(e.getMessage()));
+            var _ = context.write(new DefaultHttpContent(event("event: refused", refusal)));
+          }
+        });
+  }
+
+  /** One server-sent event: a line such as its id, and then its data as JSON. */
+  static ByteBuf event(String line, Object data) {
+    return Unpooled.wrappedBuffer(
+        Unpooled.wrappedBuffer((line + "\ndata: ").getBytes(UTF_8)),
+        ReplyJson.of(data),
+        Unpooled.wrappedBuffer(new byte[] {'\n', '\n'}));
+  }
+
+  private static ChannelFuture sendEvent(
+      ChannelHandlerContext context, ByteBuf event, LongFunction<ApiMemory.@Nullable Lease> leases)
+      throws ApiException {
+    ApiMemory.Lease lease = leases.apply(event.readableBytes());
+    if (lease == null) {
+      event.release();
+      throw new ApiException(503, ApiMemory.FULL);
+    }
+    return context.writeAndFlush(new DefaultHttpContent(event)).addListener(_ -> lease.close());
+  }
+
+  /** Blocks while the reply is written. */
+  static ChannelFuture stream(
       ChannelHandlerContext context, Reply.Writer writer, boolean keepAlive) {
+    return chunked(
+        context,
+        Reply.BINARY,
+        keepAlive,
+        head -> {
+          var out = new BufferedOutputStream(new Chunks(context, head), CHUNK_BYTES);
+          writer.writeTo(out);
+          out.flush();
+        });
+  }
+
+  private interface Body {
+    void sendAfter(ChannelFuture head) throws IOException, InterruptedException;
+  }
+
+  private static ChannelFuture chunked(
+      ChannelHandlerContext context, String type, boolean keepAlive, Body body) {
     var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
     HttpUtil.setTransferEncodingChunked(response, true);
-    ChannelFuture head = context.writeAndFlush(withHeaders(response, Reply.BINARY, keepAlive));
+    ChannelFuture head = context.writeAndFlush(withHeaders(response, type, keepAlive));
     try {
-      var out = new BufferedOutputStream(new Chunks(context, head), CHUNK_BYTES);
-      writer.writeTo(out);
-      out.flush();
+      body.sendAfter(head);
       return context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       if (context.channel().isActive()) {
         LOG.log(Level.WARNING, "A streamed reply failed part-way", e);
       }

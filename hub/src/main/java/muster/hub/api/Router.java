@@ -40,7 +40,12 @@ final class Router {
             + " in the hub's api.json or one from `muster token add`.");
   }
 
-  Reply answer(String method, String uri, @Nullable String authorization, byte[] body) {
+  Reply answer(
+      String method,
+      String uri,
+      @Nullable String authorization,
+      @Nullable String lastEventId,
+      byte[] body) {
     try {
       QueryStringDecoder target = decode(uri);
       Grant grant = grantOf(authorization);
@@ -56,6 +61,7 @@ final class Router {
           new Request(
               target.path(),
               target.parameters(),
+              lastEventId,
               body,
               grant.kinds(),
               again -> admit(grantOf(authorization), route, again));

@@ -122,6 +122,9 @@ final class Epoch {
             && list(series, reader, tuning.postingsPerListing() / 4, out);
     boolean folded = Layout.opOf(series) != Op.LOG && dice.nextInt(tuning.postingsPerFold()) < work;
     out.accept(new Pair(Layout.epoch(series, number), Chunk.of(folded, listed, added)));
+    if (Layout.opOf(series) == Op.SET) {
+      out.accept(new Pair(Layout.setMark(series), new byte[0]));
+    }
     if (folded) {
       byte[] fold = reader.fold(_ -> Long.MAX_VALUE).encode();
       out.accept(new Pair(Layout.epoch(Layout.folds(series), number), fold));

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.log.Frontier;
@@ -83,10 +84,14 @@ public final class Index implements AutoCloseable {
    * @throws StoreException if the store cannot be read just now
    */
   public @Nullable Answer answer(Query query, Frontier frontier, Roster roster) {
+    return read(frontier, roster, source -> new Lookup(query, source).answer());
+  }
+
+  <T> @Nullable T read(Frontier frontier, Roster roster, Function<Source, T> reader) {
     inUse.readLock().lock();
     try {
       OpenIndex index = open;
-      return index == null ? null : index.answer(query, frontier, roster);
+      return index == null ? null : index.read(frontier, roster, reader);
     } finally {
       inUse.readLock().unlock();
     }

@@ -116,7 +116,7 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
     int parent = Strand.NONE;
     long start = 0;
     for (Strand strand : strands) {
-      long shared = sharedSize(branch, carrier(strand.id()), strand.end());
+      long shared = branch.sharedSize(carrier(strand.id()), strand.end());
       if (shared == strand.end()) {
         return strand;
       }
@@ -126,23 +126,6 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
       }
     }
     return new Strand(unit, unusedId, parent, start, start, branch.rootAt(start));
-  }
-
-  private static long sharedSize(Branch one, Branch other, long atMost) {
-    long low = 0;
-    long high = Math.min(one.size(), atMost);
-    if (one.rootAt(high).equals(other.rootAt(high))) {
-      return high;
-    }
-    while (low < high) {
-      long middle = (low + high + 1) >>> 1;
-      if (one.rootAt(middle).equals(other.rootAt(middle))) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
   }
 
   private static <T> List<T> replaced(List<T> items, int index, T item) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * r unit request-id     the spot and digest of its first use on each branch
  * r roster batch series the spot of the first record of a shared batch, on each strand
  * s record-id spot      the record at the spot supersedes that id; holds its series
+ * t series              the series is a {@code set}; with these, a scan passes over all others
  * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
  * </pre>
  */
@@ -39,6 +40,7 @@ final class Layout {
   private static final byte PROGRESS = 'p';
   private static final byte REQUEST = 'r';
   private static final byte SUPERSEDED = 's';
+  private static final byte SET = 't';
   private static final byte RIVAL = 'x';
 
   private Layout() {}
@@ -55,15 +57,36 @@ final class Layout {
     return text(text(new Encoder().u8(CHUNK), keys.kind()).u8(0), keys.text()).toByteArray();
   }
 
+  /** What every chunk key starts with. */
+  static byte[] allSeries() {
+    return new byte[] {CHUNK};
+  }
+
+  /** Sorts after the chunks of the kind that this key starts with, and before any of the next. */
+  static byte[] pastKind(byte[] key) {
+    return pastSeries(Arrays.copyOf(key, kindEnd(key) + 1));
+  }
+
+  static String kindBefore(byte[] pastKind) {
+    return text(pastKind, 1, pastKind.length - 1);
+  }
+
+  /** The key that marks a series as a {@code set}. These sort as the series do. */
+  static byte[] setMark(byte[] series) {
+    return retagged(series, SET);
+  }
+
+  /** Null if the key is no mark. */
+  static byte @Nullable [] seriesOfSetMark(byte @Nullable [] key) {
+    return key != null && key[0] == SET ? retagged(key, CHUNK) : null;
+  }
+
   static byte[] seriesOfChunk(byte[] chunkKey) {
     return Arrays.copyOf(chunkKey, chunkKey.length - Long.BYTES);
   }
 
   static Series parse(byte[] series) {
-    int kindEnd = 1;
-    while (series[kindEnd] != 0) {
-      kindEnd++;
-    }
+    int kindEnd = kindEnd(series);
     return new Series(
         text(series, 1, kindEnd), text(series, kindEnd + 1, series.length - 2), opOf(series));
   }
@@ -184,6 +207,14 @@ final class Layout {
 
   static int winnerStrandOf(byte[] rivalKey) {
     return ByteBuffer.wrap(rivalKey).getInt(rivalKey.length - Integer.BYTES);
+  }
+
+  private static int kindEnd(byte[] series) {
+    int end = 1;
+    while (series[end] != 0) {
+      end++;
+    }
+    return end;
   }
 
   private static byte[] retagged(byte[] series, byte tag) {

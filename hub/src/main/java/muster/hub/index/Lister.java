@@ -12,8 +12,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Report;
-import muster.proof.merge.Report.Status;
-import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,20 +82,6 @@ final class Lister {
 
   Report report(Slot slot, int strand, FieldRecord record) {
     RecordId id = source.idAt(strand, slot.position());
-    return Report.of(
-        id, record, blobs, status(slot, strand, record), source.marks().superseded(id));
-  }
-
-  private Status status(Slot slot, int strand, FieldRecord record) {
-    long position = slot.position();
-    if (position >= source.scope().standingEnd(strand)) {
-      return Status.EXCLUDED;
-    }
-    boolean counts =
-        record.requestId().isEmpty()
-            || (RequestIds.isFirst(
-                    source.store(), slot.unit(), record.requestId(), strand, position)
-                && !source.marks().outranked(Layout.series(Series.of(record)), strand, position));
-    return counts ? Status.COUNTED : Status.REPEAT;
+    return source.report(id, strand, record, blobs);
   }
 }

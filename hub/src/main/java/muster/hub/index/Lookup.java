@@ -35,6 +35,7 @@ final class Lookup {
       case Query.History history -> visit(history.keys());
       case Query.Overruled overruled -> visit(overruled.keys());
       case Query.Doubts doubts -> visitDoubts(doubts.keys());
+      case Query.Contested contested -> visit(contested.keys());
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
         if (unit != null && after.series() == null) {
@@ -75,7 +76,7 @@ final class Lookup {
     byte[] range = Layout.prefix(keys);
     byte[] resume = after.series() == null ? range : Layout.series(after.series());
     byte[] first = Arrays.compareUnsigned(resume, range) > 0 ? resume : range;
-    try (SeriesScan scan = new SeriesScan(source, range, first)) {
+    try (SeriesScan scan = new SeriesScan(source, range, first, setsOnly())) {
       for (byte[] series; !page.closed() && (series = scan.next()) != null; ) {
         visit(scan.view(), Layout.parse(series));
       }
@@ -83,7 +84,7 @@ final class Lookup {
   }
 
   private void visit(StoreView view, Series series) {
-    if (query instanceof Query.Overruled && series.op() != Op.SET) {
+    if (setsOnly() && series.op() != Op.SET) {
       return;
     }
     boolean merging = !(query instanceof Query.History);
@@ -99,6 +100,10 @@ final class Lookup {
     } else {
       merge(series, new ValueReader(source, key, reader));
     }
+  }
+
+  private boolean setsOnly() {
+    return query instanceof Query.Overruled || query instanceof Query.Contested;
   }
 
   private void merge(Series series, ValueReader value) {

@@ -2,14 +2,13 @@ package muster.hub.index;
 
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.StoreException;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -57,13 +56,13 @@ final class OpenIndex implements AutoCloseable {
   /**
    * Returns null if the frontier is not reflected. Corruption is left for the next step to mend.
    */
-  @Nullable Answer answer(Query query, Frontier frontier, Roster roster) {
+  <T> @Nullable T read(Frontier frontier, Roster roster, Function<Source, T> reader) {
     Scope scope = corruption == null ? scopeOf(frontier, roster) : null;
     if (scope == null) {
       return null;
     }
     try (Marks marks = new Marks(store, scope)) {
-      return new Lookup(query, new Source(store, scope, marks, follower.logs())).answer();
+      return reader.apply(new Source(store, scope, marks, follower.logs()));
     } catch (StoreException e) {
       if (!e.corrupt()) {
         throw e;

@@ -3,18 +3,22 @@ package muster.hub.index;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -86,11 +90,42 @@ public final class QueryIndex implements AutoCloseable {
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
+    return read(frontier, roster, wait, source -> new Lookup(query, source).answer());
+  }
+
+  /**
+   * Those records of a frontier as an answer lists them. It throws as {@link #answer} does, at
+   * once.
+   */
+  public List<Report> reports(
+      List<HeldRecord> records, boolean blobs, Frontier frontier, Roster roster) {
+    return read(
+        frontier,
+        roster,
+        Duration.ZERO,
+        source -> records.stream().map(held -> source.report(held, blobs)).toList());
+  }
+
+  /** The first wanted kinds after that one, if any. They include all those of the frontier. */
+  public List<String> kinds(
+      @Nullable String after,
+      Predicate<String> wanted,
+      int limit,
+      Frontier frontier,
+      Roster roster) {
+    return read(
+        frontier,
+        roster,
+        Duration.ZERO,
+        source -> KindScan.first(source.store(), after, wanted, limit));
+  }
+
+  private <T> T read(Frontier frontier, Roster roster, Duration wait, Function<Source, T> reader) {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     try {
       while (true) {
         CountDownLatch step = nextStep;
-        Answer answer = index.answer(query, frontier, roster);
+        T answer = index.read(frontier, roster, reader);
         if (answer != null) {
           return answer;
         }

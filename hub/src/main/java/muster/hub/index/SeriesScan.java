@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +27,24 @@ final class SeriesScan implements AutoCloseable {
 
   private final Source source;
   private final byte[] prefix;
+  private final boolean setsOnly;
   private final StoreView view;
+  private final @Nullable Seeker setMarks;
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private byte[] from;
   private long leftFromIndex;
   private boolean recordsHaveMore = true;
 
-  SeriesScan(Source source, byte[] prefix, byte[] first) {
+  SeriesScan(Source source, byte[] prefix, byte[] first, boolean setsOnly) {
     this.source = source;
+    this.setsOnly = setsOnly;
     this.prefix = prefix;
     this.from = first;
     this.leftFromIndex = source.scope().records() / RECORDS_PER_SERIES;
     source.store().unstoredSeries(prefix).forEach(this::offer);
     // Only now, so that it has every series that memory no longer had.
     this.view = source.store().view();
+    this.setMarks = setsOnly ? new Seeker(source.store().cursor()) : null;
   }
 
   /** For reading the series, since its cursor is already there. */
@@ -49,9 +54,9 @@ final class SeriesScan implements AutoCloseable {
 
   byte @Nullable [] next() {
     if (leftFromIndex > 0) {
-      byte[] chunk = view.chunks().moveTo(from);
-      if (chunk != null && Layout.startsWith(chunk, prefix)) {
-        ahead.add(Layout.seriesOfChunk(chunk));
+      byte[] stored = nextStored();
+      if (stored != null && Layout.startsWith(stored, prefix)) {
+        ahead.add(stored);
       }
     } else if (leftFromIndex == 0 || (ahead.isEmpty() && recordsHaveMore)) {
       findInRecords();
@@ -67,6 +72,17 @@ final class SeriesScan implements AutoCloseable {
   @Override
   public void close() {
     view.close();
+    if (setMarks != null) {
+      setMarks.close();
+    }
+  }
+
+  private byte @Nullable [] nextStored() {
+    if (setMarks != null) {
+      return Layout.seriesOfSetMark(setMarks.moveTo(Layout.setMark(from)));
+    }
+    byte[] chunk = view.chunks().moveTo(from);
+    return chunk != null && Layout.startsWith(chunk, prefix) ? Layout.seriesOfChunk(chunk) : null;
   }
 
   private void findInRecords() {
@@ -89,7 +105,9 @@ final class SeriesScan implements AutoCloseable {
   }
 
   private void offer(byte[] series) {
-    if (Layout.startsWith(series, prefix) && Arrays.compareUnsigned(series, from) >= 0) {
+    if (Layout.startsWith(series, prefix)
+        && Arrays.compareUnsigned(series, from) >= 0
+        && (!setsOnly || Layout.opOf(series) == Op.SET)) {
       ahead.add(series);
     }
   }

@@ -66,9 +66,18 @@ final class Answerer {
       }
       return made;
     } catch (DamagedException e) {
-      throw new ApiException(
-          503, "This hub found damage on its disk, and is repairing it. Ask another hub.");
+      throw damaged();
     }
+  }
+
+  static ApiException damaged() {
+    return new ApiException(
+        503, "This hub found damage on its disk, and is repairing it. Ask another hub.");
+  }
+
+  /** Throws {@link IndexBehindException} if the index does not reach the frontier in time. */
+  void requireIndexed(SharedProof proof) {
+    ask(NOTHING, proof);
   }
 
   private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {

@@ -38,6 +38,8 @@ final class Queries {
                 Keys.one(kind, key),
                 new Page(
                     1, question.blobs(), new Place(new Series(kind, key, Op.SET), justBefore(id))));
+        case Question.ContestedKeys(String kind, String prefix) ->
+            new Query.Contested(Keys.prefix(kind, prefix), page);
         case Question.UnitFrom(String unit, long from) ->
             new Query.Unit(names.idOf(unit), from, page);
         case Question.UnitTail(String unit, long last) -> {

@@ -22,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers reads from the views that the hub publishes, and from its index. */
 public final class ReadService implements Reads, AutoCloseable {
+  /** Throws {@link IndexBehindException} if the index has not reached the basis. */
+  interface ReadAt<T> {
+    T at(Basis basis) throws ApiException;
+  }
+
   private final LongAdder reads = new LongAdder();
   private final Supplier<Moment> clock;
   private final Moment started;
@@ -56,6 +61,10 @@ public final class ReadService implements Reads, AutoCloseable {
     this.attester = new Attester(key);
   }
 
+  public Overview overview() {
+    return new Overview(this, picker, answerer, index);
+  }
+
   /** Takes each new view, from one thread. It never blocks. */
   public void publish(HubView view) {
     desk.publish(view);
@@ -71,16 +80,9 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException {
     Cursor cursor = question.cursor() == null ? null : Cursor.parse(question.cursor());
     try {
-      Basis basis = picker.pick(options, cursor, state());
-      boolean fixed = cursor != null || options.at() != null || options.proof() != null;
-      return fixed
-          ? answer(question, cursor, basis, options)
-          : answerAsFarAsIndexed(question, basis, options);
+      return read(options, cursor, basis -> answer(question, cursor, basis, options));
     } catch (ProofPicker.Lacking e) {
       return Attester.lacking(state().view(), e);
-    } catch (IndexBehindException e) {
-      throw new ApiException(
-          503, "No answer yet: " + e.getMessage() + ". Try again soon, or ask another hub.");
     }
   }
 
@@ -127,18 +129,39 @@ public final class ReadService implements Reads, AutoCloseable {
     return branch;
   }
 
-  /** While the index is rebuilt or a catch-up outruns it, an older answer is better than none. */
-  private Reading answerAsFarAsIndexed(Question question, Basis basis, ReadOptions options)
+  /** Reads at a current proof, or as near one as the index has got. */
+  <T> T asFarAsIndexed(ReadOptions options, ReadAt<T> read)
       throws ApiException, InterruptedException {
     try {
-      Reading reading = answer(question, null, basis, options);
+      return read(options, null, read);
+    } catch (ProofPicker.Lacking e) {
+      throw new IllegalArgumentException("these options name a frontier", e);
+    }
+  }
+
+  private <T> T read(ReadOptions options, @Nullable Cursor cursor, ReadAt<T> read)
+      throws ApiException, InterruptedException, ProofPicker.Lacking {
+    try {
+      Basis basis = picker.pick(options, cursor, state());
+      boolean fixed = cursor != null || options.at() != null || options.proof() != null;
+      return fixed ? read.at(basis) : orOlder(basis, options, read);
+    } catch (IndexBehindException e) {
+      throw new ApiException(
+          503, "No answer yet: " + e.getMessage() + ". Try again soon, or ask another hub.");
+    }
+  }
+
+  /** While the index is rebuilt or a catch-up outruns it, an older answer is better than none. */
+  private <T> T orOlder(Basis basis, ReadOptions options, ReadAt<T> read)
+      throws ApiException, InterruptedException {
+    try {
+      T result = read.at(basis);
       if (options.challenge() == null) {
         common.adopt(basis.proof());
       }
-      return reading;
+      return result;
     } catch (IndexBehindException _) {
-      Basis older = picker.indexed(basis, index::reflected, state());
-      return answer(question, null, older, options);
+      return read.at(picker.indexed(basis, index::reflected, state()));
     }
   }
 
@@ -154,8 +177,7 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   /** Labels last, so that neither the wait for the index nor a fault in that time is overlooked. */
-  private Reading finish(Basis basis, @Nullable Answered page, boolean includeProof)
-      throws ApiException {
+  Reading finish(Basis basis, @Nullable Answered page, boolean includeProof) throws ApiException {
     reads.increment();
     picker.keep(basis.proof(), page != null && page.next() != null);
     return attester.attest(basis, page, includeProof, state(), clock.get());
@@ -177,7 +199,7 @@ public final class ReadService implements Reads, AutoCloseable {
         now.millis() - started.millis());
   }
 
-  private Published state() throws ApiException {
+  Published state() throws ApiException {
     Published state = desk.published();
     if (state == null) {
       throw new ApiException(503, "The hub is starting. Try again soon, or ask another hub.");

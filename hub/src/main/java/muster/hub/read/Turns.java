@@ -48,6 +48,13 @@ public final class Turns {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE), MAX_IN_LINE);
   }
 
+  /**
+   * For those who follow changes: a quarter of the cores, up to two, and a place in line for each.
+   */
+  public static Turns ofFollowers(int followers) {
+    return new Turns(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2), followers);
+  }
+
   /** Runs a read when its turn comes, unless the line is full. */
   public <T> T take(Read<T> read) throws IOException, InterruptedException {
     try {

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.hub.read.Overview;
 import muster.hub.sample.Sampler;
 import muster.hub.transfer.TransferRoutes;
 import muster.protocol.Moment;
@@ -224,6 +226,7 @@ class ApiServerTest {
     Map<String, String> served = new HashMap<>();
     List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub()));
     routes.addAll(new TransferRoutes(() -> null, _ -> new CompletableFuture<>()).routes());
+    routes.addAll(new OverviewRoutes(Optional.<Overview>empty()::orElseThrow).routes());
     routes.add(SampleRoute.of(new Sampler(() -> new Moment(0, 0))));
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {

@@ -78,12 +78,13 @@ class KindGuardTest {
 
   private void ask(Grant grant, String kind) throws ApiException {
     var request =
-        new Request("/", Map.of("kind", List.of(kind)), new byte[0], grant.kinds(), _ -> {});
+        new Request("/", Map.of("kind", List.of(kind)), null, new byte[0], grant.kinds(), _ -> {});
     guard.admit(grant, Disclosure.NAMED_KIND, request);
   }
 
   private static int status(Router router, String token) {
-    return ((Reply.Whole) router.answer("GET", "/new?kind=road", "Bearer " + token, new byte[0]))
+    return ((Reply.Whole)
+            router.answer("GET", "/new?kind=road", "Bearer " + token, null, new byte[0]))
         .status();
   }
 }

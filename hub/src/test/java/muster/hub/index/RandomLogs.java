@@ -196,7 +196,8 @@ final class RandomLogs {
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
       case 3, 4 -> new Query.Doubts(keys, page);
-      default -> new Query.Values(keys, page);
+      default ->
+          random.nextInt(4) == 0 ? new Query.Contested(keys, page) : new Query.Values(keys, page);
     };
   }
 

@@ -98,6 +98,7 @@ public final class LargeStoreCommand implements Callable<Integer> {
       survey.fill(size);
       survey.writeAtPeak();
       survey.readAndCrash();
+      survey.serveDesk(new Desk(hub, reader, new ClusterFolder(folder)));
       if (!noRebuild) {
         survey.scrub();
         survey.rebuildIndex();
@@ -108,7 +109,9 @@ public final class LargeStoreCommand implements Callable<Integer> {
 
   private HubFolder created() throws IOException {
     ClusterPlan plan = plan(port != null ? port : FreePorts.consecutive(1));
-    return HubFolder.open(ClusterFolder.create(folder, plan, Set.of("h0")::contains).hub(0));
+    return HubFolder.open(
+        ClusterFolder.create(folder, plan, Set.of("h0", "u" + Writers.DISPATCHER)::contains)
+            .hub(0));
   }
 
   /** Only a cluster with this command's own keys is taken, and so perhaps deleted. */
@@ -122,7 +125,7 @@ public final class LargeStoreCommand implements Callable<Integer> {
   }
 
   private static ClusterPlan plan(int port) {
-    return ClusterPlan.of(ClusterPlan.loopback(1, port), Writers.UNITS, 0, 0)
+    return ClusterPlan.of(ClusterPlan.loopback(1, port), Writers.DISPATCHER + 1, 0, 0)
         .withSecret(Hash.of(new Encoder().text("large-store")), 0);
   }
 

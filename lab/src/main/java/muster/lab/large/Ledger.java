@@ -1,7 +1,10 @@
 package muster.lab.large;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,6 +32,19 @@ final class Ledger {
     static Row of(Draw draw) {
       return new Row(
           draw.series(), draw.unit(), draw.position(), draw.timeMillis(), draw.value(), 1);
+    }
+
+    /** A record as the API renders it. */
+    static Row ofJson(JsonNode record) {
+      Op op = Op.valueOf(record.path("op").asText().toUpperCase(Locale.ROOT));
+      RecordId id = RecordId.parse(record.path("record_id").asText());
+      return new Row(
+          new Series(record.path("kind").asText(), record.path("key").asText(), op),
+          UnitId.ordinal(id.unit()) - 1,
+          id.position(),
+          Instant.parse(record.path("time").asText()).toEpochMilli(),
+          record.path("value").asLong(),
+          1);
     }
 
     static Stream<Row> in(Result result) {

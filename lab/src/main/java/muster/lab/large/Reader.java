@@ -1,12 +1,17 @@
 package muster.lab.large;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.client.read.Evidence;
+import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -61,7 +66,35 @@ final class Reader {
   }
 
   long value(Series series, ReadOptions at) throws IOException {
+    return value(hub.client(), series, at);
+  }
+
+  long valueThrough(HubClient client, Series series) throws IOException {
+    return value(client, series, ReadOptions.RECENT);
+  }
+
+  /** Compares the records that a hub listed as changes with all that were written in between. */
+  void checkChanges(List<JsonNode> listed, Frontier from, Frontier to, Predicate<Series> wanted) {
+    List<Row> rows =
+        listed.stream().map(Row::ofJson).sorted(Comparator.comparingInt(Row::unit)).toList();
+    List<Row> expected =
+        IntStream.range(0, Writers.UNITS)
+            .boxed()
+            .flatMap(unit ->
+                LongStream.range(
+                        from.entries().get(1 + unit).size(), to.entries().get(1 + unit).size())
+                    .mapToObj(position -> Row.of(Draw.at(unit, position))))
+            .filter(row -> wanted.test(row.series()))
+            .toList();
+    if (!rows.equals(expected)) {
+      throw new IllegalStateException("Wrong changes up to " + to);
+    }
+    rowsChecked += rows.size();
+  }
+
+  private long value(HubClient client, Series series, ReadOptions at) throws IOException {
     return ask(
+        client,
         unlikeTheLast(Question.ofKey(series.kind(), series.key())),
         at,
         (sizes, limit) -> ledger.rows(series, true, false, sizes, limit));
@@ -69,6 +102,7 @@ final class Reader {
 
   long history(Series series, ReadOptions at) throws IOException {
     return ask(
+        hub.client(),
         unlikeTheLast(Question.historyOf(series.kind(), series.key())),
         at,
         (sizes, limit) -> ledger.rows(series, true, true, sizes, limit));
@@ -76,6 +110,7 @@ final class Reader {
 
   long prefix(Series first, ReadOptions at) throws IOException {
     return ask(
+        hub.client(),
         unlikeTheLast(Question.ofPrefix(first.kind(), first.key())),
         at,
         (sizes, limit) -> ledger.rows(first, false, false, sizes, limit));
@@ -83,6 +118,7 @@ final class Reader {
 
   long unit(int unit, long from, ReadOptions at) throws IOException {
     return ask(
+        hub.client(),
         Question.ofUnit("u" + unit, from).withLimit(100),
         at,
         (sizes, limit) ->
@@ -97,10 +133,14 @@ final class Reader {
   }
 
   /** {@code truth} gives the first rows of the right answer, for the logs' sizes and a limit. */
-  private long ask(Question question, ReadOptions at, BiFunction<long[], Integer, List<Row>> truth)
+  private long ask(
+      HubClient client,
+      Question question,
+      ReadOptions at,
+      BiFunction<long[], Integer, List<Row>> truth)
       throws IOException {
     long startNanos = System.nanoTime();
-    Reading reading = hub.client().query(question.canonicalOnly(), at);
+    Reading reading = client.query(question.canonicalOnly(), at);
     long tookNanos = System.nanoTime() - startNanos;
 
     long[] sizes =
@@ -118,7 +158,7 @@ final class Reader {
     return tookNanos;
   }
 
-  private Frontier frontierOf(Reading reading) throws IOException {
+  Frontier frontierOf(Reading reading) throws IOException {
     Evidence evidence = reading.evidence();
     if (evidence == null || reading.provisional()) {
       throw new IOException("The hub's answer is provisional: " + reading.reasons());

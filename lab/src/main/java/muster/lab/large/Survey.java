@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +18,7 @@ import muster.client.read.ReadOptions;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.lab.disk.DiskCopies;
+import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Series;
 
@@ -28,6 +30,10 @@ final class Survey {
 
   private interface Request {
     long tookNanos() throws IOException;
+  }
+
+  private interface Requests {
+    void make() throws IOException;
   }
 
   private final SoleHub hub;
@@ -95,14 +101,7 @@ final class Survey {
     ReadOptions early =
         ReadOptions.RECENT.at(writers.earlier(Math.min(1, EARLY_RECORDS / writers.records())));
     hub.dropCachedFiles();
-    AtomicBoolean writing = new AtomicBoolean(true);
-    var load = CompletableFuture.runAsync(() -> writers.writeAtPeak(writing::get));
-    try {
-      read(half, early);
-    } finally {
-      writing.set(false);
-      load.join();
-    }
+    whileWriting(() -> read(half, early));
     note("Most resident memory, MB", "%d", counters().peakRssBytes() >> 20);
     hub.kill();
     hub.dropCachedFiles();
@@ -112,8 +111,46 @@ final class Survey {
     reader.prove();
     reader.value(Draw.series(Op.ADD, 0), ReadOptions.RECENT);
     note("The same until a complete answer, s", "%.1f", secondsSince(startNanos));
-    if (!reader.proved().equals(writers.written())) {
+    if (!Set.copyOf(reader.proved().entries()).containsAll(writers.written().entries())) {
       throw new IllegalStateException("The hub has lost records that it had synced.");
+    }
+  }
+
+  /**
+   * What a dashboard and a dispatcher ask: catching up on a quiet hub, and the rest at the peak
+   * rate.
+   */
+  void serveDesk(Desk desk) throws IOException, InterruptedException {
+    reader.prove();
+    Frontier recent = lacking(2_000);
+    Frontier older = lacking(300_000);
+    hub.dropCachedFiles();
+    time("The last 2,000 changes", () -> desk.catchUp(recent, Draw.series(Op.LOG, 0).kind(), ""));
+    Series some = prefix(Op.LOG);
+    time("One prefix of 300,000 changes", () -> desk.catchUp(older, some.kind(), some.key()));
+    time("Every contested key", desk::contested);
+    whileWriting(() -> {
+      time("Half a second's changes of a kind", desk::poll);
+      time("The list of kinds", desk::kinds);
+      time(
+          "A warm key, token for two kinds",
+          () -> reader.valueThrough(desk.narrowClient(), anyValue()));
+      time("decide on the hottest keys", desk::decide);
+    });
+  }
+
+  private Frontier lacking(long records) throws IOException {
+    return writers.earlier(Math.max(0, 1 - (double) records / (double) writers.records()));
+  }
+
+  private void whileWriting(Requests requests) throws IOException {
+    AtomicBoolean writing = new AtomicBoolean(true);
+    var load = CompletableFuture.runAsync(() -> writers.writeAtPeak(writing::get));
+    try {
+      requests.make();
+    } finally {
+      writing.set(false);
+      load.join();
     }
   }
 

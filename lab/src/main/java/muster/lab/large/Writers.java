@@ -29,6 +29,9 @@ import muster.proof.tree.Peaks;
 final class Writers {
   static final int UNITS = 900;
 
+  /** One more unit is on the roster, and writes only decisions. */
+  static final int DISPATCHER = UNITS;
+
   /** With these, records come as at a hub of {@code peak.json}: 20,000 a second, 1.7 to a head. */
   private static final Duration TICK = Duration.ofMillis(20);
 
@@ -77,7 +80,7 @@ final class Writers {
             LongStream.range(0, logs[unit].size()).forEach(at -> ledger.add(Draw.at(unit, at))));
   }
 
-  /** All that the hub has said it has on disk. */
+  /** All that the hub has said it has on disk, of the roster and these units. */
   Frontier written() {
     List<Entry> entries = new ArrayList<>(List.of(roster.entry()));
     IntStream.range(0, UNITS).forEach(unit -> entries.add(entryOf(unit)));
@@ -86,7 +89,7 @@ final class Writers {
 
   /** The frontier at which each log had this share of its records. */
   Frontier earlier(double share) throws IOException {
-    List<Entry> entries = new ArrayList<>(List.of(roster.entry()));
+    List<Entry> entries = new ArrayList<>(List.of(roster.entry(), Entry.empty(idOf(DISPATCHER))));
     for (int unit = 0; unit < UNITS; unit++) {
       Peaks then = peaksOf(entryOf(unit), (long) (share * (double) logs[unit].size()));
       entries.add(new Entry(idOf(unit), then.size(), then.root()));

@@ -47,7 +47,10 @@ public final class PageBuilder {
 
   /** A value whose candidates are all superseded is left out, but still takes up a row. */
   public void add(Result.Latest latest) {
-    addValue(latest, !latest.candidates().isEmpty());
+    addValue(
+        latest,
+        !latest.candidates().isEmpty()
+            && (!(query instanceof Query.Contested) || latest.contested()));
   }
 
   public void add(Report report) {

@@ -54,6 +54,14 @@ public sealed interface Query {
     }
   }
 
+  /** The contested {@code set} values. Each of the others takes up a row, and is left out. */
+  record Contested(Keys keys, Page page) implements Query {
+    @Override
+    public Contested with(Page other) {
+      return new Contested(keys, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -85,6 +93,7 @@ public sealed interface Query {
       case Values values -> values.keys().write(out.u8(0));
       case History history -> history.keys().write(out.u8(1));
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
+      case Contested contested -> contested.keys().write(out.u8(5));
       case Overruled overruled -> overruled.keys().write(out.u8(3));
       case Doubts doubts -> doubts.keys().write(out.u8(4));
     }
@@ -99,6 +108,7 @@ public sealed interface Query {
       case 2 -> new Unit(in.i64(), in.varint(), Page.read(in));
       case 3 -> new Overruled(Keys.read(in), Page.read(in));
       case 4 -> new Doubts(Keys.read(in), Page.read(in));
+      case 5 -> new Contested(Keys.read(in), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

@@ -47,6 +47,8 @@ final class Rows {
       case Query.Overruled lost -> record.op() == Op.SET && lost.keys().contains(Series.of(record));
       case Query.Doubts(Keys keys, _) ->
           keys.contains(Series.of(record)) || keys.resembles(Series.of(record));
+      case Query.Contested(Keys keys, _) ->
+          record.op() == Op.SET && keys.contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
   }

@@ -65,4 +65,25 @@ public interface Branch extends TreeNodes {
   default boolean holds(long size, Hash root) {
     return size <= size() && (size == size() ? root() : rootAt(size)).equals(root);
   }
+
+  /**
+   * How many first records this branch has in common with another, which has {@code atMost} or
+   * more.
+   */
+  default long sharedSize(Branch other, long atMost) {
+    long low = 0;
+    long high = Math.min(size(), atMost);
+    if (rootAt(high).equals(other.rootAt(high))) {
+      return high;
+    }
+    while (low < high) {
+      long middle = (low + high + 1) >>> 1;
+      if (rootAt(middle).equals(other.rootAt(middle))) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
 }

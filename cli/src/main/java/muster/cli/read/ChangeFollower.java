@@ -1,0 +1,114 @@
+package muster.cli.read;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import muster.cli.Output;
+import muster.client.read.ApiException;
+import muster.client.read.ChangeFilter;
+import muster.client.read.ChangeStream;
+import muster.client.read.Changes;
+import muster.client.read.FeedCursor;
+import muster.client.read.HubClient;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import org.jspecify.annotations.Nullable;
+
+/** Prints the records beyond a cursor: up to now, or for as long as the command runs. */
+final class ChangeFollower {
+  private static final Duration RETRY = Duration.ofSeconds(1);
+
+  private final Path hub;
+  private final ChangeFilter filter;
+  private final FollowOptions following;
+  private final Output output;
+  private @Nullable FeedCursor cursor;
+
+  /** Empty while the hub is out of reach. */
+  private String shownStatus = "";
+
+  ChangeFollower(Path hub, ChangeFilter filter, FollowOptions following, Output output) {
+    this.hub = hub;
+    this.filter = filter;
+    this.following = following;
+    this.output = output;
+  }
+
+  /** Starts now if {@code start} is null. Returns the exit code. */
+  int run(@Nullable FeedCursor start, ReadOptions options)
+      throws IOException, InterruptedException {
+    cursor = start;
+    Reading last = Hubs.use(hub, client -> catchUp(client, options));
+    while (following.endless() && !output.out().checkError()) {
+      try {
+        Hubs.use(hub, client -> stream(client, options));
+      } catch (IOException e) {
+        if (e instanceof ApiException refusal && refusal.httpStatus() < 500) {
+          throw e;
+        }
+        if (!shownStatus.isEmpty()) {
+          output.progress(
+              "warning: No changes are coming; trying again each second. " + e.getMessage());
+          shownStatus = "";
+        }
+        Thread.sleep(RETRY);
+      }
+    }
+    return ReadingText.exitCode(last);
+  }
+
+  private Reading catchUp(HubClient client, ReadOptions options) throws IOException {
+    Changes page = client.changes(filter, cursor, options);
+    // One wait for a fresh proof is enough: the hub's later proofs are no older.
+    ReadOptions later =
+        options.maxAge() == null
+            ? ReadOptions.RECENT
+            : ReadOptions.RECENT.withMaxAge(options.maxAge());
+    while (print(page) && page.more()) {
+      page = client.changes(filter, cursor, later);
+    }
+    return page.reading();
+  }
+
+  private Changes stream(HubClient client, ReadOptions options) throws IOException {
+    try (ChangeStream events = client.follow(filter, cursor, options)) {
+      Changes page;
+      do {
+        page = events.next();
+      } while (print(page));
+      return page;
+    }
+  }
+
+  /** The cursor moves only once the page has been written. Returns false if it could not be. */
+  private boolean print(Changes page) throws IOException {
+    Reading reading = page.reading();
+    boolean relabelled = !page.more() && !reading.status().equals(shownStatus);
+    if (!output.json()) {
+      ResultText text = new ResultText(Instant.now());
+      reading.results().forEach(record -> text.lines(record).forEach(output::line));
+      if (page.rosterChanged()) {
+        output.line("The roster has changed. A revocation may exclude records that were shown.");
+      }
+      if (relabelled) {
+        ReadingText.lines(reading).forEach(output::line);
+      }
+    } else if (relabelled || page.rosterChanged() || !reading.results().isEmpty()) {
+      ObjectNode line =
+          ReadingText.json(reading)
+              .put("more", page.more())
+              .put("roster_changed", page.rosterChanged());
+      line.putArray("results").addAll(reading.results());
+      output.printJson(line);
+    }
+    shownStatus = relabelled ? reading.status() : shownStatus;
+    if (output.out().checkError()) {
+      return false;
+    }
+    cursor = page.cursor();
+    following.keep(cursor);
+    return true;
+  }
+}

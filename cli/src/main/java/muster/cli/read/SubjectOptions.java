@@ -1,0 +1,120 @@
+package muster.cli.read;
+
+import java.util.Objects;
+import java.util.stream.Stream;
+import muster.cli.CommandFailure;
+import muster.client.read.ChangeFilter;
+import muster.client.read.Question;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Page;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code query} that say which records it is about. */
+final class SubjectOptions {
+  @Option(names = "--kind", paramLabel = "K", description = "The kind of record.")
+  private @Nullable String kind;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "Only this key.")
+  private @Nullable String key;
+
+  @Option(names = "--prefix", paramLabel = "P", description = "Only keys that start with P.")
+  private @Nullable String prefix;
+
+  @Option(names = "--history", description = "List the records behind the values.")
+  private boolean history;
+
+  @Option(
+      names = "--candidate",
+      paramLabel = "ID",
+      description = "With --key: only this candidate of a set value.")
+  private @Nullable String candidate;
+
+  @Option(names = "--unit", paramLabel = "NAME", description = "List one unit's records in order.")
+  private @Nullable String unit;
+
+  @Option(names = "--from", paramLabel = "SEQ", description = "With --unit: the first position.")
+  private @Nullable Long from;
+
+  @Option(names = "--contested", description = "List only contested keys, of one kind or of all.")
+  private boolean contested;
+
+  @Nullable String kind() {
+    return kind;
+  }
+
+  boolean listsUnit() {
+    return unit != null;
+  }
+
+  boolean isEmpty() {
+    return !contested && namesNothing();
+  }
+
+  /** Such a query is one for each kind. */
+  boolean contestedOfEveryKind() {
+    return contested && namesNothing();
+  }
+
+  /** The same records, as changes. */
+  ChangeFilter filter(boolean blobs) {
+    if (contested || candidate != null) {
+      throw CommandFailure.badInput(
+          "Changes are records, so --contested and --candidate cannot be followed.",
+          "Leave them out.");
+    }
+    if (!isEmpty()) {
+      subject(false);
+    }
+    return new ChangeFilter(kind, key, prefix, unit, Page.MAX_LIMIT, blobs);
+  }
+
+  private boolean namesNothing() {
+    return !history
+        && Stream.of(kind, key, prefix, candidate, unit, from).allMatch(Objects::isNull);
+  }
+
+  Question.Subject subject(boolean proved) {
+    if (contested) {
+      if (kind == null
+          || key != null
+          || history
+          || candidate != null
+          || unit != null
+          || from != null) {
+        throw CommandFailure.badInput(
+            "--contested goes alone, or with --kind and perhaps --prefix.", "");
+      }
+      return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
+    }
+    if (candidate != null) {
+      if (kind == null
+          || key == null
+          || prefix != null
+          || history
+          || unit != null
+          || from != null
+          || proved) {
+        throw CommandFailure.badInput(
+            "--candidate goes with --kind and --key alone.",
+            "For a proof of the record, use --history.");
+      }
+      try {
+        return new Question.OneCandidate(kind, key, RecordId.parse(candidate));
+      } catch (MalformedException e) {
+        throw CommandFailure.badInput("Bad --candidate: " + e.getMessage() + ".", "");
+      }
+    }
+    if (kind != null && unit == null && from == null && (key == null || prefix == null)) {
+      String text = key != null ? key : Objects.requireNonNullElse(prefix, "");
+      return new Question.Keyed(kind, text, key != null, history);
+    }
+    if (unit != null && kind == null && key == null && prefix == null && !history) {
+      return new Question.UnitFrom(unit, Objects.requireNonNullElse(from, 0L));
+    }
+    throw CommandFailure.badInput(
+        "These options do not make one query.",
+        "Use --kind K [--key KEY | --prefix P] [--history], or --unit NAME [--from SEQ].");
+  }
+}

@@ -1,0 +1,46 @@
+package muster.client.read;
+
+import java.util.Map;
+import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which new records a follower wants. A null field narrows nothing.
+ *
+ * @param key needs a kind, as {@code prefix} does
+ * @param limit the most records on a page; 0 leaves it to the hub
+ */
+public record ChangeFilter(
+    @Nullable String kind,
+    @Nullable String key,
+    @Nullable String prefix,
+    @Nullable String unit,
+    int limit,
+    boolean blobs) {
+  /** Every kind that the token may read. */
+  public static final ChangeFilter ALL = new ChangeFilter(null, null, null, null, 0, false);
+
+  public static ChangeFilter ofKind(String kind) {
+    return new ChangeFilter(kind, null, null, null, 0, false);
+  }
+
+  public ChangeFilter withLimit(int records) {
+    return new ChangeFilter(kind, key, prefix, unit, records, blobs);
+  }
+
+  /** Whether the record has the kind and the key. */
+  public boolean matches(FieldRecord record) {
+    return (kind == null || kind.equals(record.kind()))
+        && (key == null || key.equals(record.key()))
+        && (prefix == null || record.key().startsWith(prefix));
+  }
+
+  void addTo(Map<String, @Nullable Object> parameters) {
+    parameters.put("kind", kind);
+    parameters.put("key", key);
+    parameters.put("prefix", prefix);
+    parameters.put("unit", unit);
+    parameters.put("limit", limit == 0 ? null : limit);
+    parameters.put("blobs", blobs ? "true" : null);
+  }
+}

@@ -1,0 +1,103 @@
+package muster.client.read;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+
+/**
+ * Which records a follower of changes has been past. It names prefixes of logs and nothing of one
+ * hub's own, so it holds at every hub and after any restart.
+ *
+ * @param cluster the first bytes of the cluster id
+ * @param nextOrdinal the log to look at first, so that each gets its turn when pages are full
+ * @param logs by ordinal, a prefix for each branch that has been followed
+ */
+public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs) {
+  private static final int VERSION = 1;
+
+  /**
+   * The first {@code size} records of a branch. Four bytes of their root tell branches apart, and
+   * keep the cursor of a thousand units within a URL.
+   */
+  public record Prefix(long size, int tag) {
+    public static Prefix of(long size, Hash root) {
+      return new Prefix(size, (int) (root.w0() >>> Integer.SIZE));
+    }
+  }
+
+  /** Before every record. */
+  public static FeedCursor start(Hash cluster) {
+    return new FeedCursor(cluster.w0(), 1, List.of());
+  }
+
+  /** Past exactly the records of a frontier. */
+  public static FeedCursor at(Hash cluster, Frontier frontier) {
+    List<List<Prefix>> logs = new ArrayList<>();
+    for (Entry entry : frontier.entries()) {
+      int ordinal = UnitId.ordinal(entry.unit());
+      MalformedException.require(
+          ordinal >= 0 && ordinal <= Roster.MAX_UNITS, "a unit's id is out of range");
+      while (logs.size() <= ordinal) {
+        logs.add(new ArrayList<>(1));
+      }
+      if (entry.size() > 0) {
+        logs.get(ordinal).add(Prefix.of(entry.size(), entry.root()));
+      }
+    }
+    return new FeedCursor(cluster.w0(), 1, logs);
+  }
+
+  /** Throws {@link MalformedException} unless {@link #text} wrote it. */
+  public static FeedCursor parse(String text) {
+    try {
+      return Decoder.whole(Base64.getUrlDecoder().decode(text.strip()), FeedCursor::read);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("it is no cursor of changes, or has been cut short");
+    }
+  }
+
+  public boolean belongsTo(Hash clusterId) {
+    return cluster == clusterId.w0();
+  }
+
+  public String text() {
+    Encoder out = new Encoder().u8(VERSION).i64(cluster).varint(nextOrdinal).varint(logs.size());
+    for (List<Prefix> log : logs) {
+      // Twice the size, plus one if another prefix follows; a lone zero for an empty log.
+      for (int i = 0; i < log.size(); i++) {
+        out.varint(2 * log.get(i).size() + (i + 1 < log.size() ? 1 : 0))
+            .raw(ByteBuffer.allocate(Integer.BYTES).putInt(log.get(i).tag()).array());
+      }
+      if (log.isEmpty()) {
+        out.varint(0);
+      }
+    }
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
+  }
+
+  private static FeedCursor read(Decoder in) {
+    in.version(VERSION, "a cursor");
+    return new FeedCursor(
+        in.i64(),
+        in.count(Roster.MAX_UNITS + 1),
+        in.list(Roster.MAX_UNITS + 1, FeedCursor::readLog));
+  }
+
+  private static List<Prefix> readLog(Decoder in) {
+    List<Prefix> log = new ArrayList<>(1);
+    for (long number = in.varint(); number != 0; number = number % 2 == 0 ? 0 : in.varint()) {
+      MalformedException.require(number > 1 && log.size() < Frontier.MAX_ENTRIES, "a bad prefix");
+      log.add(new Prefix(number / 2, ByteBuffer.wrap(in.raw(Integer.BYTES)).getInt()));
+    }
+    return log;
+  }
+}

@@ -1,0 +1,130 @@
+package muster.hub.api;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import muster.client.read.ApiException;
+import muster.client.read.ChangeFilter;
+import muster.client.read.FeedCursor;
+import muster.hub.read.Overview;
+import muster.hub.read.Overview.Start;
+import muster.hub.read.Turns;
+import muster.proof.codec.MalformedException;
+
+/** Changes, as pages and as a stream, and the list of kinds. */
+public final class OverviewRoutes {
+  private static final Set<String> CHANGES =
+      Set.of(
+          "kind",
+          "key",
+          "prefix",
+          "unit",
+          "limit",
+          "blobs",
+          "cursor",
+          "since",
+          "max_age_ms",
+          "fresh_ms");
+
+  private final Supplier<Overview> overview;
+
+  /** Apart from those of queries, so that no number of dashboards can keep a dispatcher waiting. */
+  private final Turns turns = Turns.ofFollowers(ApiServer.MAX_CONNECTIONS);
+
+  public OverviewRoutes(Supplier<Overview> overview) {
+    this.overview = overview;
+  }
+
+  public List<Route> routes() {
+    return Stream.of(
+            Route.get("/v1/changes", Role.READ, CHANGES, this::page),
+            Route.post("/v1/changes", Role.READ, CHANGES, this::page),
+            Route.get("/v1/changes/stream", Role.READ, CHANGES, this::stream),
+            Route.post("/v1/changes/stream", Role.READ, CHANGES, this::stream),
+            Route.get(
+                "/v1/kinds",
+                Role.READ,
+                Set.of("cursor", "max_age_ms", "fresh_ms", "proof"),
+                this::kinds))
+        .map(route -> route.disclosing(Disclosure.GRANTED_KINDS))
+        .toList();
+  }
+
+  private Reply page(Request request) throws IOException, InterruptedException {
+    return turns.take(() ->
+        Reply.json(
+            overview
+                .get()
+                .changes(
+                    filter(request),
+                    request.kinds()::includes,
+                    start(request),
+                    ReadParameters.options(request, null))));
+  }
+
+  private Reply stream(Request request) throws IOException, InterruptedException {
+    ChangeFilter filter = filter(request);
+    return new Reply.Events(
+        new ChangeEvents(
+            (start, options) ->
+                turns.take(() -> {
+                  request.checkTokenAgain();
+                  return overview.get().changes(filter, request.kinds()::includes, start, options);
+                }),
+            start(request),
+            ReadParameters.options(request, null)));
+  }
+
+  private Reply kinds(Request request) throws IOException, InterruptedException {
+    return turns.take(() ->
+        Reply.json(
+            overview
+                .get()
+                .kinds(
+                    request.kinds()::includes,
+                    request.text("cursor"),
+                    ReadParameters.options(request, null))));
+  }
+
+  private static ChangeFilter filter(Request request) throws ApiException {
+    String kind = request.text("kind");
+    String key = request.text("key");
+    String prefix = request.text("prefix");
+    if ((key != null && prefix != null) || (kind == null && (key != null || prefix != null))) {
+      throw ApiException.badRequest("Give at most one of key and prefix, and a kind with it.");
+    }
+    return new ChangeFilter(
+        kind,
+        key,
+        prefix,
+        request.text("unit"),
+        ReadParameters.limit(request),
+        request.flag("blobs"));
+  }
+
+  /** A client that reconnects repeats its first request, and adds the id of its last event. */
+  private static Start start(Request request) throws ApiException {
+    String since = request.text("since");
+    String body = request.bodyText();
+    String cursor = body.isEmpty() ? request.text("cursor") : body;
+    if ((since != null && cursor != null) || (!body.isEmpty() && request.text("cursor") != null)) {
+      throw ApiException.badRequest("Give one of since, cursor, and a cursor as the body.");
+    }
+    String resumed = request.lastEventId() != null ? request.lastEventId() : cursor;
+    try {
+      return resumed != null
+          ? new Start.AtCursor(FeedCursor.parse(resumed))
+          : switch (since) {
+            case null -> new Start.Now();
+            case "now" -> new Start.Now();
+            case "start" -> new Start.Beginning();
+            default -> new Start.AtProof(Request.hash("since, unless it is now or start,", since));
+          };
+    } catch (MalformedException e) {
+      throw ApiException.badRequest(
+          "Bad cursor: " + e.getMessage() + ". Pass the last one as it came.");
+    }
+  }
+}

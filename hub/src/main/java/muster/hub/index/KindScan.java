@@ -1,0 +1,46 @@
+package muster.hub.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import muster.proof.merge.Keys;
+import org.jspecify.annotations.Nullable;
+
+/** Lists kinds in the order of their bytes, with one seek for each. */
+final class KindScan {
+  private KindScan() {}
+
+  /**
+   * The first wanted kinds in the index, which may have come after any given frontier.
+   *
+   * @param after null to start with the first
+   */
+  static List<String> first(
+      BufferedStore store, @Nullable String after, Predicate<String> wanted, int limit) {
+    byte[] all = Layout.allSeries();
+    NavigableSet<byte[]> unstored = new TreeSet<>(Arrays::compareUnsigned);
+    store.unstoredSeries(all).forEach(series -> unstored.add(Layout.pastKind(series)));
+    List<String> kinds = new ArrayList<>();
+    try (StoreView view = store.view()) {
+      byte[] from = after == null ? all : Layout.pastKind(Layout.prefix(Keys.all(after)));
+      while (kinds.size() < limit) {
+        byte[] chunk = view.chunks().seek(from);
+        if (chunk != null && Layout.startsWith(chunk, all)) {
+          unstored.add(Layout.pastKind(chunk));
+        }
+        from = unstored.higher(from);
+        if (from == null) {
+          break;
+        }
+        String kind = Layout.kindBefore(from);
+        if (wanted.test(kind)) {
+          kinds.add(kind);
+        }
+      }
+    }
+    return kinds;
+  }
+}

@@ -1,0 +1,131 @@
+package muster.hub.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import muster.client.read.FeedCursor;
+import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Followers of forked logs, who ask hubs that each hold a different part. */
+class ChangeScanTest {
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
+
+  @Test
+  void everyRecordIsListedOnceAndAfterThoseBeforeIt() {
+    int heldBack = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      List<Cut> hubs = logs.deliveries(10);
+      FeedCursor cursor = FeedCursor.start(Hash.ZERO);
+      List<RecordId> listed = new ArrayList<>();
+      boolean more = true;
+      for (int page = 0; page < 30 || more; page++) {
+        Cut held = page < 30 ? logs.pick(hubs) : logs.all();
+        Cut at = page < 30 ? logs.below(held) : held;
+        var found =
+            new ChangeScan(logs.holdings(held), cursor, _ -> true, 1 + logs.random.nextInt(20))
+                .upTo(unitsOf(at), at.roster(), _ -> true);
+        found.records().forEach(record -> listed.add(record.id()));
+        cursor = FeedCursor.parse(found.next().text());
+        heldBack += found.heldBack().size();
+        more = page < 30 || found.more();
+      }
+
+      assertThat(listed).as("seed %d", seed).doesNotHaveDuplicates();
+      Set<RecordId> all = new HashSet<>();
+      for (RandomLogs.Log log : logs.all().logs()) {
+        List<RecordId> ids =
+            IntStream.range(0, log.size())
+                .mapToObj(at -> new RecordId(log.unit(), at, log.roots().get(at)))
+                .toList();
+        assertThat(listed).as("seed %d", seed).containsSubsequence(ids);
+        all.addAll(ids);
+      }
+      assertThat(listed).hasSameSizeAs(all);
+    }
+    assertThat(heldBack).isPositive();
+  }
+
+  @Test
+  void recordsBeforeTheCursorAreNotRead() {
+    RandomLogs logs = new RandomLogs(1);
+    Cut now = logs.ofSizes(500, 3);
+    Cut before = new Cut(List.of(now.logs().getFirst().first(498)), now.roster());
+    List<FieldRecord> read = new ArrayList<>();
+
+    new ChangeScan(
+            logs.holdings(now), FeedCursor.at(Hash.ZERO, before.frontier()), read::add, 1_000)
+        .upTo(unitsOf(now), now.roster(), _ -> true);
+
+    assertThat(read).hasSize(5);
+  }
+
+  @Test
+  void theIndexMarksListedRecordsAndNamesKindsAsTheMergeDoes() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Index index = logs.index(new MemoryHome());
+      Holdings held = logs.holdings(logs.all());
+      while (index.step(held)) {}
+      Cut at = logs.below(logs.all());
+
+      var found =
+          new ChangeScan(
+                  held,
+                  FeedCursor.start(Hash.ZERO),
+                  record -> record.kind().equals("road"),
+                  Page.MAX_LIMIT)
+              .upTo(unitsOf(at), at.roster(), _ -> true);
+      List<Result> reports =
+          index.read(
+              at.frontier(),
+              at.roster(),
+              source ->
+                  found.records().stream()
+                      .<Result>map(record -> source.report(record, false))
+                      .toList());
+
+      assertThat(reports)
+          .as("seed %d", seed)
+          .containsExactlyInAnyOrderElementsOf(
+              at.merge(new Query.History(Keys.all("road"), Page.first(Page.MAX_LIMIT))).results());
+      List<String> kinds =
+          logs.all().logs().stream()
+              .flatMap(log -> log.records().stream())
+              .map(FieldRecord::kind)
+              .distinct()
+              .sorted()
+              .toList();
+      assertThat(kinds(index, at, null)).isEqualTo(kinds);
+      assertThat(kinds(index, at, kinds.getFirst())).isEqualTo(kinds.subList(1, kinds.size()));
+    }
+  }
+
+  private static @Nullable List<String> kinds(Index index, Cut at, @Nullable String after) {
+    return index.read(
+        at.frontier(),
+        at.roster(),
+        source -> KindScan.first(source.store(), after, _ -> true, 100));
+  }
+
+  /** These holdings have no log of the roster. */
+  private static Frontier unitsOf(Cut cut) {
+    return Frontier.of(cut.logs().stream().map(RandomLogs.Log::entry).toList());
+  }
+}
