@@ -104,6 +104,11 @@ record StoredBranch(Lineage lineage, Tree tree, Hash root, Seal seal) implements
   }
 
   @Override
+  public int recordBytes(long position) {
+    return Location.blockBytes(tree.location(position)) - Checksum.BYTES;
+  }
+
+  @Override
   public String toString() {
     return "branch " + id() + " of unit " + unit() + " at size " + size();
   }

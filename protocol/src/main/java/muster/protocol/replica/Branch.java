@@ -57,6 +57,11 @@ public interface Branch extends TreeNodes {
    */
   List<FieldRecord> read(long from, long to, int maxBytes);
 
+  /** The encoded size of one record. A store knows it without reading the record. */
+  default int recordBytes(long position) {
+    return read(position, position + 1, 1).getFirst().encodedSize();
+  }
+
   default Entry entry() {
     return new Entry(unit(), size(), root());
   }

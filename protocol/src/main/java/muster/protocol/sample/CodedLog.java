@@ -130,7 +130,7 @@ final class CodedLog {
         recordBytes =
             random
                 .longs(PROBES, boundary, branch.size())
-                .map(at -> branch.read(at, at + 1, 1).getFirst().encodedSize() + 2)
+                .map(at -> branch.recordBytes(at) + 2)
                 .average()
                 .orElseThrow();
       } catch (DamagedException _) {

@@ -60,11 +60,11 @@ final class Columns {
     Key key = new Key(stripe, index);
     Sealed cached = cache.get(key);
     Branch branch = scene.held().branchWith(stripe.entry());
-    Grid grid = cached == null ? grid(stripe) : null;
-    if (branch == null || grid == null) {
+    Column column = cached == null && branch != null ? column(branch, stripe, index) : null;
+    if (branch == null || column == null) {
       return cached;
     }
-    Sealed made = new Sealed(grid.column(index), branch.seal().at(branch, stripe.to()));
+    Sealed made = new Sealed(column, branch.seal().at(branch, stripe.to()));
     cache.put(key, made);
     cachedBytes += made.column().byteSize();
     while (cachedBytes > MAX_CACHED_BYTES || cache.size() > MAX_CACHED_COLUMNS) {
@@ -99,6 +99,18 @@ final class Columns {
       cache.clear();
       cachedBytes = 0;
       lastGrid = null;
+    }
+  }
+
+  private @Nullable Column column(Branch branch, Stripe stripe, int index) {
+    if (index >= stripe.needed() || (lastGrid != null && lastGrid.stripe().equals(stripe))) {
+      Grid grid = grid(stripe);
+      return grid == null ? null : grid.column(index);
+    }
+    try {
+      return Grid.dataColumn(branch, stripe, index);
+    } catch (DamagedException _) {
+      return null;
     }
   }
 

@@ -1,5 +1,10 @@
 package muster.protocol.sample;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +19,9 @@ final class Sampling {
   /** Whether the odds were met, and which hubs answered the roll call. */
   record Outcome(boolean met, List<Integer> present, Finding.Tally tally) {}
 
+  /** With so many more than are needed, one cell from each meets the bound even if one hub fails. */
+  private static final int EXTRA_HUBS = 26;
+
   private static final long MOMENT_MILLIS = 20;
   private static final long STRAGGLER_MILLIS = 750;
 
@@ -25,6 +33,7 @@ final class Sampling {
   private final Consumer<Outcome> then;
   private final List<Integer> passing = new ArrayList<>();
   private final List<Long> stageCalls = new ArrayList<>();
+  private final Deque<Integer> reserves = new ArrayDeque<>();
   private int stage;
   private long stageAtMillis;
   private long giveUpAtMillis = Long.MAX_VALUE;
@@ -44,13 +53,25 @@ final class Sampling {
 
   void start() {
     stageAtMillis = scene.millis();
-    for (int column = 0; column < keepers.size(); column++) {
-      if (scene.reaches(keepers.get(column))) {
-        ask(column, 0);
-      }
-    }
+    int needed = certificate.stripe().needed();
+    List<Integer> columns =
+        new ArrayList<>(
+            IntStream.range(0, keepers.size()).filter(column -> scene.reaches(keepers.get(column))).boxed().toList());
+    Collections.shuffle(columns, scene.random());
+    // A data column is the least work for a hub that has yet to compute it.
+    columns.sort(Comparator.comparing(column -> column >= needed));
+    reserves.addAll(columns);
+    callReserves(needed + EXTRA_HUBS);
+    calls.after(STRAGGLER_MILLIS, () -> callReserves(reserves.size()));
     if (waiting == 0) {
       endStage();
+    }
+  }
+
+  /** Adds hubs to the roll call, while that lasts. */
+  private void callReserves(int count) {
+    for (int called = 0; called < count && !reserves.isEmpty(); called++) {
+      ask(reserves.remove(), 0);
     }
   }
 
@@ -68,6 +89,8 @@ final class Sampling {
               bytes += answer.bytes();
               if (answer.passes()) {
                 passing.add(column);
+              } else if (!answer.timedOut() || !scene.reaches(keepers.get(column))) {
+                callReserves(1);
               }
               if (--waiting == 0) {
                 endStage();
@@ -98,14 +121,19 @@ final class Sampling {
         changeNothing ? MOMENT_MILLIS + tookMillis / 2 : STRAGGLER_MILLIS + 2 * tookMillis;
     if (scene.millis() + graceMillis < giveUpAtMillis) {
       giveUpAtMillis = scene.millis() + graceMillis;
-      List<Long> ids = List.copyOf(stageCalls);
-      calls.after(graceMillis, () -> ids.forEach(calls::giveUp));
+      int hurried = stage;
+      calls.after(graceMillis, () -> {
+        if (stage == hurried) {
+          List.copyOf(stageCalls).forEach(calls::giveUp);
+        }
+      });
     }
   }
 
   private void endStage() {
     int needed = certificate.stripe().needed();
     if (stage == 0) {
+      reserves.clear();
       present = passing.stream().map(keepers::get).toList();
     }
     int asked = present.size();

@@ -1,5 +1,6 @@
 package muster.protocol.stripe;
 
+import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,8 +44,7 @@ public final class Grid {
    * @throws muster.protocol.replica.DamagedException if a record cannot be read
    */
   public static Grid cut(Branch branch, long from, long limit, int needed) {
-    Encoder header = new Encoder().u8(VERSION);
-    Peaks.of(branch, from).write(header);
+    Encoder header = header(branch, from);
     // In parts, since an array of megabytes can make the collector stop the whole hub.
     List<byte[]> parts = new ArrayList<>(List.of(header.toByteArray()));
     int bytes = header.size();
@@ -61,6 +61,46 @@ public final class Grid {
     }
     Stripe stripe = new Stripe(branch.unit(), from, to, branch.rootAt(to), bytes, needed);
     return new Grid(stripe, split(stripe, parts));
+  }
+
+  /**
+   * One of the first {@code needed} columns, for which only its own share of the records is read.
+   *
+   * @return null if the branch's records do not add up to the stripe
+   * @throws muster.protocol.replica.DamagedException if a record cannot be read
+   */
+  public static @Nullable Column dataColumn(Branch branch, Stripe stripe, int index) {
+    int columnBytes = stripe.rows() * stripe.cellBytes();
+    long start = (long) index * columnBytes;
+    Encoder header = header(branch, stripe.from());
+    long offset = header.size();
+    long first = stripe.from();
+    long firstOffset = 0;
+    long last = stripe.from();
+    for (long position = stripe.from(); position < stripe.to(); position++) {
+      if (offset <= start) {
+        first = position;
+        firstOffset = offset;
+      }
+      last = offset < start + columnBytes ? position + 1 : last;
+      int recordBytes = branch.recordBytes(position);
+      offset += varintBytes(recordBytes) + recordBytes;
+    }
+    if (offset != stripe.bytes()) {
+      return null;
+    }
+    Encoder out = firstOffset == 0 ? header : new Encoder(columnBytes);
+    while (first < last) {
+      List<FieldRecord> records = branch.read(first, last, READ_BYTES);
+      records.forEach(record -> record.write(out));
+      first += records.size();
+    }
+    int skipped = (int) (start - firstOffset);
+    byte[] padded = Arrays.copyOf(out.toByteArray(), skipped + columnBytes);
+    byte[][] data = new byte[stripe.rows()][];
+    int cellBytes = stripe.cellBytes();
+    Arrays.setAll(data, row -> Arrays.copyOfRange(padded, skipped + row * cellBytes, skipped + (row + 1) * cellBytes));
+    return Column.of(data);
   }
 
   /**
@@ -121,6 +161,12 @@ public final class Grid {
     return new Run(stripe.from(), before, records, seal);
   }
 
+  private static Encoder header(Branch branch, long from) {
+    Encoder header = new Encoder().u8(VERSION);
+    Peaks.of(branch, from).write(header);
+    return header;
+  }
+
   private static byte[] decode(Stripe stripe, List<Cell> cells) {
     Map<Integer, byte[]> byIndex = new TreeMap<>();
     cells.forEach(cell -> byIndex.put(cell.index(), cell.content().toArray()));
@@ -131,6 +177,10 @@ public final class Grid {
     byte[][] cells = new byte[columns.length][];
     Arrays.setAll(cells, column -> columns[column][row]);
     return cells;
+  }
+
+  private static int varintBytes(int positive) {
+    return Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(positive), 7);
   }
 
   private static int mostBytesOf(FieldRecord record) {

@@ -1,0 +1,55 @@
+package muster.lab.drill;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import muster.lab.drill.Rig.RigHub;
+import muster.protocol.replica.Branch;
+import muster.protocol.sample.Finding;
+import muster.protocol.sample.Odds;
+import muster.protocol.stripe.Grid;
+import muster.protocol.stripe.Stripe;
+import muster.protocol.wire.SampleMessage;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The ways in which a sample spares hubs work. */
+class SampleWorkTest {
+  @ParameterizedTest
+  @CsvSource({"0, 1, 20", "0, 3, 1", "7, 9, 20", "255, 256, 85", "3, 150, 4", "100, 6000, 20"})
+  void aDataColumnFromItsOwnRecordsIsThatOfTheWholeStripe(int from, int limit, int needed) {
+    Rig rig = new Rig(4, 0, Odds.DEFAULT);
+    MadeLog log = rig.preload(0, 1_000 * limit + 1_000, rig.hubs.subList(0, 1));
+    Branch branch = rig.hubs.getFirst().store.branches(log.entry().unit()).getFirst();
+    Grid grid = Grid.cut(branch, from, limit, needed);
+    Stripe stripe = grid.stripe();
+
+    for (int index = 0; index < needed; index++) {
+      assertThat(Grid.dataColumn(branch, stripe, index).root()).isEqualTo(grid.column(index).root());
+    }
+    Stripe longer = new Stripe(stripe.unit(), from, stripe.to(), stripe.root(), stripe.bytes() + 1, needed);
+    assertThat(Grid.dataColumn(branch, longer, 0)).isNull();
+  }
+
+  @Test
+  void onlyAsManyHubsAreAskedAsOneCellEachNeedsAndOthersStandInForAnyThatFail() {
+    Rig rig = new Rig(60, 18, Odds.DEFAULT);
+    List<RigHub> hubs = rig.hubs;
+    MadeLog log = rig.preload(0, 20_000, hubs);
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.run(2_000);
+    rig.samplersOnly = true;
+    assertThat(rig.sample(hubs.getFirst(), log).tally().cells()).isEqualTo(46);
+
+    for (RigHub hub : hubs.subList(1, 11)) {
+      hub.outgoing = told -> told instanceof SampleMessage.Cells cells ? new SampleMessage.Declined(cells.id()) : told;
+    }
+    assertThat(rig.sample(hubs.getFirst(), log).tally().passed()).isEqualTo(46);
+
+    hubs.subList(1, 40).forEach(hub -> hub.outgoing = _ -> null);
+    Finding found = rig.sample(hubs.getFirst(), log);
+    assertThat(found.verdict()).isEqualTo(Finding.Verdict.AVAILABLE);
+    assertThat(found.tally().passed()).isEqualTo(21);
+  }
+}
