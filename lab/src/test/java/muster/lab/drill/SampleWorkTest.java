@@ -26,9 +26,11 @@ class SampleWorkTest {
     Stripe stripe = grid.stripe();
 
     for (int index = 0; index < needed; index++) {
-      assertThat(Grid.dataColumn(branch, stripe, index).root()).isEqualTo(grid.column(index).root());
+      assertThat(Grid.dataColumn(branch, stripe, index).root())
+          .isEqualTo(grid.column(index).root());
     }
-    Stripe longer = new Stripe(stripe.unit(), from, stripe.to(), stripe.root(), stripe.bytes() + 1, needed);
+    Stripe longer =
+        new Stripe(stripe.unit(), from, stripe.to(), stripe.root(), stripe.bytes() + 1, needed);
     assertThat(Grid.dataColumn(branch, longer, 0)).isNull();
   }
 
@@ -43,7 +45,11 @@ class SampleWorkTest {
     assertThat(rig.sample(hubs.getFirst(), log).tally().cells()).isEqualTo(46);
 
     for (RigHub hub : hubs.subList(1, 11)) {
-      hub.outgoing = told -> told instanceof SampleMessage.Cells cells ? new SampleMessage.Declined(cells.id()) : told;
+      hub.outgoing =
+          told ->
+              told instanceof SampleMessage.Cells cells
+                  ? new SampleMessage.Declined(cells.id())
+                  : told;
     }
     assertThat(rig.sample(hubs.getFirst(), log).tally().passed()).isEqualTo(46);
 

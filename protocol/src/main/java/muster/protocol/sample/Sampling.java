@@ -1,13 +1,13 @@
 package muster.protocol.sample;
 
-import java.util.Deque;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import muster.protocol.stripe.Certificate;
 
 /**
@@ -19,7 +19,9 @@ final class Sampling {
   /** Whether the odds were met, and which hubs answered the roll call. */
   record Outcome(boolean met, List<Integer> present, Finding.Tally tally) {}
 
-  /** With so many more than are needed, one cell from each meets the bound even if one hub fails. */
+  /**
+   * With so many more than are needed, one cell from each meets the bound even if one hub fails.
+   */
   private static final int EXTRA_HUBS = 26;
 
   private static final long MOMENT_MILLIS = 20;
@@ -56,7 +58,10 @@ final class Sampling {
     int needed = certificate.stripe().needed();
     List<Integer> columns =
         new ArrayList<>(
-            IntStream.range(0, keepers.size()).filter(column -> scene.reaches(keepers.get(column))).boxed().toList());
+            IntStream.range(0, keepers.size())
+                .filter(column -> scene.reaches(keepers.get(column)))
+                .boxed()
+                .toList());
     Collections.shuffle(columns, scene.random());
     // A data column is the least work for a hub that has yet to compute it.
     columns.sort(Comparator.comparing(column -> column >= needed));
@@ -122,11 +127,13 @@ final class Sampling {
     if (scene.millis() + graceMillis < giveUpAtMillis) {
       giveUpAtMillis = scene.millis() + graceMillis;
       int hurried = stage;
-      calls.after(graceMillis, () -> {
-        if (stage == hurried) {
-          List.copyOf(stageCalls).forEach(calls::giveUp);
-        }
-      });
+      calls.after(
+          graceMillis,
+          () -> {
+            if (stage == hurried) {
+              List.copyOf(stageCalls).forEach(calls::giveUp);
+            }
+          });
     }
   }
 

@@ -1,6 +1,5 @@
 package muster.protocol.stripe;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,7 @@ import muster.proof.tree.HashTree;
 import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stripe's bytes, cut into cells that fill its data columns one after another. The bytes are a
@@ -99,7 +99,10 @@ public final class Grid {
     byte[] padded = Arrays.copyOf(out.toByteArray(), skipped + columnBytes);
     byte[][] data = new byte[stripe.rows()][];
     int cellBytes = stripe.cellBytes();
-    Arrays.setAll(data, row -> Arrays.copyOfRange(padded, skipped + row * cellBytes, skipped + (row + 1) * cellBytes));
+    Arrays.setAll(
+        data,
+        row ->
+            Arrays.copyOfRange(padded, skipped + row * cellBytes, skipped + (row + 1) * cellBytes));
     return Column.of(data);
   }
 
