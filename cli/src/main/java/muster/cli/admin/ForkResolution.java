@@ -1,5 +1,10 @@
 package muster.cli.admin;
 
+import org.jspecify.annotations.Nullable;
+import muster.proof.roster.RosterChange.NewHub;
+import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.roster.Quorum;
+import muster.proof.roster.HubInfo;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.log.Entry;
@@ -48,6 +53,24 @@ public final class ForkResolution {
     return tips.stream().anyMatch(carrying::undoes);
   }
 
+  /**
+   * Enrols the hubs that only another branch has, for the forced change to retire. As retired hubs
+   * they are told of it, and their records are fetched. Null if none would keep its id.
+   */
+  public @Nullable ChangeHubs recall() {
+    List<HubInfo> known = kept.hubs();
+    Quorum quorum = kept.quorum();
+    return tips.stream()
+        .map(Roster::hubs)
+        .filter(hubs -> hubs.size() > known.size())
+        .filter(hubs -> known.stream().allMatch(hub -> hub.key().equals(hubs.get(hub.id()).key())))
+        .map(hubs -> hubs.stream().skip(known.size()).map(ForkResolution::recalled).toList())
+        .map(added -> new ChangeHubs(added, List.of(), quorum.crashes(), quorum.liars(), true))
+        .filter(change -> carrying.objection(change) == null)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** The record that ends the fork. It comes last, so no hub acts on it without the others. */
   public RosterChange choice() {
     List<Entry> abandoned = new ArrayList<>();
@@ -58,6 +81,12 @@ public final class ForkResolution {
       }
     }
     return new RosterChange.ResolveFork(abandoned);
+  }
+
+  /** Its name may belong to a hub that it replaced. */
+  private static NewHub recalled(HubInfo hub) {
+    String name = hub.name() + "-undone-" + hub.id();
+    return new NewHub(name, hub.region(), hub.key(), hub.host(), hub.port());
   }
 
   private boolean carriesOver(RosterChange change, Roster tip) {

@@ -51,16 +51,31 @@ final class RosterResolve extends SigningCommand {
           "Keeping that branch undoes a change of hubs or an enrolment, so saved records could be"
               + " lost. Nothing was signed.",
           String.join("\n", notes)
-              + "\nKeep the branch that has it, if you can. Otherwise export from each hub that has"
-              + " served under it, stop those that this branch lacks, and declare the loss: add"
-              + " --force, and --seen for each export. Then submit, and ingest the exports.");
+              + "\nKeep the branch that has it, if you can. Otherwise declare the loss: add --force,"
+              + " and --seen with an export from each hub that has served under it.");
     }
     List<RosterChange> changes = new ArrayList<>(resolution.carried());
     if (epoch.given()) {
-      changes.addAll(epoch.changes(resolution.carrying(), List.of(), List.of(), sources));
+      changes.addAll(changesOfHubs(resolution));
     }
     changes.add(resolution.choice());
     notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
+    if (epoch.forced()) {
+      notes.add("Submit it at a hub of each branch. Stop any hub that it cannot reach.");
+    }
     return new Draft(kept, changes, notes);
+  }
+
+  private List<RosterChange> changesOfHubs(ForkResolution resolution) throws IOException {
+    RosterChange.ChangeHubs recall = epoch.forced() ? resolution.recall() : null;
+    if (recall == null) {
+      return epoch.changes(resolution.carrying(), List.of(), List.of(), sources);
+    }
+    Roster recalling = Authority.changed(resolution.carrying(), List.of(recall));
+    List<String> names = recall.add().stream().map(RosterChange.NewHub::name).toList();
+    List<RosterChange> changes = epoch.changes(recalling, List.of(), names, sources);
+    // What is expected must come before any forced change.
+    changes.add(changes.size() - 1, recall);
+    return changes;
   }
 }

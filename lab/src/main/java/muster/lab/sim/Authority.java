@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -113,7 +114,7 @@ final class Authority {
     ForkResolution resolution = keep(kept);
     resolution.carried().forEach(this::sign);
     if (resolution.losesRecords()) {
-      signLoss();
+      signLoss(resolution.recall());
     }
     change(resolution.choice());
   }
@@ -124,7 +125,7 @@ final class Authority {
   }
 
   void declareLoss() {
-    signLoss();
+    signLoss(null);
     submit(roster);
   }
 
@@ -172,7 +173,7 @@ final class Authority {
     return new ForkResolution(kept, tips);
   }
 
-  private void signLoss() {
+  private void signLoss(@Nullable ChangeHubs recall) {
     world.marks.reach("the authority declared a loss");
     List<Run> runs =
         world.anyHub().export().stream().filter(run -> roster.unit(run.unit()) != null).toList();
@@ -180,7 +181,11 @@ final class Authority {
     List<Entry> ends = runs.stream().map(run -> run.head().entry()).toList();
     sign(new RosterChange.Expect(ends, false));
     Quorum quorum = roster.quorum();
-    sign(new ChangeHubs(List.of(), List.of(), quorum.crashes(), quorum.liars(), true));
+    if (recall != null) {
+      sign(recall);
+    }
+    List<Integer> recalled = roster.quorum().hubs().stream().filter(id -> !quorum.contains(id)).toList();
+    sign(new ChangeHubs(List.of(), recalled, quorum.crashes(), quorum.liars(), true));
   }
 
   private void sign(RosterChange change) {

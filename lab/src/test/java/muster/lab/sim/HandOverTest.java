@@ -104,10 +104,24 @@ class HandOverTest {
   }
 
   @Test
+  void hubsWhoseEnrolmentIsUndoneAreToldAndTheirRecordsFetched() {
+    saveAtTwoAddedHubsAndFork();
+    world.network.heal();
+    List.of(stage.hub(4), stage.hub(5)).forEach(SimHub::cutPower);
+    authority.resolve(authority.roster());
+    authority.submit(authority.roster(), stage.hub(0));
+    stage.until(() -> stage.view(0).roster().equals(authority.roster()));
+
+    List.of(stage.hub(4), stage.hub(5)).forEach(SimHub::start);
+
+    stage.until(() -> stage.held(0, unit) == 1 && stage.view(5).roster().equals(authority.roster()));
+  }
+
+  @Test
   void aHubOfAnAbandonedBranchSaysSoAndStillGivesUpItsRecords() {
     saveAtTwoAddedHubsAndFork();
 
-    authority.resolve(authority.roster());
+    authority.resolveBlindly(authority.roster());
     authority.submit(authority.roster(), stage.hub(5));
     stage.run(1_000);
     stage.hub(5).restart();
@@ -149,7 +163,8 @@ class HandOverTest {
     stage.hub(4).restart();
     stage.settle();
     authority.forkAt(shared);
-    authority.resolve(authority.roster());
+    authority.resolveBlindly(authority.roster());
+    authority.declareLoss();
     stage.settle();
     world.switchOff(stage.hub(4));
 
