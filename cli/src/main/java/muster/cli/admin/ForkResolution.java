@@ -1,18 +1,18 @@
 package muster.cli.admin;
 
-import org.jspecify.annotations.Nullable;
-import muster.proof.roster.RosterChange.NewHub;
-import muster.proof.roster.RosterChange.ChangeHubs;
-import muster.proof.roster.Quorum;
-import muster.proof.roster.HubInfo;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
 
 /** What it takes to keep one branch of a forked roster, and to lose as little as can be. */
 public final class ForkResolution {

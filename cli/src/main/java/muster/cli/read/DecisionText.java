@@ -14,9 +14,6 @@ import muster.client.read.Words;
 public final class DecisionText {
   private static final int MAX_OVERRULED_LINES = 20;
 
-  private static final String DECLARED_LOSS =
-      "The authority forced a change of hubs, so records saved before it may be missing.";
-
   private DecisionText() {}
 
   /** With how far its record has got. */
@@ -34,7 +31,7 @@ public final class DecisionText {
     }
     json.putArray("results").addAll(ruling.results());
     json.putArray("overruled").addAll(ruling.overruled());
-    return ruling.followsDeclaredLoss() ? json.put("declared_loss", DECLARED_LOSS) : json;
+    return ruling.followsDeclaredLoss() ? json.put("declared_loss", Words.DECLARED_LOSS) : json;
   }
 
   static List<String> lines(Ruling ruling, Instant now) {
@@ -67,7 +64,7 @@ public final class DecisionText {
           ReadingText.unheard(unheard.silent(), unheard.silentCount(), unheard.unoffered()));
     }
     if (ruling.followsDeclaredLoss()) {
-      lines.add(DECLARED_LOSS);
+      lines.add(Words.DECLARED_LOSS);
     }
     String lead = decision.override() == null ? "Not met: " : "Overridden: ";
     decision.unmet().forEach(unmet -> lines.add(lead + unmet.what() + ": " + unmet.why()));

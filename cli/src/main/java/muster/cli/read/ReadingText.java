@@ -51,6 +51,9 @@ final class ReadingText {
   /** What must stay with the answer's rows wherever they go. */
   static List<String> warnings(Reading reading) {
     List<String> warnings = new ArrayList<>(reading.reasons());
+    if (reading.declaredLoss() != null) {
+      warnings.add(reading.declaredLoss());
+    }
     if (reading.doubts() != null) {
       reading.doubts().forEach(doubt -> warnings.add("IN DOUBT: " + doubt.text()));
       warnings.add("Nothing in doubt is a go. Say what is true with `muster resolve`.");

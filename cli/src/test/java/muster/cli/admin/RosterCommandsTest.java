@@ -13,6 +13,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
+import muster.client.read.Words;
 import muster.hub.HubFolder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -165,7 +166,8 @@ class RosterCommandsTest {
     site.add("u0", "60s", 4).exitedWith(0);
     Path old = site.copy("authority", "old");
     Path rival = root.resolve("rival");
-    muster("roster", "retire-hub", old, "h2", "-o", rival).exitedWith(0);
+    muster("roster", "replace-hub", old, "h2", "--request", site.keygen("h3"), "-o", rival)
+        .exitedWith(0);
     muster("roster", "submit", site.dir("h0"), rival, "--wait", "60s").exitedWith(0);
     site.sign("set", "u0", "--region", "north").exitedWith(0);
     String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
@@ -177,6 +179,8 @@ class RosterCommandsTest {
     site.submit("h0").exitedWith(0);
 
     assertThat(site.total("h1")).isEqualTo(4);
+    assertThat(muster("query", site.dir("h1"), "--kind", "supply", "--fresh", "60s").out())
+        .contains("copy complete", Words.DECLARED_LOSS);
   }
 
   @Test
@@ -206,7 +210,10 @@ class RosterCommandsTest {
       assertThat(site.join(hub, 0).exitedWith(0).json().path("start").asText()).isEqualTo("new");
     }
     site.start("h3", "h4");
-    eventually(() -> site.submit("h3"), ran -> ran.json().path("handed_over").asBoolean());
+    eventually(() -> site.submit("h0"), ran -> ran.json().path("handed_over").asBoolean());
+    eventually(
+        () -> muster("query", site.dir("h0"), "--kind", "supply", "--max-age", "1ms"),
+        ran -> ran.out().contains("no longer in service"));
     site.stop("h0", "h1");
 
     site.add("u0", "100ms", 2).exitedWith(3);

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param missing records that other hubs list, or the caller named, and this frontier lacks
  * @param silent units that have not been heard from lately
  * @param unoffered records that a signed head promises and no hub offers
+ * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param doubts on the first page of rendered values, what they leave out or count twice; else null
  * @param cursor asks for the next page, at the same frontier; null on the last
  * @param evidence what a checker needs; null if the hub can make no claim, because it lacks the
@@ -37,6 +38,7 @@ public record Reading(
     List<Range> missing,
     List<String> silent,
     List<Range> unoffered,
+    @Nullable String declaredLoss,
     @Nullable List<KeyDoubt> doubts,
     List<JsonNode> results,
     @Nullable String cursor,
@@ -98,6 +100,7 @@ public record Reading(
         missing,
         silent,
         unoffered,
+        declaredLoss,
         doubts,
         results,
         cursor,

@@ -2,13 +2,23 @@ package muster.client.read;
 
 import java.util.List;
 import java.util.Locale;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** Amounts and lists as people read them, in the hub's reasons and in a client's text. */
 public final class Words {
+  /** What every answer, status and decision says once a change of hubs has been forced. */
+  public static final String DECLARED_LOSS =
+      "The authority forced a change of hubs, so records saved before it may be missing.";
+
   private static final int MAX_NAMES = 10;
 
   private Words() {}
+
+  /** {@link #DECLARED_LOSS}, or null if this roster has never declared one. */
+  public static @Nullable String declaredLoss(Roster roster) {
+    return roster.lastForcedEpoch() > 0 ? DECLARED_LOSS : null;
+  }
 
   public static String duration(long millis) {
     if (millis < 2_000) {

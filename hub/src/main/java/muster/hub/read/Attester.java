@@ -5,6 +5,7 @@ import java.util.Objects;
 import muster.client.read.Evidence;
 import muster.client.read.Names;
 import muster.client.read.Reading;
+import muster.client.read.Words;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -56,6 +57,7 @@ final class Attester {
         names.ranges(reasons.missing()),
         reasons.silent().stream().map(silence -> names.unit(silence.unit())).toList(),
         names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
+        Words.declaredLoss(basis.proof().claim().roster()),
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? List.of() : page.results(),
         page == null || page.next() == null
@@ -79,6 +81,7 @@ final class Attester {
         names.ranges(lack.ranges),
         List.of(),
         List.of(),
+        Words.declaredLoss(view.roster()),
         null,
         List.of(),
         null,

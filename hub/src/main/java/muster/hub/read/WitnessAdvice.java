@@ -37,9 +37,13 @@ final class WitnessAdvice {
   private WitnessAdvice() {}
 
   static List<String> on(Reasons reasons, HubView view, Names names) {
+    List<Integer> serving = view.roster().quorum().hubs();
+    if (!serving.contains(view.hub())) {
+      String others = Words.some(serving.stream().map(names::hub).toList());
+      return List.of("This hub is no longer in service. Ask one that is: " + others + ".");
+    }
     Map<Cause, List<String>> hubs = new EnumMap<>(Cause.class);
-    if (causeIn(view.standing(), view.roster()) == Cause.HANDING_OVER
-        && view.roster().quorum().contains(view.hub())) {
+    if (causeIn(view.standing(), view.roster()) == Cause.HANDING_OVER) {
       hubs.put(Cause.HANDING_OVER, new ArrayList<>(List.of(names.hub(view.hub()))));
     }
     for (int hub : reasons.unheardHubs()) {

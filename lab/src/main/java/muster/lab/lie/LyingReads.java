@@ -102,6 +102,7 @@ public final class LyingReads implements Reads {
         List.of(),
         reading.silent(),
         List.of(),
+        reading.declaredLoss(),
         reading.doubts(),
         reading.results(),
         reading.cursor(),

@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +16,7 @@ import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import org.jspecify.annotations.Nullable;
 
 /** Signs changes to the roster, and brings each to a hub as an administrator would. */
 final class Authority {
@@ -184,7 +184,8 @@ final class Authority {
     if (recall != null) {
       sign(recall);
     }
-    List<Integer> recalled = roster.quorum().hubs().stream().filter(id -> !quorum.contains(id)).toList();
+    List<Integer> recalled =
+        roster.quorum().hubs().stream().filter(id -> !quorum.contains(id)).toList();
     sign(new ChangeHubs(List.of(), recalled, quorum.crashes(), quorum.liars(), true));
   }
 

@@ -114,7 +114,8 @@ class HandOverTest {
 
     List.of(stage.hub(4), stage.hub(5)).forEach(SimHub::start);
 
-    stage.until(() -> stage.held(0, unit) == 1 && stage.view(5).roster().equals(authority.roster()));
+    stage.until(
+        () -> stage.held(0, unit) == 1 && stage.view(5).roster().equals(authority.roster()));
   }
 
   @Test
