@@ -1,13 +1,16 @@
 package muster.lab.run;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import muster.client.BadFolderException;
+import muster.client.disk.BoundedFile;
 import muster.lab.scenario.BadScenarioException;
 
 /**
@@ -17,7 +20,6 @@ import muster.lab.scenario.BadScenarioException;
 record Placement(List<String> hosts, List<Integer> hubMachines, List<Integer> unitMachines) {
   static final Placement ONE_MACHINE = new Placement(List.of("127.0.0.1"), List.of(0), List.of(0));
 
-  private static final int MAX_FILE_BYTES = 1 << 20;
   private static final Pattern LINE = Pattern.compile("([\\w.:-]{1,253})(?:\\s+(hubs|units))?");
 
   /**
@@ -26,10 +28,10 @@ record Placement(List<String> hosts, List<Integer> hubMachines, List<Integer> un
    */
   static Placement read(Path file) {
     try {
-      if (Files.size(file) > MAX_FILE_BYTES) {
-        throw new BadScenarioException("a hosts file may be 1 MiB at most");
-      }
-      return parse(Files.readAllLines(file));
+      return parse(
+          new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), UTF_8).lines().toList());
+    } catch (BadFolderException e) {
+      throw new BadScenarioException(String.valueOf(e.getMessage()));
     } catch (IOException e) {
       throw new BadScenarioException("cannot read " + file + "; give a text file of host names");
     } catch (BadScenarioException e) {
