@@ -101,6 +101,29 @@ class StaleProofTest {
     decide("u1", "h1").exitedWith(0);
   }
 
+  @Test
+  void aDispatcherIsToldOfItsOwnReportThatNoHubHas() throws IOException {
+    site.stop("h0", "h1");
+    site.append("u1", "0s", ROAD.formatted("closed")).exitedWith(3);
+    site.start("h0", "h1");
+
+    assertThat(decide("u1", "h0").out()).contains("at no hub yet: u1 #0");
+  }
+
+  @Test
+  void aDecisionAndItsAuditShowADeclaredLoss() throws IOException {
+    assertThat(decide("u1", "h0", "--json").exitedWith(0).json().has("declared_loss")).isFalse();
+    site.sign("retire-hub", "h2", "--force", "--crashes=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    String loss = decide("u1", "h0", "--json").exitedWith(0).json().path("declared_loss").asText();
+
+    Path file = root.resolve("decisions");
+    muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "-o", file).exitedWith(0);
+    assertThat(loss).contains("forced");
+    assertThat(muster("verify", file, "--trust", site.trust).exitedWith(0).out()).contains(loss);
+  }
+
   private void awaitListing(Path file) throws Exception {
     RunningCluster.eventually(
         () -> muster("query", site.dir("h0"), "--unit=u0", "--fresh=100ms", "--json", "-o", file),

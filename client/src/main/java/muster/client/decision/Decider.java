@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -95,7 +96,7 @@ final class Decider {
             .sorted(Comparator.comparing(unit -> !authors.contains(unit)))
             .limit(MAX_SILENT)
             .toList(),
-        reading.unoffered().stream().limit(MAX_UNOFFERED).map(Reading.Range::text).toList());
+        Stream.concat(known.beyond(grounds.verdict().frontier()), reading.unoffered().stream()).distinct().limit(MAX_UNOFFERED).map(Reading.Range::text).toList());
   }
 
   private List<Question> questions() {

@@ -1,5 +1,8 @@
 package muster.client.decision;
 
+import muster.proof.log.Frontier;
+import muster.client.read.Reading;
+import java.util.stream.Stream;
 import java.io.IOException;
 import muster.client.outbox.Outbox;
 import muster.client.read.ReadOptions;
@@ -34,6 +37,12 @@ record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
     }
     return "it lacks record %d of %s, which that unit has %s"
         .formatted(size - 1, folder.self().name(), size > log.saved() ? "written" : "seen saved");
+  }
+
+  /** The unit's own records that are still on their way, and that the read has left out. */
+  Stream<Reading.Range> beyond(Frontier frontier) {
+    long read = frontier.entriesOf(folder.self().id()).stream().mapToLong(Entry::size).max().orElse(0);
+    return read < log.queued() ? Stream.of(new Reading.Range(folder.self().name(), read, log.queued())) : Stream.empty();
   }
 
   private boolean isFarEnough(Entry entry) {
