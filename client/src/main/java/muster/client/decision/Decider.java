@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.Names;
@@ -96,7 +96,11 @@ final class Decider {
             .sorted(Comparator.comparing(unit -> !authors.contains(unit)))
             .limit(MAX_SILENT)
             .toList(),
-        Stream.concat(known.beyond(grounds.verdict().frontier()), reading.unoffered().stream()).distinct().limit(MAX_UNOFFERED).map(Reading.Range::text).toList());
+        Stream.concat(known.beyond(grounds.verdict().frontier()), reading.unoffered().stream())
+            .distinct()
+            .limit(MAX_UNOFFERED)
+            .map(Reading.Range::text)
+            .toList());
   }
 
   private List<Question> questions() {

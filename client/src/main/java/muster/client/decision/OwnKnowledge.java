@@ -1,15 +1,15 @@
 package muster.client.decision;
 
-import muster.proof.log.Frontier;
-import muster.client.read.Reading;
-import java.util.stream.Stream;
 import java.io.IOException;
+import java.util.stream.Stream;
 import muster.client.outbox.Outbox;
 import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +41,11 @@ record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
 
   /** The unit's own records that are still on their way, and that the read has left out. */
   Stream<Reading.Range> beyond(Frontier frontier) {
-    long read = frontier.entriesOf(folder.self().id()).stream().mapToLong(Entry::size).max().orElse(0);
-    return read < log.queued() ? Stream.of(new Reading.Range(folder.self().name(), read, log.queued())) : Stream.empty();
+    long read =
+        frontier.entriesOf(folder.self().id()).stream().mapToLong(Entry::size).max().orElse(0);
+    return read < log.queued()
+        ? Stream.of(new Reading.Range(folder.self().name(), read, log.queued()))
+        : Stream.empty();
   }
 
   private boolean isFarEnough(Entry entry) {
