@@ -1,5 +1,6 @@
 package muster.lab.load;
 
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
 import muster.proof.roster.Roster;
@@ -30,4 +31,7 @@ public interface Rig {
 
   /** Asked for each local hub once a second, whether or not it is running. */
   Usage usage(int hub);
+
+  /** The totals and levels behind an {@link muster.lab.history.Observation.Metered}. */
+  Map<String, Long> figures(int hub);
 }

@@ -1,5 +1,7 @@
 package muster.lab.run;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
 import muster.lab.load.Rig;
@@ -61,8 +63,23 @@ final class LocalRig implements Rig {
   }
 
   @Override
+  public Map<String, Long> figures(int hub) {
+    Meters meters = metersOf(hub);
+    Map<String, Long> figures = new LinkedHashMap<>();
+    figures.put("cpu_us", meters.get(Meter.CPU_MICROS));
+    figures.put("held_records", meters.get(Meter.HELD_RECORDS));
+    figures.put("behind_records", meters.get(Meter.BEHIND_RECORDS));
+    figures.put("down_bytes", meters.get(Meter.WIRE_BYTES_IN));
+    return figures;
+  }
+
+  private Meters metersOf(int hub) {
+    return keepers.get(plan.localHubs().indexOf(hub)).meters();
+  }
+
+  @Override
   public Usage usage(int hub) {
-    Meters meters = keepers.get(plan.localHubs().indexOf(hub)).meters();
+    Meters meters = metersOf(hub);
     return new Usage(
         meters.get(Meter.CPU_MICROS),
         meters.get(Meter.RESIDENT_BYTES),

@@ -50,6 +50,11 @@ final class MeterReader {
     meters.set(Meter.CPU_MICROS, earlierCpuMicros + cpu.toNanos() / 1000);
     meters.set(Meter.RESIDENT_BYTES, ProcessStatus.residentBytes());
     meters.set(Meter.WIRE_BYTES_IN, earlierWireBytes + surroundings.wireBytesIn());
+    HubView view = hub.view();
+    if (view != null) {
+      meters.set(Meter.HELD_RECORDS, view.holdings().records());
+      meters.set(Meter.BEHIND_RECORDS, view.sync().behindRecords());
+    }
     if (meters.get(Meter.READY) == 0 && ready(hub)) {
       meters.set(Meter.READY, 1);
     }
