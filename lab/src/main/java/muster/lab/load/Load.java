@@ -173,11 +173,11 @@ public final class Load implements AutoCloseable {
     long atMillis =
         Math.ceilDiv(Math.max(0, clock.nowMillis()), USAGE_EVERY_MILLIS) * USAGE_EVERY_MILLIS;
     Map<Integer, SecondFigures> seconds = new HashMap<>();
- for (; atMillis <= script.scenario().endMillis(); atMillis += USAGE_EVERY_MILLIS) {
+    for (; atMillis <= script.scenario().endMillis(); atMillis += USAGE_EVERY_MILLIS) {
       clock.sleepUntil(atMillis);
       for (int hub : rig.localHubs()) {
         seconds.computeIfAbsent(hub, SecondFigures::new).note(atMillis, rig.figures(hub), recorder);
- Rig.Usage used = rig.usage(hub);
+        Rig.Usage used = rig.usage(hub);
         recorder.add(
             new Observation.Usage(
                 atMillis, hub, used.cpuMicros(), used.rssBytes(), used.wireBytesIn()));

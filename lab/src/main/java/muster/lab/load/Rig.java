@@ -1,8 +1,8 @@
 package muster.lab.load;
 
-import java.util.Map;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import muster.proof.roster.Roster;
 
 /** The cluster that the load runs against, as seen from one machine. */

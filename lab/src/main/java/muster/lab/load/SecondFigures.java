@@ -3,6 +3,7 @@ package muster.lab.load;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import muster.lab.history.Observation;
+
 /** Turns a hub's running totals into what each second added. Levels stay as they are. */
 public final class SecondFigures {
   private final int hub;
@@ -16,7 +17,10 @@ public final class SecondFigures {
   public void note(long atMillis, Map<String, Long> totals, Notebook notebook) {
     Map<String, Long> second = new LinkedHashMap<>(totals);
     // Totals start again from nothing when the whole machine does.
-    second.replaceAll((name, total) -> Observation.Metered.isLevel(name) ? total : Math.max(0, total - last.getOrDefault(name, 0L)));
+    second.replaceAll((name, total) ->
+        Observation.Metered.isLevel(name)
+            ? total
+            : Math.max(0, total - last.getOrDefault(name, 0L)));
     if (!last.isEmpty()) {
       notebook.add(new Observation.Metered(atMillis, hub, second));
     }

@@ -1,9 +1,9 @@
 package muster.lab.run;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import muster.lab.load.Rig;
 import muster.lab.run.Meters.Meter;
 import muster.proof.roster.Roster;

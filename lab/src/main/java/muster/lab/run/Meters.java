@@ -17,8 +17,10 @@ final class Meters {
   enum Meter {
     CPU_MICROS,
     RESIDENT_BYTES,
-    WIRE_BYTES_IN, HELD_RECORDS, BEHIND_RECORDS,
- /** 1 once the hub has indexed what it holds, and has heard from each hub that it can reach. */
+    WIRE_BYTES_IN,
+    HELD_RECORDS,
+    BEHIND_RECORDS,
+    /** 1 once the hub has indexed what it holds, and has heard from each hub that it can reach. */
     READY
   }
 
