@@ -55,4 +55,4 @@ the other's notice, so the other's recovery covers them, as it would those of a 
 
 Two copies that were both lost already, and named each other at once, both stood down: 8 of 8 scripted runs. Now only the
 one with the higher boot number does, and the other answers once more. The stray copy wins half the time, since nothing that
-either can sign shows which is the stray.
+either can sign shows which is the stray. [Later](hand-over.md#the-smaller-faults) the newcomer was made to give way.
