@@ -31,7 +31,7 @@ record Placement(List<String> hosts, List<Integer> hubMachines, List<Integer> un
       return parse(
           new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), UTF_8).lines().toList());
     } catch (BadFolderException e) {
-      throw new BadScenarioException(String.valueOf(e.getMessage()));
+      throw new BadScenarioException(file + " is not a hosts file of 1 MiB at most");
     } catch (IOException e) {
       throw new BadScenarioException("cannot read " + file + "; give a text file of host names");
     } catch (BadScenarioException e) {
