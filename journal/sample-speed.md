@@ -17,11 +17,16 @@ can. The number depends only on the roll call, which ends before any cell is nam
 | 4 | 8 | 3 | 32 | 21 |
 
 A rebuild now follows only if no full copy is in sight, since otherwise it cannot change the verdict. A hub that
-reaches fewer than `k` keepers codes nothing and asks nobody. Sixty-four samples may run at once.
+reaches fewer than `k` keepers codes nothing and asks nobody.
 
-On real processes none of the 821 is refused. The median was 0.4 to 0.9 s in the island once the hubs were warm, at
-round trips of about 0.2 s, and 10 to 50 ms when the hub was alone. While it caught up after the heal it was 3.6 s, because
-samples queue behind catch-up on the same connection. That is left to the transport.
+With those changes and room for 64 samples at once, two runs on real processes refused none, and a third refused 15.
+That was while the hub caught up after the heal, when every sample had the same first gap coded anew. Samples of one gap
+now share their requests, and 256 may wait. The one run since refused none.
+
+Over those four runs, on a busy machine, the median was 0.4 to 0.9 s in the island once the hubs were warm, at round
+trips of about 0.2 s, and under 60 ms when the hub was alone. During the catch-up it was 3.6 to 7 s, probably because samples
+queue behind it on the same connection. That is left to the transport. The `at_risk` verdicts that we looked at from that
+time were of records from the island, for which the roll call found too few hubs.
 
 ## Busy links
 

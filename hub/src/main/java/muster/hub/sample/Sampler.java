@@ -42,7 +42,7 @@ public final class Sampler implements AutoCloseable {
   private static final int MAX_INPUTS = 2_048;
   private static final int MAX_INPUT_BYTES = 32 << 20;
   private static final int START_POLL_MILLIS = 250;
-  private static final int MAX_SURVEYS = 64;
+  private static final int MAX_SURVEYS = 256;
   private static final int SURVEY_SECONDS = 80;
 
   /**

@@ -4,10 +4,12 @@ import static muster.protocol.sample.Finding.Verdict.AT_RISK;
 import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import muster.lab.drill.Rig.RigHub;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.Odds;
+import muster.protocol.sample.Survey;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,27 @@ class SampleTimeTest {
     rig.run(5_000);
 
     assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+  }
+
+  @Test
+  void samplesOfOneGapThatOverlapInTimeShareTheirRequests() {
+    MadeLog log = rig.preload(0, LOG_BYTES, hubs.subList(1, 12));
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    hubs.forEach(hub -> hub.outgoing = told -> told instanceof Pulled ? null : told);
+    rig.sampleDelayMillis = 5_000;
+    rig.run(5_000);
+    List<Survey.Result> results = new ArrayList<>();
+
+    for (int request = 0; request < 20; request++) {
+      asker.sampler().survey(log.entry().unit(), 1, results::add);
+      rig.run(100);
+    }
+    rig.runUntil(() -> results.size() == 20);
+
+    assertThat(results.getFirst().findings())
+        .extracting(Finding::verdict)
+        .containsExactly(AVAILABLE);
+    assertThat(results).containsOnly(results.getFirst());
   }
 
   @Test

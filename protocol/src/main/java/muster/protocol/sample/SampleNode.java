@@ -43,6 +43,7 @@ public final class SampleNode {
   private final Keeper keeper;
   private final Auditor auditor;
   private final Inquiry.Tools tools;
+  private final GapInquiries gapInquiries;
   private final Lookout lookout;
   private long choresAtMillis;
   private SampleStatus status = SampleStatus.NONE;
@@ -58,6 +59,7 @@ public final class SampleNode {
     keeper = new Keeper(scene, host, shelf, calls, effort, columns, notary);
     auditor = new Auditor(scene, host, shelf, calls);
     tools = new Inquiry.Tools(scene, host, calls, setup.odds());
+    gapInquiries = new GapInquiries(tools);
     lookout = new Lookout(tools, shelf);
     choresAtMillis = now.millis();
   }
@@ -108,7 +110,8 @@ public final class SampleNode {
   /** Samples up to that many stripes, of one log or of all. */
   public void survey(@Nullable Long unit, int stripes, Consumer<Survey.Result> then) {
     List<CodedLog> logs = keeper.logs();
-    new Survey(tools, logs, Gaps.find(scene, host, logs), unit, stripes, then).advance();
+    new Survey(tools, gapInquiries, logs, Gaps.find(scene, host, logs), unit, stripes, then)
+        .advance();
   }
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */

@@ -25,6 +25,7 @@ public final class Survey {
   public record Result(List<Finding> findings, long stripes) {}
 
   private final Inquiry.Tools tools;
+  private final GapInquiries gapInquiries;
   private final Scene scene;
   private final List<CodedLog> logs;
   private final List<Target> gaps;
@@ -36,12 +37,14 @@ public final class Survey {
 
   Survey(
       Inquiry.Tools tools,
+      GapInquiries gapInquiries,
       List<CodedLog> logs,
       List<Target> gaps,
       @Nullable Long unit,
       int wanted,
       Consumer<Result> then) {
     this.tools = tools;
+    this.gapInquiries = gapInquiries;
     this.scene = tools.scene();
     this.logs = List.copyOf(logs);
     this.wanted = wanted;
@@ -83,15 +86,17 @@ public final class Survey {
       then.accept(new Result(List.copyOf(findings), stripes));
       return;
     }
-    new Inquiry(
-            tools,
-            target,
-            false,
-            finding -> {
-              findings.add(finding);
-              advance();
-            })
-        .advance();
+    Consumer<Finding> goOn =
+        finding -> {
+          findings.add(finding);
+          advance();
+        };
+    // Only a log's first is shared, so that no stripe is counted twice.
+    if (gaps.contains(target) && findings.stream().noneMatch(old -> old.unit() == target.unit())) {
+      gapInquiries.join(target, goOn);
+    } else {
+      new Inquiry(tools, target, false, goOn).advance();
+    }
   }
 
   private @Nullable Target next() {
