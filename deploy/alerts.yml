@@ -10,11 +10,11 @@ groups:
           summary: '{{ $labels.instance }} does not answer. Start it; if its disk is gone, see "A destroyed hub".'
 
       - alert: MusterCannotSave
-        expr: muster_hubs_in_reach < muster_hubs_to_save
+        expr: muster_hubs_saving < muster_hubs_to_save
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} reaches too few hubs to save records. Mend its links, or start other hubs.'
+          summary: '{{ $labels.instance }} reaches too few hubs that can write, so nothing is saved. Mend its links, start other hubs, or make room on their disks.'
 
       - alert: MusterProvisional
         expr: muster_complete == 0
@@ -24,11 +24,11 @@ groups:
           summary: '{{ $labels.instance }} answers provisional, so nothing is a go there. `muster status` says why.'
 
       - alert: MusterLittleMargin
-        expr: muster_hubs_in_reach < muster_hubs and (muster_hubs_in_reach <= muster_hubs_to_save or muster_hubs_in_reach <= muster_hubs_to_prove)
+        expr: muster_hubs_saving < muster_hubs and (muster_hubs_saving <= muster_hubs_to_save or muster_hubs_saving <= muster_hubs_to_prove)
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} would stop saving or proving if one more hub went. Stop no hub; start or replace those that are down.'
+          summary: '{{ $labels.instance }} would stop saving or proving if one more hub went. Stop no hub; start, mend or replace those that are down or full.'
 
       - alert: MusterHubLost
         expr: muster_lost == 1

@@ -111,7 +111,8 @@ public final class StatusCommand implements Callable<Integer> {
     output.line("");
     row(columns, "Peer", "Reach", "Heard", "Records behind", "");
     for (HubStatus.Peer peer : peers) {
-      String note = Objects.requireNonNullElse(peer.suspicion(), peer.lost() ? "recovering" : "");
+      String state = peer.refusesWrites() ? "disk refuses writes" : peer.lost() ? "recovering" : "";
+String note = Objects.requireNonNullElse(peer.suspicion(), state);
       row(
           columns,
           peer.name(),

@@ -89,6 +89,12 @@ public record HubStatus(
     return 1 + peers.stream().filter(Peer::inReach).count();
   }
 
+  /** Those of them whose receipts can save a record. */
+  public long hubsSaving() {
+    return (disk.writable() && !lost ? 1 : 0)
+        + peers.stream().filter(peer -> peer.inReach() && !peer.refusesWrites() && !peer.lost()).count();
+  }
+
   /** The fault budget: how many receipts save a record, and how many witnesses prove a hub. */
   public record Budget(
       int hubs,
@@ -105,6 +111,7 @@ public record HubStatus(
    * @param reach {@code direct}, {@code routed} through other hubs, or {@code none}
    * @param heardMillis the age of its newest inventory; null if there is none
    * @param lagRecords records that this hub holds and that inventory does not list
+   * @param refusesWrites whether it last said that its disk is full or failing
    * @param suspicion what it has done wrong, if anything
    */
   public record Peer(
@@ -113,8 +120,7 @@ public record HubStatus(
       String reach,
       @JsonProperty("heard_ms") @Nullable Long heardMillis,
       @JsonProperty("round_trip_ms") long roundTripMillis,
-      long lagRecords,
-      boolean lost,
+      long lagRecords, boolean lost, boolean refusesWrites,
       @Nullable String suspicion) {
     public boolean inReach() {
       return !reach.equals("none");

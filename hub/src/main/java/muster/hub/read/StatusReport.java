@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.protocol.view.SyncStatus.CatchUp;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -107,8 +108,7 @@ final class StatusReport {
         peer.heardAt() == null ? null : now.millisSince(peer.heardAt()),
         peer.roundTripMillis(),
         peer.lagRecords(),
-        peer.lost(),
-        peer.suspicion());
+        peer.lost(), !peer.writable(), peer.suspicion());
   }
 
   private List<HubStatus.Unit> rollCall(Reasons reasons) {
@@ -149,7 +149,7 @@ final class StatusReport {
   private boolean standsIn(SyncStatus.Peer peer) {
     return roster.quorum().contains(peer.hub())
         && peer.reach() != SyncStatus.Reach.NONE
-        && !peer.lost()
+        && !peer.lost() && peer.writable()
         && peer.heardAt() != null
         && now.millisSince(peer.heardAt()) <= RECENTLY_MILLIS;
   }

@@ -35,6 +35,7 @@ function showCatchUp({ catch_up: catchUp, behind_records: behind }) {
 /** A peer's state, its tone, and its place in the table, where trouble comes first. */
 function peerState(peer) {
   if (peer.suspicion) return [`suspect: ${peer.suspicion}`, "bad", 0];
+  if (peer.refuses_writes) return ["disk refuses writes", "wait", 1];
   if (peer.lost) return ["recovering a lost disk", "wait", 1];
   if (peer.reach === "none") return ["unreachable", "wait", 2];
   return peer.reach === "routed" ? ["through other hubs", "good", 3] : ["connected", "good", 4];

@@ -1,0 +1,88 @@
+package muster.cli.read;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static muster.cli.read.RunningCluster.muster;
+
+/** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
+class DoubtsTest {
+  @TempDir private static Path temp;
+  private static RunningCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new RunningCluster(temp);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aLookAlikeKey() throws IOException {
+    cluster.save(0, "{'kind':'road','key':'R1','op':'set','value':'open'}");
+    cluster.save(1, "{'kind':'road','key':'r 1','op':'set','value':'closed'}");
+    requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"open\"");
+  }
+
+  @Test
+  void aLookAlikeSum() throws IOException {
+    cluster.save(0, "{'kind':'stock','key':'water','op':'add','value':100}");
+    cluster.save(1, "{'kind':'Stock','key':'water','op':'add','value':-90}");
+    requireDoubtUntilResolved("stock", "water", ">=10", "adds up to -90", "10");
+  }
+
+  @Test
+  void anOlderReportThatIsAppendedLater() throws IOException {
+    cluster.save(
+        0,
+        "{'kind':'road','key':'R2','op':'set','value':'closed','time':'2020-01-09'}",
+        "{'kind':'road','key':'R2','op':'set','value':'open','time':'2020-01-02'}");
+    requireDoubtUntilResolved("road", "R2", "=open", "is hidden by a report", "\"open\"");
+  }
+
+  @Test
+  void anIdThatARestoredUnitUsesAgain() throws IOException {
+    cluster.save(2, "{'kind':'stock','key':'rice','op':'add','value':100,'id':'w-1'}");
+    cluster.awaitCurrent(0);
+    Files.move(cluster.folder.unit(2).resolve("data"), temp.resolve("lost"));
+    cluster.save(2, "{'kind':'stock','key':'rice','op':'add','value':-90,'id':'w-1'}");
+    requireDoubtUntilResolved("stock", "rice", ">=10", "a different record has its id", "10");
+  }
+
+  @Test
+  void aWriterIsToldOfAKeyThatLooksLikeItsLast() throws IOException {
+    cluster.save(0, "{'kind':'site','key':'Gorkha','op':'log','value':1}");
+    Path file =
+        Files.writeString(
+            temp.resolve("near.jsonl"),
+            "{\"kind\":\"site\",\"key\":\"gorkha\",\"op\":\"log\",\"value\":1}");
+    assertThat(muster("append", cluster.folder.unit(0), file).exitedWith(0).err())
+        .contains("\"site:gorkha\" looks like \"site:Gorkha\"");
+  }
+
+  private static void requireDoubtUntilResolved(
+      String kind, String key, String condition, String cause, String truth) {
+    Path hub = cluster.folder.hub(0);
+    Path dispatcher = cluster.folder.unit(3);
+    Object[] query = {"query", hub, "--kind", kind, "--key", key, "--fresh", "60s"};
+    Object[] decide = {
+      "decide", dispatcher, "--hub", hub, "--ref", "T", "--fresh", "60s", "--require", kind + ":" + key + ":" + condition
+    };
+    assertThat(muster(query).out()).contains("IN DOUBT", cause);
+    assertThat(muster(decide).exitedWith(1).out()).contains(cause);
+
+    muster("resolve", dispatcher, "--hub", hub, "--kind", kind, "--key", key, "--value", truth, "--fresh", "60s")
+        .exitedWith(0);
+
+    assertThat(muster(query).out()).doesNotContain("IN DOUBT").contains(key + " " + truth.replace("\"", "") + ", from");
+    muster(decide).exitedWith(0);
+  }
+}
