@@ -29,7 +29,8 @@ class DoubtsTest {
   void aLookAlikeKey() throws IOException {
     cluster.save(0, "{'kind':'road','key':'R1','op':'set','value':'open'}");
     cluster.save(1, "{'kind':'road','key':'r 1','op':'set','value':'closed'}");
-    requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"open\"");
+    assertThat(muster("query", cluster.folder.hub(0), "--kind", "road", "--fresh", "60s").out()).contains("looks like");
+requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"open\"");
   }
 
   @Test

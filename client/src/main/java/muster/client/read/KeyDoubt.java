@@ -1,5 +1,9 @@
 package muster.client.read;
 
+import java.util.HashMap;
+import muster.proof.merge.Spelling;
+import java.util.Map;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
@@ -49,12 +53,27 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         .toList();
   }
 
+  /** The keys on one page of values that look like an earlier one there. */
+  public static List<KeyDoubt> among(Answer values) {
+    Map<String, Series> firstByFold = new HashMap<>();
+    List<KeyDoubt> doubts = new ArrayList<>();
+    for (Result row : values.results()) {
+      Series series = row.series();
+      Series first = isOpen(row) ? firstByFold.putIfAbsent(Spelling.fold(series.key()), series) : null;
+      if (first != null && !first.key().equals(series.key()) && doubts.size() < ROWS) {
+        doubts.add(lookAlike(row, Keys.one(first.kind(), first.key())));
+      }
+    }
+    return doubts;
+  }
+
   /** A look-alike is settled once its records are superseded, or add up to nothing. */
   public static boolean isOpen(Result row) {
     return switch (row) {
       case Result.Sum sum -> sum.total().signum() != 0;
       case Report report -> !report.superseded();
-      default -> true;
+      case Result.Log log -> log.reports().stream().anyMatch(KeyDoubt::isOpen);
+case Result.Latest _ -> true;
     };
   }
 

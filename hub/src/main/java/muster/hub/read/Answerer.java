@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -81,7 +82,7 @@ final class Answerer {
   }
 
   private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
-    List<KeyDoubt> doubts = rendered ? doubtsOn(query, proof) : List.of();
+    List<KeyDoubt> doubts = rendered ? doubtsOn(query, answer, proof) : List.of();
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
@@ -92,12 +93,13 @@ final class Answerer {
     }
   }
 
-  private List<KeyDoubt> doubtsOn(Query query, SharedProof proof) {
+  private List<KeyDoubt> doubtsOn(Query query, Answer values, SharedProof proof) {
     if (!(query instanceof Query.Values(Keys keys, Page page)) || page.after() != null) {
       return List.of();
     }
     Answer answer = ask(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()), proof);
-    return KeyDoubt.in(answer, keys, new Names(proof.claim().roster()));
+    List<KeyDoubt> signed = KeyDoubt.in(answer, keys, new Names(proof.claim().roster()));
+return Stream.concat(signed.stream(), KeyDoubt.among(values).stream()).toList();
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */
