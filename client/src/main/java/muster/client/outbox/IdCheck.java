@@ -1,5 +1,6 @@
 package muster.client.outbox;
 
+import muster.proof.merge.SharedIds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -34,7 +35,7 @@ final class IdCheck implements Closeable {
   synchronized void admit(List<FieldRecord> records, long position, long start) throws IOException {
     for (int i = 0; i < records.size(); i++) {
       FieldRecord record = records.get(i);
-      long first = record.requestId().isEmpty() ? -1 : used(start).note(record, position + i);
+      long first = isChecked(record) ? used(start).note(record, position + i) : -1;
       if (first >= 0) {
         throw new IdInUseException(
             record.requestId(),
@@ -69,7 +70,13 @@ final class IdCheck implements Closeable {
     }
   }
 
-  private UsedIds used(long logSize) throws IOException {
+  /** An imported row's id is a hash of its file, so it needs no place among the ids that apps give. */
+private static boolean isChecked(FieldRecord record) {
+String id = record.requestId();
+return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
+}
+
+private UsedIds used(long logSize) throws IOException {
     if (used != null) {
       return used;
     }
@@ -81,7 +88,7 @@ final class IdCheck implements Closeable {
           opened.covered(),
           logSize,
           (record, position) -> {
-            if (!record.requestId().isEmpty()) {
+            if (isChecked(record)) {
               opened.note(record, position);
             }
           });

@@ -49,10 +49,13 @@ final class Epoch {
     return postings.bytes() + pairBytes;
   }
 
-  void add(Entries entries) {
+  void add(Entries entries, NewSpellings spellings) {
     for (Pair posting : entries.postings()) {
       if (postings.add(posting.key(), posting.value()) && !Layout.isRequest(posting.key())) {
-        noteSpelling(posting.key());
+        byte[] key = spellings.keyFor(posting.key());
+if (key != null) {
+postings.add(key, new Encoder(posting.key().length + 2).bytes(posting.key()).toByteArray());
+}
       }
     }
     for (Pair pair : entries.pairs()) {
@@ -98,17 +101,6 @@ final class Epoch {
     int count = postings.copy(key, noted);
     Decoder in = new Decoder(noted.toByteArray());
     return Stream.generate(() -> in.bytes(in.remaining())).limit(count).toList();
-  }
-
-  /** A key that is its own fold needs no note, since readers look there anyway. */
-  private void noteSpelling(byte[] key) {
-    Series series = Layout.parse(key);
-    String kind = Spelling.fold(series.kind());
-    String text = Spelling.fold(series.key());
-    if (!kind.equals(series.kind()) || !text.equals(series.key())) {
-      postings.add(
-          Layout.spellings(kind, text), new Encoder(key.length + 2).bytes(key).toByteArray());
-    }
   }
 
   private void writeSeries(

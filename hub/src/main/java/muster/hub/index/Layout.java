@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * positions are inverted, so that the newest sorts first.
  *
  * <pre>
- * a fold series         the series is a spelling of that kind and key, other than the fold itself
+ * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
  * c series epoch        a {@link Chunk}: the postings of the series that were indexed in that epoch
  * d series spot strand  that strand has a different record with the same request id, and holds its
  *                       position; or, with no strand, another unit has the batch that it holds

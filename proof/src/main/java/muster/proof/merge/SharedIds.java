@@ -35,7 +35,11 @@ public final class SharedIds {
     return form.matches() ? form.group(1) : null;
   }
 
-  public static String contentOf(String batch) {
+  public static boolean isShared(String requestId) {
+return FORM.matcher(requestId).matches();
+}
+
+public static String contentOf(String batch) {
     return batch.substring(0, CONTENT_DIGITS);
   }
 

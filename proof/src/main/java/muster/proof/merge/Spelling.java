@@ -15,18 +15,17 @@ public final class Spelling {
 
   /** The one spelling that look-alike texts share. It is part of the definition of an answer. */
   public static String fold(String text) {
-    if (isFolded(text)) {
-      return text;
+    if (isAscii(text)) {
+      return plain(text).toLowerCase(Locale.ROOT);
     }
     String visible = plain(text);
     String lower = nfkc(visible).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
     return plain(nfkc(lower));
   }
 
-  private static boolean isFolded(String text) {
+  private static boolean isAscii(String text) {
     for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      if (c <= ' ' || c > '~' || (c >= 'A' && c <= 'Z')) {
+      if (text.charAt(i) > 0x7f) {
         return false;
       }
     }
@@ -49,7 +48,7 @@ public final class Spelling {
             Character.LINE_SEPARATOR,
             Character.PARAGRAPH_SEPARATOR -> {}
         case Character.DASH_PUNCTUATION -> kept.append('-');
-        default -> kept.appendCodePoint("‘’ʼ".indexOf(c) >= 0 ? '\'' : c);
+        default -> kept.appendCodePoint(c == '‘' || c == '’' || c == 'ʼ' ? '\'' : c);
       }
     }
     return kept.toString();
