@@ -112,7 +112,7 @@ public final class StatusCommand implements Callable<Integer> {
     row(columns, "Peer", "Reach", "Heard", "Records behind", "");
     for (HubStatus.Peer peer : peers) {
       String state = peer.refusesWrites() ? "disk refuses writes" : peer.lost() ? "recovering" : "";
-String note = Objects.requireNonNullElse(peer.suspicion(), state);
+      String note = Objects.requireNonNullElse(peer.suspicion(), state);
       row(
           columns,
           peer.name(),

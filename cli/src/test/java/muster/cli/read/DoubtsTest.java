@@ -1,14 +1,15 @@
 package muster.cli.read;
 
-import java.nio.file.Files;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static muster.cli.read.RunningCluster.muster;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
 class DoubtsTest {
@@ -29,8 +30,9 @@ class DoubtsTest {
   void aLookAlikeKey() throws IOException {
     cluster.save(0, "{'kind':'road','key':'R1','op':'set','value':'open'}");
     cluster.save(1, "{'kind':'road','key':'r 1','op':'set','value':'closed'}");
-    assertThat(muster("query", cluster.folder.hub(0), "--kind", "road", "--fresh", "60s").out()).contains("looks like");
-requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"open\"");
+    assertThat(muster("query", cluster.folder.hub(0), "--kind", "road", "--fresh", "60s").out())
+        .contains("looks like");
+    requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"open\"");
   }
 
   @Test
@@ -75,15 +77,38 @@ requireDoubtUntilResolved("road", "R1", "=open", "\"road:r 1\", looks like", "\"
     Path dispatcher = cluster.folder.unit(3);
     Object[] query = {"query", hub, "--kind", kind, "--key", key, "--fresh", "60s"};
     Object[] decide = {
-      "decide", dispatcher, "--hub", hub, "--ref", "T", "--fresh", "60s", "--require", kind + ":" + key + ":" + condition
+      "decide",
+      dispatcher,
+      "--hub",
+      hub,
+      "--ref",
+      "T",
+      "--fresh",
+      "60s",
+      "--require",
+      kind + ":" + key + ":" + condition
     };
     assertThat(muster(query).out()).contains("IN DOUBT", cause);
     assertThat(muster(decide).exitedWith(1).out()).contains(cause);
 
-    muster("resolve", dispatcher, "--hub", hub, "--kind", kind, "--key", key, "--value", truth, "--fresh", "60s")
+    muster(
+            "resolve",
+            dispatcher,
+            "--hub",
+            hub,
+            "--kind",
+            kind,
+            "--key",
+            key,
+            "--value",
+            truth,
+            "--fresh",
+            "60s")
         .exitedWith(0);
 
-    assertThat(muster(query).out()).doesNotContain("IN DOUBT").contains(key + " " + truth.replace("\"", "") + ", from");
+    assertThat(muster(query).out())
+        .doesNotContain("IN DOUBT")
+        .contains(key + " " + truth.replace("\"", "") + ", from");
     muster(decide).exitedWith(0);
   }
 }

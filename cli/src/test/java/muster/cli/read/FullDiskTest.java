@@ -1,20 +1,20 @@
 package muster.cli.read;
 
-import muster.client.disk.Disk;
-import muster.client.read.HubStatus;
-import java.util.concurrent.atomic.AtomicBoolean;
-import muster.hub.HubOptions;
-import org.junit.jupiter.api.io.TempDir;
-import muster.hub.HubParts;
-import java.nio.file.Path;
-import muster.hub.Hub;
-import org.junit.jupiter.api.Test;
-import muster.client.read.HubClient;
-import muster.hub.HubFolder;
-import static org.assertj.core.api.Assertions.assertThat;
 import static muster.cli.read.RunningCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import muster.client.disk.Disk;
+import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import muster.hub.HubOptions;
+import muster.hub.HubParts;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class FullDiskTest {
   @Test
@@ -24,7 +24,8 @@ class FullDiskTest {
       cluster.hub(2).close();
       HubFolder folder = HubFolder.open(cluster.folder.hub(2));
       HubParts parts = HubParts.real(folder);
-      try (Hub _ = Hub.start(folder, HubOptions.DEFAULT, parts.withDisk(filling(parts.disk(), full)))) {
+      try (Hub _ =
+          Hub.start(folder, HubOptions.DEFAULT, parts.withDisk(filling(parts.disk(), full)))) {
         HubClient peer = cluster.client(0);
         eventually(peer::status, status -> status.safeToStop() && status.hubsSaving() == 3);
 

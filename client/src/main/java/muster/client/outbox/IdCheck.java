@@ -1,11 +1,11 @@
 package muster.client.outbox;
 
-import muster.proof.merge.SharedIds;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import muster.client.disk.Disk;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,13 +70,15 @@ final class IdCheck implements Closeable {
     }
   }
 
-  /** An imported row's id is a hash of its file, so it needs no place among the ids that apps give. */
-private static boolean isChecked(FieldRecord record) {
-String id = record.requestId();
-return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
-}
+  /**
+   * An imported row's id is a hash of its file, so it needs no place among the ids that apps give.
+   */
+  private static boolean isChecked(FieldRecord record) {
+    String id = record.requestId();
+    return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
+  }
 
-private UsedIds used(long logSize) throws IOException {
+  private UsedIds used(long logSize) throws IOException {
     if (used != null) {
       return used;
     }

@@ -92,7 +92,9 @@ public record HubStatus(
   /** Those of them whose receipts can save a record. */
   public long hubsSaving() {
     return (disk.writable() && !lost ? 1 : 0)
-        + peers.stream().filter(peer -> peer.inReach() && !peer.refusesWrites() && !peer.lost()).count();
+        + peers.stream()
+            .filter(peer -> peer.inReach() && !peer.refusesWrites() && !peer.lost())
+            .count();
   }
 
   /** The fault budget: how many receipts save a record, and how many witnesses prove a hub. */
@@ -120,7 +122,9 @@ public record HubStatus(
       String reach,
       @JsonProperty("heard_ms") @Nullable Long heardMillis,
       @JsonProperty("round_trip_ms") long roundTripMillis,
-      long lagRecords, boolean lost, boolean refusesWrites,
+      long lagRecords,
+      boolean lost,
+      boolean refusesWrites,
       @Nullable String suspicion) {
     public boolean inReach() {
       return !reach.equals("none");

@@ -1,12 +1,11 @@
 package muster.client.read;
 
-import java.util.HashMap;
-import muster.proof.merge.Spelling;
-import java.util.Map;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import muster.client.input.CanonicalJson;
 import muster.proof.log.Op;
@@ -16,6 +15,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /**
  * A reason not to rely on a key's value, until someone settles it with {@code muster resolve}.
@@ -59,7 +59,8 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     List<KeyDoubt> doubts = new ArrayList<>();
     for (Result row : values.results()) {
       Series series = row.series();
-      Series first = isOpen(row) ? firstByFold.putIfAbsent(Spelling.fold(series.key()), series) : null;
+      Series first =
+          isOpen(row) ? firstByFold.putIfAbsent(Spelling.fold(series.key()), series) : null;
       if (first != null && !first.key().equals(series.key()) && doubts.size() < ROWS) {
         doubts.add(lookAlike(row, Keys.one(first.kind(), first.key())));
       }
@@ -73,7 +74,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
       case Result.Sum sum -> sum.total().signum() != 0;
       case Report report -> !report.superseded();
       case Result.Log log -> log.reports().stream().anyMatch(KeyDoubt::isOpen);
-case Result.Latest _ -> true;
+      case Result.Latest _ -> true;
     };
   }
 

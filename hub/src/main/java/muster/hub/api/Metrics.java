@@ -43,8 +43,11 @@ final class Metrics {
             "muster_unindexed_records", "Records held and not yet indexed", hub.unindexedRecords()),
         gauge("muster_hubs", "Hubs on the roster", hub.budget().hubs()),
         gauge("muster_hubs_in_reach", "Hubs in reach, with this one", hub.hubsInReach()),
-        gauge("muster_hubs_saving", "Of those, hubs that can write and are not lost", hub.hubsSaving()),
-gauge("muster_hubs_to_save", "Receipts that save a record", hub.budget().receipts()),
+        gauge(
+            "muster_hubs_saving",
+            "Of those, hubs that can write and are not lost",
+            hub.hubsSaving()),
+        gauge("muster_hubs_to_save", "Receipts that save a record", hub.budget().receipts()),
         gauge("muster_hubs_to_prove", "Witnesses that a proof needs", hub.budget().witnesses()),
         gauge("muster_suspect_hubs", "Peers that sent bad data or none", hub.suspects().size()),
         gauge("muster_units", "Units on the roster", hub.budget().units()),

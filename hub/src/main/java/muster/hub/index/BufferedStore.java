@@ -25,7 +25,7 @@ final class BufferedStore {
   private final OrderedStore store;
   private final Tuning tuning;
   private final Executor writer;
-private final NewSpellings spellings = new NewSpellings();
+  private final NewSpellings spellings = new NewSpellings();
 
   /** Oldest first; entries go to the last. Their tables are guarded by this object's lock. */
   private volatile List<Epoch> unstored;

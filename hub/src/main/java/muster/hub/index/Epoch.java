@@ -11,8 +11,6 @@ import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Op;
-import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 
 /** What was indexed between two writes to the store, while it is still in memory. */
 final class Epoch {
@@ -53,9 +51,10 @@ final class Epoch {
     for (Pair posting : entries.postings()) {
       if (postings.add(posting.key(), posting.value()) && !Layout.isRequest(posting.key())) {
         byte[] key = spellings.keyFor(posting.key());
-if (key != null) {
-postings.add(key, new Encoder(posting.key().length + 2).bytes(posting.key()).toByteArray());
-}
+        if (key != null) {
+          postings.add(
+              key, new Encoder(posting.key().length + 2).bytes(posting.key()).toByteArray());
+        }
       }
     }
     for (Pair pair : entries.pairs()) {

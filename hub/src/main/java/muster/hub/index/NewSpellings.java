@@ -1,12 +1,13 @@
 package muster.hub.index;
 
-import muster.proof.merge.Spelling;
 import muster.proof.crypto.Hash;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Picks out the series that the index must note as a spelling of their fold. Most keys come again in
- * each epoch, so it remembers many that it has given. It is dropped with any epoch that is lost.
+ * Picks out the series that the index must note as a spelling of their fold. Most keys come again
+ * in each epoch, so it remembers many that it has given. It is dropped with any epoch that is lost.
  */
 final class NewSpellings {
   private static final int REMEMBERED = 1 << 19;
@@ -14,7 +15,9 @@ final class NewSpellings {
   /** Hashes of series, each at the place that it picks. Made when the first one is given. */
   private long[] given = {};
 
-  /** The key of {@link Layout#spellings} under which to note a series, or null if there is no need. */
+  /**
+   * The key of {@link Layout#spellings} under which to note a series, or null if there is no need.
+   */
   byte @Nullable [] keyFor(byte[] key) {
     if (isOwnFold(key)) {
       return null;

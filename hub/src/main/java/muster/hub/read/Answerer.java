@@ -1,9 +1,9 @@
 package muster.hub.read;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
@@ -99,7 +99,7 @@ final class Answerer {
     }
     Answer answer = ask(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()), proof);
     List<KeyDoubt> signed = KeyDoubt.in(answer, keys, new Names(proof.claim().roster()));
-return Stream.concat(signed.stream(), KeyDoubt.among(values).stream()).toList();
+    return Stream.concat(signed.stream(), KeyDoubt.among(values).stream()).toList();
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */

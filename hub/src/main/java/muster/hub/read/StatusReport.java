@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.protocol.view.SyncStatus.CatchUp;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -108,7 +107,9 @@ final class StatusReport {
         peer.heardAt() == null ? null : now.millisSince(peer.heardAt()),
         peer.roundTripMillis(),
         peer.lagRecords(),
-        peer.lost(), !peer.writable(), peer.suspicion());
+        peer.lost(),
+        !peer.writable(),
+        peer.suspicion());
   }
 
   private List<HubStatus.Unit> rollCall(Reasons reasons) {
@@ -149,7 +150,8 @@ final class StatusReport {
   private boolean standsIn(SyncStatus.Peer peer) {
     return roster.quorum().contains(peer.hub())
         && peer.reach() != SyncStatus.Reach.NONE
-        && !peer.lost() && peer.writable()
+        && !peer.lost()
+        && peer.writable()
         && peer.heardAt() != null
         && now.millisSince(peer.heardAt()) <= RECENTLY_MILLIS;
   }

@@ -36,10 +36,10 @@ public final class SharedIds {
   }
 
   public static boolean isShared(String requestId) {
-return FORM.matcher(requestId).matches();
-}
+    return FORM.matcher(requestId).matches();
+  }
 
-public static String contentOf(String batch) {
+  public static String contentOf(String batch) {
     return batch.substring(0, CONTENT_DIGITS);
   }
 
