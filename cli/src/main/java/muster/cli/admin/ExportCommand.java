@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import muster.protocol.view.Holdings;
+import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,9 +32,9 @@ import picocli.CommandLine.Parameters;
 /** {@code muster export}. */
 @Command(
     name = "export",
-    description = "Write a hub's records to a file: a backup, or sync by hand.")
+    description = "Write a hub's records, or a unit's unsaved ones, to a file.")
 public final class ExportCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "HUB", description = Hubs.DESCRIPTION)
+  @Parameters(paramLabel = "HUB", description = {Hubs.DESCRIPTION, "Or a unit's folder."})
   private Path hub;
 
   @Option(
@@ -55,7 +57,8 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    TransferFiles.requireReplaceable(file);
+    if (UnitExport.isUnit(hub)) { return exportUnit(); }
+TransferFiles.requireReplaceable(file);
     Frontier replaced = TransferFiles.isOne(file) ? frontierOf(file) : null;
     if (replaced != null && since != null) {
       throw CommandFailure.badInput(
@@ -85,6 +88,21 @@ public final class ExportCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
+  private int exportUnit() throws IOException {
+    if (since != null || Files.exists(file)) {
+      throw CommandFailure.badInput("A unit's export takes no --since, and replaces no file.", "Give only -o, with a new name.");
+    }
+    long records;
+    try (NewFile target = new NewFile(file)) {
+      records = UnitExport.write(hub, target.out());
+      target.commit();
+    }
+    output.result(
+        new Exported(file.toString(), records, Files.size(file), frontierOf(file).root().hex(), false),
+        "Wrote %s: %s not yet saved. It is not encrypted. Give it to a hub with `muster ingest`.".formatted(file, Words.count(records, "record")));
+    return Exit.DONE;
+  }
+
   private Frontier frontierOf(Path earlier) throws IOException {
     if (!TransferFiles.isOne(earlier)) {
       return ProofFiles.frontierOf(earlier);
@@ -100,8 +118,9 @@ public final class ExportCommand implements Callable<Integer> {
   private void requireNoLess(Frontier offered, Frontier replaced) {
     for (Entry old : replaced.entries()) {
       List<Entry> branches = offered.entriesOf(old.unit());
-      if (old.size() > 0
-          && (branches.size() < replaced.entriesOf(old.unit()).size()
+      // Of a revoked log, a hub lists only the longest branches. The file has the others too.
+      boolean mayBeUnlisted = branches.size() == Holdings.MAX_BRANCHES && branches.stream().anyMatch(now -> now.size() >= old.size());
+      if (old.size() > 0 && !mayBeUnlisted && (branches.size() < replaced.entriesOf(old.unit()).size()
               || branches.stream().noneMatch(now -> now.size() > old.size() || now.equals(old)))) {
         throw CommandFailure.failed(
             file + " has records that this hub lacks, so it was not replaced.",

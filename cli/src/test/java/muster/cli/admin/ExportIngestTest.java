@@ -115,7 +115,35 @@ class ExportIngestTest {
   }
 
   @Test
-  void anExportNeverReplacesOneThatHoldsMore() throws Exception {
+  void aCopyThatForksOnceTooOftenGetsItsRecordsSavedByFile() throws Exception {
+    site.stop("h0");
+    for (int copy = 0; copy <= 9; copy++) {
+      site.copy("u0", "copy" + copy);
+      site.add("copy" + copy, "0s", 1 << copy).exitedWith(3);
+    }
+    site.start("h0", "h1");
+    for (int copy = 0; copy < 8; copy++) {
+      muster("flush", site.dir("copy" + copy), "--wait", "60s").exitedWith(0);
+    }
+    RunningCluster.eventually(
+        () -> muster("flush", site.dir("copy8"), "--wait", "1s").err(), said -> said.contains("muster export"));
+
+    ingest("h0", export("copy8", "ninth")).exitedWith(0);
+    ingest("h0", export("copy9", "tenth")).exitedWith(0);
+
+    muster("flush", site.dir("copy8"), "--wait", "60s").exitedWith(0);
+    muster("flush", site.dir("copy9"), "--wait", "60s").exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(1023);
+
+    // A revocation lists fewer branches, and must not stop the next backup.
+    Path backup = export("h0", "backup");
+    muster("export", site.dir("copy8"), "-o", backup).exitedWith(2);
+    site.sign("revoke", "u0", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    export("h0", "backup");
+  }
+
+  @Test void anExportNeverReplacesOneThatHoldsMore() throws Exception {
     write("u0", 3, 1, 2, 3);
     Path since = export("h0", "since");
     export("h0", "backup");

@@ -40,8 +40,7 @@ class ForkLimitTest {
     comb.stream().skip(1).forEach(run -> sent.add(new Append(run, true)));
     sent.add(new Append(first, true));
 
-    thief.send(stage.hub(0), sent);
-    stage.settle();
+    thief.send(stage.hub(0), sent); stage.run(3_000); stage.settle();
 
     assertThat(listed(3)).hasSize(LIMIT);
     assertThat(proofBytes(3)).isLessThan(2 * usualBytes);
@@ -79,7 +78,7 @@ class ForkLimitTest {
 
     assertThat(clones.subList(0, LIMIT)).allMatch(clone -> clone.unsaved() == 0);
     assertThat(clones.getLast().unsaved()).isEqualTo(1);
-    assertThat(clones.getLast().trouble()).contains("muster carry");
+    assertThat(clones.getLast().trouble()).contains("muster export");
     stage.settle();
     assertThat(stage.total(4)).isEqualTo(LIMIT);
     stage.add(clones.getFirst(), 1);

@@ -276,7 +276,8 @@ public final class UnitDesk {
       case FORK_REFUSED ->
           session.refuse(
               Cause.TOO_MANY_FORKS,
-              "this key's log has forked too often; enrol a new key, and use `muster carry`");
+              "this key's log has forked too often; bring its unsaved records to a hub with"
+ + " `muster export` and `muster ingest`, and enrol a new key");
       case ADDED, HELD, GAP -> {
         if (branches > 0 && ledger.written(session.unit).size() > branches) {
           turn.warn("log " + session.unit + " has forked; it may have been restored or cloned");

@@ -12,13 +12,13 @@ import muster.protocol.Moment;
 import muster.protocol.unit.UnitLog.Stretch;
 
 /** The one place where a unit's key is used on its log. */
-record Signer(Hash cluster, long unit, SigningKey key) {
+public record Signer(Hash cluster, long unit, SigningKey key) {
   Entry entry(Peaks log) {
     return new Entry(unit, log.size(), log.root());
   }
 
   /** Signs a stretch. One that continues the link's last run leaves out what came before it. */
-  Run run(Stretch stretch, boolean continues, Moment now) {
+  public Run run(Stretch stretch, boolean continues, Moment now) {
     Head head = Head.sign(cluster, key, entry(stretch.after()), now.wallMillis());
     Peaks before = stretch.before();
     return new Run(before.size(), continues ? null : before, stretch.records(), Seal.of(head));

@@ -1,0 +1,68 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.client.disk.FolderLock;
+import muster.client.unit.UnitBusyException;
+import muster.client.outbox.Outbox;
+import muster.client.NodeFolder;
+import muster.client.transfer.SignedRoster;
+import muster.client.transfer.TransferWriter;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.log.Run;
+import muster.proof.roster.Roster;
+import muster.protocol.Moment;
+import muster.protocol.unit.Signer;
+import muster.protocol.unit.UnitLog.Stretch;
+
+/** A unit's unsaved records as a transfer file, for when no hub can or will take them from it. */
+final class UnitExport {
+  /** With the one record that may pass it, a run still fits in a request to ingest it. */
+  private static final int RUN_BYTES = 512 << 10;
+
+  private UnitExport() {}
+
+  static boolean isUnit(Path folder) throws IOException {
+    if (!NodeFolder.isEnrolled(folder)) {
+      return false;
+    }
+    NodeFolder node = NodeFolder.open(folder);
+    return node.roster().unitWithKey(node.key().verifyingKey()) != null;
+  }
+
+  /** Writes the file, and returns how many records of the unit it has. */
+  static long write(Path folder, OutputStream out) throws IOException {
+    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    Roster roster = unit.roster();
+    Signer signer = new Signer(roster.cluster(), unit.self().id(), unit.key());
+    try (FolderLock lock = FolderLock.tryTake(folder)) {
+      if (lock == null) {
+        throw new UnitBusyException(folder);
+      }
+      try (Outbox outbox = Outbox.open(unit.disk(), signer.unit(), Long.MAX_VALUE)) {
+        Entry end = Entry.of(signer.unit(), outbox.queued());
+        TransferWriter file =
+            new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
+        for (Run run : new SignedRoster(roster, NodeFolder.open(folder).rosterRun().seal()).runs()) {
+          file.add(run);
+        }
+        Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());
+        for (long from = outbox.saved(); from < end.size(); ) {
+          Stretch stretch = outbox.read(from, end.size(), RUN_BYTES);
+          if (stretch == null) {
+            throw new IOException("The outbox is damaged at position " + from + ".");
+          }
+          file.add(signer.run(stretch, true, now));
+          from = stretch.after().size();
+        }
+        file.finish();
+        return end.size() - outbox.saved();
+      }
+    }
+  }
+}
