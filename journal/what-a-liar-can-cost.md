@@ -11,15 +11,53 @@ exist, and it holds both of two entries when one is a prefix of the other. The c
 own. No saved record was missed, but one liar could have turned every `decide` into a no-go. The hub now asks what the
 checker does. Both have scripted tests, since seeds drift.
 
-## CPU
+## Memory and proof bytes
 
-| Rule | Why not |
+Three attacks by one hub, each of which worked:
+
+| Attack | Before | Now |
+|---|---|---|
+| Each report spells out 65,536 entries of one more log, and earlier ones are carried forward | All four honest hubs out of memory in about 250 s | All up after 420 s |
+| A standing padded with 1.1 MB of hubs and units that do not exist | In honest proofs; `decide` failed at two of four hubs | Refused, and its hub named. `decide` works at all four |
+| Bundles in another hub's name | That hub named three honest signers as suspects | A receipt names the manifest that it signs |
+
+**Spelled entries are cut short, and not refused.** Refusing is simpler, but an honest hub with thousands of old branches would
+then be unheard for good, and its roster never pulled. A list that is cut fails its state root, so it is no witness. It still shows
+branches to fetch, and the allowance is twice what we hold, so it grows as we fetch them.
+
+**A standing may have 64 strays.** The first plan was none. But an honest hub keeps the notices of hubs that an abandoned branch of
+the roster enrolled, and may be ahead of our roster. So a few are borne, and a witness that has any is chosen last. Our first test of
+that passed on the old code too: the liar had the highest id, and ties go to the lowest.
+
+We found a fourth way to be accused while fixing the third: a malformed message that an honest hub had only routed was held against it.
+
+## The processor
+
+| Rule | Verdict |
 |---|---|
-| Ignore a peer that sends a bad signature | Relays pass bundles on unchecked, so a liar could have honest relays ignored. Good heads, replayed in turn, cost as much as bad ones |
-| The same share of time for each link | The busiest honest hub sends a quarter of all records, a relay more for a while, and a donor all of a catch-up. A share that fits them lets a liar take as much |
-| Charge a link only for work that adds no record | Sound, but the time is spent on four kinds of thread, and after a loss honest hubs repeat each other too. Not built |
+| Ignore a peer that sends a bad signature | No. Relays pass bundles on unchecked, so a liar could have honest relays ignored. Good heads, replayed in turn, cost as much as bad ones |
+| The same share of time for each link | No. The busiest honest hub sends a quarter of all records, and a donor all of a catch-up. A share that fits them lets a liar take as much |
+| Time the work | No. The protocol reads no clock within an event, and a slow machine would turn honest peers away |
+| **Price the work that adds no record, and give each sender a share** | Built. Of 30,000 requests for a receipt sent at once, all were signed; now under 8,000 |
 
-So this is stated and not bounded. The sender's key is known, and the authority can retire it.
+The prices are estimates (50 µs for a signature), and were not fitted to measurements.
+
+**The first version made things worse.** It charged the neighbour that brought a message. A liar could then hand its junk to
+honest relays, spend each one's share at every hub, and stop all saving, where before it had only slowed it. All tests passed, since
+none had a liar behind a relay. Charging the origin has the mirror fault, as a liar can name any origin. Turning a message away only
+when both shares are spent gives a liar one share for each name. What works for one liar is three shares: the relay's, the origin's,
+and one for the pair that is half their size. Whichever part the liar plays, its own share caps the total, and the pair's leaves the
+honest hub half of its own. Two liars together could spend it.
+
+A unit could do the same through an honest hub, with runs beyond a gap that fit nowhere. The hub must keep those, but need not push
+them, so it now pushes about 10,000 records a second of them.
+
+Decrypting and decoding come before the price is known, and are bounded only by what the link lets in.
+
+## What is left
+
+A liar can replay two old heads of a dead unit in turn, and so keep it off the list of silent units. Believing only later times would
+list every idle unit whose clock has been set back, which is the commoner case. The list is advice, and no part of a proof.
 
 ## A withholder that stays silent
 
