@@ -53,7 +53,7 @@ Proof bytes from `muster prove`, on five hub processes with three units, where t
 
 | | Release 0.1 | Now |
 |---|---|---|
-| A unit sends 300 branches to one hub | 1,540,000 | @@NEW |
+| A unit sends 300 branches to one hub | 1,540,000 | 3,328 |
 | 0.1 has stored those 300 | 1,540,000 | 32,377, or about 100 a branch |
 | The same, revoked | 1,540,000 | 3,301 |
 | 0.1 has stored 2,100, revoked | No proof | 3,397 |

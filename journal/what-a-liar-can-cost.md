@@ -27,7 +27,7 @@ branches to fetch, and the allowance is twice what we hold, so it grows as we fe
 
 **A standing may have 64 strays.** The first plan was none. But an honest hub keeps the notices of hubs that an abandoned branch of
 the roster enrolled, and may be ahead of our roster. So a few are borne, and a witness that has any is chosen last. Our first test of
-that passed on the old code too: the liar had the highest id, and ties go to the lowest.
+that passed on the old code too, since in that run the liar was never among the witnesses. It now looks at the choice itself.
 
 We found a fourth way to be accused while fixing the third: a malformed message that an honest hub had only routed was held against it.
 
@@ -40,7 +40,8 @@ We found a fourth way to be accused while fixing the third: a malformed message 
 | Time the work | No. The protocol reads no clock within an event, and a slow machine would turn honest peers away |
 | **Price the work that adds no record, and give each sender a share** | Built. Of 30,000 requests for a receipt sent at once, all were signed; now under 8,000 |
 
-The prices are estimates (50 µs for a signature), and were not fitted to measurements.
+The prices are estimates (50 µs for a signature), and were not fitted to measurements. In `one-machine-peak.json`, played in
+virtual time, no honest sender used over 24% of any share in any 2 s.
 
 **The first version made things worse.** It charged the neighbour that brought a message. A liar could then hand its junk to
 honest relays, spend each one's share at every hub, and stop all saving, where before it had only slowed it. All tests passed, since

@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.protocol.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +9,7 @@ import muster.lab.lie.ExtremeMessages;
 import muster.proof.log.Entry;
 import muster.proof.roster.RosterChange;
 import muster.protocol.intake.Costs;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,10 +21,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ExtremeMessagesTest {
   private static final int LIAR = 4;
   private static final int ROUNDS = 6;
-  private static final int REPEATS = 3;
+  private static final int REPEATS = 12;
 
-  /** A quarter of the default heap. The rest is for the store, the index and readers. */
-  private static final long MAX_NODE_BYTES = 144 << 20;
+  /** A tenth of the default heap. Most of it is for runs that wait beyond a gap. */
+  private static final long MAX_NODE_BYTES = 56 << 20;
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("muster.extremes.seeds", 1));
@@ -42,17 +44,8 @@ class ExtremeMessagesTest {
 
     for (int round = 0; round < ROUNDS; round++) {
       for (Class<?> type : ExtremeMessages.types()) {
-        byte[] frame = messages.frame(type, round);
-        thief.send(stage.hub(0), List.of(Wire.decode(frame)));
-        for (int i = 0; i < REPEATS; i++) {
-          stage.hub(0).fromPeer(LIAR, Wire.decode(frame));
-        }
-        // Long enough for the liar's share to pay for it, so that the next is not just dropped.
-        stage.run(20 + Math.min(20_000, Costs.of(Wire.decode(frame)) / 100));
+        burst(stage, thief, messages, type, round);
       }
-      stage
-          .hub(0)
-          .guard(live -> assertThat(Footprint.bytesOf(live.node())).isLessThan(MAX_NODE_BYTES));
       assertThat(saveAndProve(stage, round + 2)).isLessThan(2 * usualBytes);
     }
 
@@ -60,6 +53,24 @@ class ExtremeMessagesTest {
     stage.world.destroy(liar);
     stage.hub(0).cutPower();
     new Calm(stage.world).finish();
+  }
+
+  private static void burst(Stage stage, StolenUnit thief, ExtremeMessages messages, Class<?> type, int variant) {
+    SimHub victim = stage.hub(0);
+    byte[] frame = messages.frame(type, variant);
+    Message message = Wire.decode(frame);
+    thief.send(victim, List.of(message));
+    victim.fromPeer(LIAR, message);
+    // A hub keeps nothing of the other sorts, and of reports only those with a new counter.
+    for (int i = 1; i < REPEATS && message instanceof PeerMessage; i++) {
+      frame = message instanceof PeerMessage.Report ? messages.frame(type, variant) : frame;
+      victim.fromPeer(LIAR, Wire.decode(frame));
+    }
+    if (frame.length > Wire.MAX_RUN_BYTES / 4) {
+      victim.guard(live -> assertThat(Footprint.bytesOf(live.node())).isLessThan(MAX_NODE_BYTES));
+    }
+    // Long enough for the liar's share to pay for it, so that the next type is not just dropped.
+    stage.run(20 + Math.min(3_000, REPEATS * Costs.of(message) / 100));
   }
 
   /**

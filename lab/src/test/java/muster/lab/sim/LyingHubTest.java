@@ -1,5 +1,9 @@
 package muster.lab.sim;
 
+import java.util.function.Predicate;
+import muster.protocol.view.Coverage;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.PeerMessage.Resync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -86,10 +90,14 @@ class LyingHubTest {
     stage.world.network.tamper((from, frame) -> saboteur.claiming(padded, from, frame));
 
     for (int i = 0; i < 40; i++) {
-      stage.run(370);
+ 
+ stage.run(370);
       assertThat(stage.proofBytes(1 + i % LIAR)).isLessThan(usualBytes + 100);
     }
-    assertThat(suspectsOf(1)).isEqualTo(strays > 64 ? List.of(0) : List.of());
+    HubView view = stage.view(1);
+Predicate<Sighting> sinceTheLie = seen -> seen.hub() != 0 || seen.standing().equals(padded);
+assertThat(Coverage.confirmed(view.holdings(), view.witnesses(), sinceTheLie, 3)).extracting(Sighting::hub).containsExactly(1, 2, 3);
+assertThat(suspectsOf(1)).isEqualTo(strays > 64 ? List.of(0) : List.of());
   }
 
   @Test
