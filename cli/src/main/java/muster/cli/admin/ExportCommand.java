@@ -1,10 +1,9 @@
 package muster.cli.admin;
 
-import muster.protocol.view.Holdings;
-import java.nio.file.Files;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,6 +22,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +34,9 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Write a hub's records, or a unit's unsaved ones, to a file.")
 public final class ExportCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "HUB", description = {Hubs.DESCRIPTION, "Or a unit's folder."})
+  @Parameters(
+      paramLabel = "HUB",
+      description = {Hubs.DESCRIPTION, "Or a unit's folder."})
   private Path hub;
 
   @Option(
@@ -57,8 +59,10 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (UnitExport.isUnit(hub)) { return exportUnit(); }
-TransferFiles.requireReplaceable(file);
+    if (UnitExport.isUnit(hub)) {
+      return exportUnit();
+    }
+    TransferFiles.requireReplaceable(file);
     Frontier replaced = TransferFiles.isOne(file) ? frontierOf(file) : null;
     if (replaced != null && since != null) {
       throw CommandFailure.badInput(
@@ -90,7 +94,9 @@ TransferFiles.requireReplaceable(file);
 
   private int exportUnit() throws IOException {
     if (since != null || Files.exists(file)) {
-      throw CommandFailure.badInput("A unit's export takes no --since, and replaces no file.", "Give only -o, with a new name.");
+      throw CommandFailure.badInput(
+          "A unit's export takes no --since, and replaces no file.",
+          "Give only -o, with a new name.");
     }
     long records;
     try (NewFile target = new NewFile(file)) {
@@ -98,8 +104,10 @@ TransferFiles.requireReplaceable(file);
       target.commit();
     }
     output.result(
-        new Exported(file.toString(), records, Files.size(file), frontierOf(file).root().hex(), false),
-        "Wrote %s: %s not yet saved. It is not encrypted. Give it to a hub with `muster ingest`.".formatted(file, Words.count(records, "record")));
+        new Exported(
+            file.toString(), records, Files.size(file), frontierOf(file).root().hex(), false),
+        "Wrote %s: %s not yet saved. It is not encrypted. Give it to a hub with `muster ingest`."
+            .formatted(file, Words.count(records, "record")));
     return Exit.DONE;
   }
 
@@ -119,8 +127,12 @@ TransferFiles.requireReplaceable(file);
     for (Entry old : replaced.entries()) {
       List<Entry> branches = offered.entriesOf(old.unit());
       // Of a revoked log, a hub lists only the longest branches. The file has the others too.
-      boolean mayBeUnlisted = branches.size() == Holdings.MAX_BRANCHES && branches.stream().anyMatch(now -> now.size() >= old.size());
-      if (old.size() > 0 && !mayBeUnlisted && (branches.size() < replaced.entriesOf(old.unit()).size()
+      boolean mayBeUnlisted =
+          branches.size() == Holdings.MAX_BRANCHES
+              && branches.stream().anyMatch(now -> now.size() >= old.size());
+      if (old.size() > 0
+          && !mayBeUnlisted
+          && (branches.size() < replaced.entriesOf(old.unit()).size()
               || branches.stream().noneMatch(now -> now.size() > old.size() || now.equals(old)))) {
         throw CommandFailure.failed(
             file + " has records that this hub lacks, so it was not replaced.",

@@ -4,14 +4,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
-import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
-import muster.client.disk.FolderLock;
-import muster.client.unit.UnitBusyException;
-import muster.client.outbox.Outbox;
 import muster.client.NodeFolder;
+import muster.client.disk.FolderLock;
+import muster.client.outbox.Outbox;
 import muster.client.transfer.SignedRoster;
 import muster.client.transfer.TransferWriter;
+import muster.client.unit.UnitBusyException;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -48,7 +48,8 @@ final class UnitExport {
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
-        for (Run run : new SignedRoster(roster, NodeFolder.open(folder).rosterRun().seal()).runs()) {
+        for (Run run :
+            new SignedRoster(roster, NodeFolder.open(folder).rosterRun().seal()).runs()) {
           file.add(run);
         }
         Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());

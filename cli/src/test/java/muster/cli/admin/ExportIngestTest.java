@@ -126,7 +126,8 @@ class ExportIngestTest {
       muster("flush", site.dir("copy" + copy), "--wait", "60s").exitedWith(0);
     }
     RunningCluster.eventually(
-        () -> muster("flush", site.dir("copy8"), "--wait", "1s").err(), said -> said.contains("muster export"));
+        () -> muster("flush", site.dir("copy8"), "--wait", "1s").err(),
+        said -> said.contains("muster export"));
 
     ingest("h0", export("copy8", "ninth")).exitedWith(0);
     ingest("h0", export("copy9", "tenth")).exitedWith(0);
@@ -143,7 +144,8 @@ class ExportIngestTest {
     export("h0", "backup");
   }
 
-  @Test void anExportNeverReplacesOneThatHoldsMore() throws Exception {
+  @Test
+  void anExportNeverReplacesOneThatHoldsMore() throws Exception {
     write("u0", 3, 1, 2, 3);
     Path since = export("h0", "since");
     export("h0", "backup");

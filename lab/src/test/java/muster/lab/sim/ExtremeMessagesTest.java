@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import muster.protocol.wire.PeerMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import muster.proof.log.Entry;
 import muster.proof.roster.RosterChange;
 import muster.protocol.intake.Costs;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -55,7 +55,8 @@ class ExtremeMessagesTest {
     new Calm(stage.world).finish();
   }
 
-  private static void burst(Stage stage, StolenUnit thief, ExtremeMessages messages, Class<?> type, int variant) {
+  private static void burst(
+      Stage stage, StolenUnit thief, ExtremeMessages messages, Class<?> type, int variant) {
     SimHub victim = stage.hub(0);
     byte[] frame = messages.frame(type, variant);
     Message message = Wire.decode(frame);

@@ -40,7 +40,9 @@ class ForkLimitTest {
     comb.stream().skip(1).forEach(run -> sent.add(new Append(run, true)));
     sent.add(new Append(first, true));
 
-    thief.send(stage.hub(0), sent); stage.run(3_000); stage.settle();
+    thief.send(stage.hub(0), sent);
+    stage.run(3_000);
+    stage.settle();
 
     assertThat(listed(3)).hasSize(LIMIT);
     assertThat(proofBytes(3)).isLessThan(2 * usualBytes);

@@ -1,9 +1,5 @@
 package muster.lab.sim;
 
-import java.util.function.Predicate;
-import muster.protocol.view.Coverage;
-import muster.protocol.view.HubView;
-import muster.protocol.wire.PeerMessage.Resync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.proof.claim.Standing;
@@ -19,6 +16,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Event;
+import muster.protocol.view.Coverage;
+import muster.protocol.view.HubView;
 import muster.protocol.view.Sighting;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
@@ -90,14 +89,18 @@ class LyingHubTest {
     stage.world.network.tamper((from, frame) -> saboteur.claiming(padded, from, frame));
 
     for (int i = 0; i < 40; i++) {
- 
- stage.run(370);
+
+      stage.run(370);
       assertThat(stage.proofBytes(1 + i % LIAR)).isLessThan(usualBytes + 100);
     }
     HubView view = stage.view(1);
-Predicate<Sighting> sinceTheLie = seen -> seen.hub() != 0 || seen.standing().equals(padded);
-assertThat(Coverage.confirmed(view.holdings(), view.witnesses(), sinceTheLie, 3)).extracting(Sighting::hub).containsExactly(1, 2, 3);
-assertThat(suspectsOf(1)).isEqualTo(strays > 64 ? List.of(0) : List.of());
+    Predicate<Sighting> sinceTheLie = seen -> seen.hub() != 0 || seen.standing().equals(padded);
+    assertThat(
+            Coverage.confirmed(
+                view.holdings(), view.witnesses(), sinceTheLie, 3, Coverage.Extent.TO_CUT_OFFS))
+        .extracting(Sighting::hub)
+        .containsExactly(1, 2, 3);
+    assertThat(suspectsOf(1)).isEqualTo(strays > 64 ? List.of(0) : List.of());
   }
 
   @Test

@@ -175,12 +175,14 @@ public final class Intake {
 
   /**
    * Whether a run that is kept beyond a gap may be pushed. It may fit nowhere, and peers charge
-   * that to this hub, so each unit may send them only a little of it. A rival of another
-   * kept run stays here, or each peer would choose other branches than this hub will.
+   * that to this hub, so each unit may send them only a little of it. A rival of another kept run
+   * stays here, or each peer would choose other branches than this hub will.
    */
   public boolean mayPushKept(Run run) {
     for (RunChain chain : kept.of(run.unit())) {
-      if (chain.base().size() <= run.start() && run.end() <= chain.tip().size() && !chain.tip().equals(run.head().entry())) {
+      if (chain.base().size() <= run.start()
+          && run.end() <= chain.tip().size()
+          && !chain.tip().equals(run.head().entry())) {
         return false;
       }
     }

@@ -1,22 +1,22 @@
 package muster.protocol.wire;
 
-import muster.proof.crypto.Signature;
-import muster.proof.crypto.Hash;
-import muster.proof.log.Seal;
-import muster.proof.log.Run;
-import muster.proof.log.Head;
-import muster.proof.log.Op;
-import muster.proof.log.FieldRecord;
-import java.util.function.IntFunction;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.Signature;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
+import muster.proof.log.Op;
+import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -48,17 +48,23 @@ class WireTest {
 
   @Test
   void anAppendThatAHubCouldNotPassOnIsRefused() {
-    FieldRecord large = FieldRecord.of("k", "k", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[1_000_000]);
-    IntFunction<byte[]> append = count -> {
-      Head head = new Head(1L << 32, count, Hash.ZERO, 0, Signature.of(new byte[Signature.BYTES]));
-      return Wire.encode(new UnitMessage.Append(new Run(0, null, Collections.nCopies(count, large), Seal.of(head)), true));
-    };
+    FieldRecord large =
+        FieldRecord.of("k", "k", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[1_000_000]);
+    IntFunction<byte[]> append =
+        count -> {
+          Head head =
+              new Head(1L << 32, count, Hash.ZERO, 0, Signature.of(new byte[Signature.BYTES]));
+          return Wire.encode(
+              new UnitMessage.Append(
+                  new Run(0, null, Collections.nCopies(count, large), Seal.of(head)), true));
+        };
 
     assertThat(Wire.decode(append.apply(2))).isInstanceOf(UnitMessage.Append.class);
     assertThatThrownBy(() -> Wire.decode(append.apply(3))).hasMessageContaining("over 2 MiB");
   }
 
-  @Test void routedMessagesCannotNest() {
+  @Test
+  void routedMessagesCannotNest() {
     Message inner = new PeerMessage.Routed(List.of(1, 2), new Message.Ping());
     byte[] frame = Wire.encode(new PeerMessage.Routed(List.of(0, 1), inner));
 
