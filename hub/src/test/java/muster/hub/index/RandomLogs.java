@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.crypto.Hash;
@@ -24,6 +26,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.RecordBatch;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Merkle;
@@ -72,10 +75,19 @@ final class RandomLogs {
 
     Answer merge(Query query) {
       Merge merge = new Merge(query, frontier(), roster);
+      Merge batched = new Merge(query, frontier(), roster);
       for (Log log : logs) {
         log.records().forEach(record -> merge.add(log.entry(), record));
+        Peaks before = Peaks.EMPTY;
+        for (var records : log.records().stream().gather(Gatherers.windowFixed(7)).toList()) {
+          RecordBatch batch = new RecordBatch(before, records);
+          batched.add(log.entry(), batch, records.size());
+          before = batch.after(records.size());
+        }
       }
-      return merge.finish();
+      Answer answer = merge.finish();
+      assertThat(batched.finish()).as("merged in batches").isEqualTo(answer);
+      return answer;
     }
   }
 

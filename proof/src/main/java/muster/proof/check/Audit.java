@@ -19,6 +19,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.RecordBatch;
 import muster.proof.tree.Peaks;
 
 /**
@@ -207,18 +208,15 @@ public final class Audit {
       if (batch.isEmpty() || batch.size() > longest.size() - from) {
         throw lacks(longest, from);
       }
-      Peaks before = peaks;
+      RecordBatch shared = new RecordBatch(peaks, batch);
       peaks = extended(longest, peaks, FieldRecord.leafHashes(batch));
       served += batch.size();
       for (Entry prefix : prefixes) {
         int count = Math.clamp(prefix.size() - from, 0, batch.size());
-        List<FieldRecord> within = batch.subList(0, count);
         if (count > 0 && from + count == prefix.size()) {
-          requireRoot(
-              prefix,
-              count == batch.size() ? peaks : before.appendAll(FieldRecord.leafHashes(within)));
+          requireRoot(prefix, count == batch.size() ? peaks : shared.after(count));
         }
-        recounts.forEach(recount -> recount.add(prefix, within));
+        recounts.forEach(recount -> recount.add(prefix, shared, count));
       }
     }
     requireRoot(longest, peaks);

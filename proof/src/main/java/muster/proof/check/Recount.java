@@ -5,10 +5,10 @@ import muster.proof.codec.MalformedException;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Query;
+import muster.proof.merge.RecordBatch;
 import muster.proof.merge.Revocation;
 
 /** Works out one file's answers again, from the records at its frontier. */
@@ -43,9 +43,9 @@ final class Recount {
   }
 
   /** Takes an entry's next records, and ignores those of other frontiers' entries. */
-  void add(Entry entry, List<FieldRecord> records) {
-    if (!records.isEmpty() && frontier().entriesOf(entry.unit()).contains(entry)) {
-      merges.forEach(merge -> records.forEach(record -> merge.add(entry, record)));
+  void add(Entry entry, RecordBatch batch, int count) {
+    if (count > 0 && frontier().entriesOf(entry.unit()).contains(entry)) {
+      merges.forEach(merge -> merge.add(entry, batch, count));
     }
   }
 

@@ -40,9 +40,19 @@ public final class Merge {
    * @throws IllegalArgumentException if the records are not those of the frontier
    */
   public void add(Entry entry, FieldRecord record) {
-    if (entry.unit() == UnitId.ROSTER) {
-      return;
+    if (entry.unit() != UnitId.ROSTER) {
+      add(entry, new RecordBatch(unitOf(entry).given(entry), List.of(record)), 1);
     }
+  }
+
+  /** The same, for the first {@code count} records of a batch. */
+  public void add(Entry entry, RecordBatch batch, int count) {
+    if (entry.unit() != UnitId.ROSTER) {
+      unitOf(entry).add(entry, batch, count);
+    }
+  }
+
+  private UnitMerge unitOf(Entry entry) {
     UnitMerge unit = current;
     if (unit == null || unit.unit() != entry.unit()) {
       finishUnit();
@@ -53,7 +63,7 @@ public final class Merge {
       unit = new UnitMerge(entry.unit(), entries, Revocation.of(roster, entry.unit()), rows);
       current = unit;
     }
-    unit.add(entry, record);
+    return unit;
   }
 
   /**

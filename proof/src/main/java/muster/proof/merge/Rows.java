@@ -53,6 +53,18 @@ final class Rows {
     };
   }
 
+  /** Null unless all that the query selects is of these keys, or looks like it. */
+  @Nullable Keys keys() {
+    return switch (query) {
+      case Query.Values values -> values.keys();
+      case Query.History history -> history.keys();
+      case Query.Overruled lost -> lost.keys();
+      case Query.Doubts doubts -> doubts.keys();
+      case Query.Contested contested -> contested.keys();
+      case Query.Unit _ -> null;
+    };
+  }
+
   boolean listsClashes() {
     return doubted != null;
   }

@@ -46,17 +46,31 @@ final class UnitMerge {
     return unit;
   }
 
-  void add(Entry entry, FieldRecord record) {
+  /** The entry's records so far. */
+  Peaks given(Entry entry) {
+    return peaks.getOrDefault(entry, Peaks.EMPTY);
+  }
+
+  void add(Entry entry, RecordBatch batch, int count) {
     int branch = entries.indexOf(entry);
-    Peaks after = peaks.getOrDefault(entry, Peaks.EMPTY).append(record.leafHash());
-    if (branch < 0 || after.size() > entry.size()) {
-      throw new IllegalArgumentException("a record is beyond the frontier, in " + entry);
+    Peaks before = given(entry);
+    if (branch < 0 || before.size() + count > entry.size() || !before.equals(batch.after(0))) {
+      throw new IllegalArgumentException(
+          "a record is beyond the frontier, or out of place, in " + entry);
     }
-    peaks.put(entry, after);
-    Entry cutOff = revocation == null ? null : revocation.cutOff();
-    if (cutOff != null && after.size() == cutOff.size() && after.root().equals(cutOff.root())) {
-      includingCutOff.add(entry);
+    peaks.put(entry, batch.after(count));
+    if (revocation != null) {
+      long toCutOff = revocation.cutOff().size() - before.size();
+      if (toCutOff > 0
+          && toCutOff <= count
+          && batch.after((int) toCutOff).root().equals(revocation.cutOff().root())) {
+        includingCutOff.add(entry);
+      }
     }
+    batch.bearingOn(rows.keys(), count).forEach(i -> see(branch, batch.get(i), batch.after(i + 1)));
+  }
+
+  private void see(int branch, FieldRecord record, Peaks after) {
     boolean selected = rows.selects(unit, after.size() - 1, record);
     if (!selected && record.requestId().isEmpty() && record.supersedes().isEmpty()) {
       return;
@@ -67,7 +81,7 @@ final class UnitMerge {
     Seen seen =
         new Seen(id, record.requestId(), digest, record.supersedes(), report, new ArrayList<>(1));
     undecided.computeIfAbsent(id, _ -> seen).branches().add(branch);
-    if (cutOff == null && entries.size() == 1) {
+    if (revocation == null && entries.size() == 1) {
       // Nothing that comes later can change what a lone, unrevoked branch has counted so far.
       decide();
     }
@@ -75,7 +89,7 @@ final class UnitMerge {
 
   void finish() {
     for (Entry entry : entries) {
-      Peaks held = peaks.getOrDefault(entry, Peaks.EMPTY);
+      Peaks held = given(entry);
       if (held.size() != entry.size() || !held.root().equals(entry.root())) {
         throw new IllegalArgumentException("the records do not hash to " + entry);
       }

@@ -1,0 +1,73 @@
+package muster.proof.merge;
+
+import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import muster.proof.log.FieldRecord;
+import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive records of one log, hashed and sorted by key once for any number of merges. Not
+ * thread-safe.
+ */
+public final class RecordBatch {
+  private record Spelt(String kind, String key) {
+    static Spelt of(String kind, String key) {
+      return new Spelt(Spelling.fold(kind), Spelling.fold(key));
+    }
+  }
+
+  private final List<FieldRecord> records;
+
+  /** The log before the batch, and after each record as far as anyone has asked. */
+  private final List<Peaks> logs = new ArrayList<>();
+
+  /** The records that can change which others count. */
+  private final BitSet referring = new BitSet();
+
+  private final Map<Spelt, List<Integer>> bySpelling = new HashMap<>();
+
+  public RecordBatch(Peaks before, List<FieldRecord> records) {
+    this.records = records;
+    logs.add(before);
+  }
+
+  /** The log with the batch's first {@code count} records. */
+  public Peaks after(int count) {
+    while (logs.size() <= count) {
+      logs.add(logs.getLast().append(records.get(logs.size() - 1).leafHash()));
+    }
+    return logs.get(count);
+  }
+
+  FieldRecord get(int index) {
+    return records.get(index);
+  }
+
+  /** In order, the indexes below {@code count} that could bear on an answer about these keys. */
+  IntStream bearingOn(@Nullable Keys keys, int count) {
+    if (keys == null || !keys.exact() || count == 1) {
+      return IntStream.range(0, count);
+    }
+    if (bySpelling.isEmpty()) {
+      sort();
+    }
+    BitSet indexes = (BitSet) referring.clone();
+    bySpelling.getOrDefault(Spelt.of(keys.kind(), keys.text()), List.of()).forEach(indexes::set);
+    return indexes.get(0, count).stream();
+  }
+
+  private void sort() {
+    for (int index = 0; index < records.size(); index++) {
+      FieldRecord record = records.get(index);
+      referring.set(index, !record.requestId().isEmpty() || !record.supersedes().isEmpty());
+      bySpelling
+          .computeIfAbsent(Spelt.of(record.kind(), record.key()), _ -> new ArrayList<>(1))
+          .add(index);
+    }
+  }
+}
