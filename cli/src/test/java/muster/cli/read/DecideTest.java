@@ -119,20 +119,14 @@ class DecideTest {
 
   @Test
   void aHubThatAnswersAnotherQuestionOrAnOldProofGetsNoGo() throws Exception {
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        honest ->
-            new ForwardingReads(honest) {
-              @Override
-              public Reading query(Question question, ReadOptions options)
-                  throws ApiException, InterruptedException {
-                Question easier = Question.ofKey("road", "R1");
-                return question.subject().equals(easier.subject())
-                    ? super.query(easier, ReadOptions.RECENT.withProof())
-                    : super.query(easier, options);
-              }
-            });
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          Question easier = Question.ofKey("road", "R1");
+          return question.subject().equals(easier.subject())
+              ? honest.query(easier, ReadOptions.RECENT.withProof())
+              : honest.query(easier, options);
+        });
 
     assertThat(decide(R12_OPEN).exitedWith(1).out()).contains("no answer for road:R12");
     assertThat(decide("--require=road:R1:state=open").exitedWith(1).out()).contains("challenge");
@@ -170,19 +164,13 @@ class DecideTest {
 
   @Test
   void queryAndVerifyAgreeOnAFileWhoseProofAgedBetweenPages() throws Exception {
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        honest ->
-            new ForwardingReads(honest) {
-              @Override
-              public Reading query(Question question, ReadOptions options)
-                  throws ApiException, InterruptedException {
-                return super.query(
-                    question.withLimit(1),
-                    question.cursor() == null ? options : options.withMaxAge(Duration.ZERO));
-              }
-            });
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          return honest.query(
+              question.withLimit(1),
+              question.cursor() == null ? options : options.withMaxAge(Duration.ZERO));
+        });
     Path file = temp.resolve("paged.proof");
 
     muster("query", hub, "--kind=road", "--fresh=60s").exitedWith(0);
@@ -194,20 +182,14 @@ class DecideTest {
   @Test
   void aListingOfAUnitThatStopsShortOfItsStateRootFails() throws Exception {
     muster("query", hub, "--unit=u0", "--fresh=60s").exitedWith(0);
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        honest ->
-            new ForwardingReads(honest) {
-              @Override
-              public Reading query(Question question, ReadOptions options)
-                  throws ApiException, InterruptedException {
-                ObjectNode json =
-                    ApiJson.MAPPER.valueToTree(
-                        super.query(question.withLimit(1).canonicalOnly(), options));
-                return ApiJson.MAPPER.convertValue(json.without("cursor"), Reading.class);
-              }
-            });
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          ObjectNode json =
+              ApiJson.MAPPER.valueToTree(
+                  honest.query(question.withLimit(1).canonicalOnly(), options));
+          return ApiJson.MAPPER.convertValue(json.without("cursor"), Reading.class);
+        });
 
     assertThat(muster("query", hub, "--unit=u0", "--fresh=60s").exitedWith(1).err())
         .contains("it leaves out record");

@@ -18,7 +18,6 @@ import muster.client.decision.Decision;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.Question;
-import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
@@ -118,17 +117,8 @@ class DecisionAuditTest {
   void aFullAuditCatchesAFalseValueThatTheTruckWentOn() throws Exception {
     cluster.save(0, ROAD.formatted("R12", "closed", ""));
     NodeFolder liar = NodeFolder.open(cluster.folder.hub(0));
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        honest ->
-            new ForwardingReads(honest) {
-              @Override
-              public Reading query(Question question, ReadOptions options)
-                  throws ApiException, InterruptedException {
-                return reopened(super.query(question, options), liar);
-              }
-            });
+    ForwardingReads.bendQueries(
+        cluster, (honest, question, options) -> reopened(honest.query(question, options), liar));
     decide(R12_OPEN).exitedWith(0);
     Path file = decisions();
 
@@ -211,23 +201,14 @@ class DecisionAuditTest {
 
   @Test
   void anOverrideIsRecordedWhateverTheHubSaysAndWithNoHub() throws Exception {
-    cluster.hub(0).close();
-    cluster.start(
-        0,
-        honest ->
-            new ForwardingReads(honest) {
-              @Override
-              public Reading query(Question question, ReadOptions options)
-                  throws ApiException, InterruptedException {
-                if (question.subject() instanceof Question.Keyed keyed
-                    && keyed.text().equals("R1")) {
-                  throw ApiException.badRequest("No.");
-                }
-                return super.query(question, options)
-                    .label()
-                    .withReasons(List.of("x".repeat(2 << 20)));
-              }
-            });
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          if (question.subject() instanceof Question.Keyed keyed && keyed.text().equals("R1")) {
+            throw ApiException.badRequest("No.");
+          }
+          return honest.query(question, options).label().withReasons(List.of("x".repeat(2 << 20)));
+        });
 
     decide("--require=road:R1:=open", "--override=urgent").exitedWith(4);
     decide(R12_OPEN, "--override=urgent").exitedWith(4);

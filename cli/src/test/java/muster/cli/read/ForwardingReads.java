@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.io.IOException;
 import muster.client.read.ApiException;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
@@ -16,6 +17,26 @@ class ForwardingReads implements Reads {
 
   ForwardingReads(Reads honest) {
     this.honest = honest;
+  }
+
+  interface BentQuery {
+    Reading answer(Reads honest, Question question, ReadOptions options)
+        throws ApiException, InterruptedException;
+  }
+
+  /** Restarts the cluster's first hub, with its queries answered in that way. */
+  static void bendQueries(RunningCluster cluster, BentQuery bent) throws IOException {
+    cluster.hub(0).close();
+    cluster.start(
+        0,
+        honest ->
+            new ForwardingReads(honest) {
+              @Override
+              public Reading query(Question question, ReadOptions options)
+                  throws ApiException, InterruptedException {
+                return bent.answer(honest, question, options);
+              }
+            });
   }
 
   @Override
