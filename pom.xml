@@ -9,6 +9,7 @@
 
   <modules>
     <module>proof</module>
+    <module>transport</module>
     <module>protocol</module>
     <module>client</module>
     <module>hub</module>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>muster</groupId>
-      <artifactId>proof</artifactId>
+      <artifactId>transport</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

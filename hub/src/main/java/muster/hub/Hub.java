@@ -14,16 +14,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import muster.client.NodeFolder;
 import muster.client.address.AddressBook;
-import muster.client.datagram.Tally;
 import muster.client.read.ApiAccess;
 import muster.client.read.HubStatus;
 import muster.hub.api.ApiServer;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
-import muster.hub.datagram.Port;
 import muster.hub.index.QueryIndex;
 import muster.hub.net.Network;
+import muster.hub.net.Port;
 import muster.hub.net.Threads;
 import muster.hub.net.Traffic;
 import muster.hub.read.HubGauges;
@@ -46,6 +45,7 @@ import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;
+import muster.transport.circuit.Tally;
 import org.jspecify.annotations.Nullable;
 
 /** One running hub. It opens its parts in the order of their needs, and closes them in reverse. */
@@ -132,7 +132,11 @@ public final class Hub implements AutoCloseable {
         node.key(),
         new ColumnFiles(folder.columns(), parts.disk()),
         new Sampler.Wiring(
-            network::toBulkLane, loop::ingest, loop::post, store::damage, failure::complete));
+            network::toPeerFromAnyThread,
+            loop::ingest,
+            loop::post,
+            store::damage,
+            failure::complete));
     List<Route> more = new ArrayList<>(new TransferRoutes(() -> view, loop::ingest).routes());
     more.add(SampleRoute.of(sampler));
     more.addAll(new OverviewRoutes(reads::overview).routes());
@@ -250,18 +254,17 @@ public final class Hub implements AutoCloseable {
       freeBytes = 0;
     }
     Traffic traffic = network.hubTraffic();
-    Tally withHubs = traffic.datagrams();
-    Tally withUnits = network.unitTraffic().datagrams();
+    Tally packets = network.packets();
     return new HubGauges(
         traffic.messagesSent(),
         traffic.messagesReceived(),
-        traffic.bytesSent(),
-        traffic.bytesReceived(),
+        packets.bytesSent(),
+        packets.bytesReceived(),
         new HubStatus.Datagrams(
-            withHubs.packetsSent() + withUnits.packetsSent(),
-            withHubs.packetsLost() + withUnits.packetsLost(),
-            withHubs.piecesMended() + withUnits.piecesMended(),
-            traffic.messagesDropped()),
+            packets.packetsSent(),
+            packets.packetsLost(),
+            packets.packetsMended(),
+            packets.messagesDropped()),
         store.status().diskBytes(),
         freeBytes);
   }

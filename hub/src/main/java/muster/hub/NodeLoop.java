@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds the node one event at a time, and carries out its effects. It runs on the event loop that
- * also owns the sockets, so a message is read, handled and answered with no change of thread.
+ * also owns the TLS connections.
  */
 final class NodeLoop {
   private static final Logger LOG = System.getLogger("muster.protocol");
@@ -133,11 +133,12 @@ final class NodeLoop {
 
   private void carryOut(Effect effect, Network links) {
     switch (effect) {
-      case Effect.ToPeers send -> links.toPeers(send.hubs(), send.message());
+      case Effect.ToPeer send -> links.toPeer(send.hub(), send.message());
+      case Effect.Broadcast send -> links.broadcast(send.hubs(), send.bundle());
       case Effect.ToUnit send -> links.toUnit(send.session(), send.message());
       case Effect.Serve serve -> links.serve(serve.hub(), serve.pull());
       case Effect.Fetch fetch -> links.fetch(fetch.pull());
-      case Effect.Throttle throttle -> links.throttle(throttle.session(), throttle.paused());
+      case Effect.Advise advise -> links.advise(advise.advice());
       case Effect.Enrolled enrolled -> {
         links.enrol(enrolled.roster(), enrolled.peers());
         firstRoster.complete(enrolled.roster());
@@ -165,7 +166,7 @@ final class NodeLoop {
 
   private void ring() {
     alarm = null;
-    accept(new Event.Tick());
+    accept(new Event.Tick(Objects.requireNonNull(network).state()));
   }
 
   /** A node that has thrown may be half-way through a change, so it must never sign again. */

@@ -3,11 +3,9 @@ package muster.lab;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.cli.cluster.ClusterFolder;
@@ -15,10 +13,6 @@ import muster.cli.cluster.FreePorts;
 import muster.client.read.HubClient;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
-import muster.hub.HubOptions;
-import muster.hub.HubParts;
-import muster.hub.datagram.DatagramHooks;
-import muster.hub.net.LinkHooks;
 
 /**
  * Runs a small cluster, the everyday commands and some load in one JVM. The build records which
@@ -28,7 +22,7 @@ import muster.hub.net.LinkHooks;
 public final class Rehearsal {
   private static final int HUBS = 4;
   private static final int UNITS = 120;
-  private static final int FAR_MILLIS = 15;
+
   private static final String RECORDS =
       """
       {"kind": "road", "key": "R12", "op": "set", "value": {"state": "open"}}
@@ -48,8 +42,8 @@ public final class Rehearsal {
     RehearsedCatchUp.play(
         init(work.resolve("late"), RehearsedCatchUp.HUBS, RehearsedCatchUp.UNITS));
     ClusterFolder cluster = init(work.resolve("cluster"), HUBS, UNITS);
-    try (Hub _ = startFarOff(HubFolder.open(cluster.hub(0)));
-        Hub _ = startFarOff(HubFolder.open(cluster.hub(1)));
+    try (Hub _ = Hub.start(HubFolder.open(cluster.hub(0)));
+        Hub _ = Hub.start(HubFolder.open(cluster.hub(1)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(2)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(3)))) {
       run("append", cluster.unit(0), records, "--json");
@@ -76,18 +70,6 @@ public final class Rehearsal {
         "--liars=0",
         "--base-port=" + port);
     return new ClusterFolder(folder);
-  }
-
-  /** Only distant links use datagrams. */
-  private static Hub startFarOff(HubFolder folder) throws IOException {
-    LinkHooks distance =
-        new LinkHooks() {
-          @Override
-          public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-            DatagramHooks.passLater(packet, FAR_MILLIS, pass);
-          }
-        };
-    return Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withLinks(distance));
   }
 
   private static void run(Object... words) throws IOException {

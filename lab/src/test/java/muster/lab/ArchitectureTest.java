@@ -16,8 +16,10 @@ import org.junit.jupiter.api.Test;
 /** The rules that let the simulator run the real protocol, and keep the checker small. */
 class ArchitectureTest {
   private static final List<String> MODULES_UPWARD =
-      List.of("proof", "protocol", "client", "hub", "cli", "lab");
-  private static final String[] PURE = {"muster.proof..", "muster.protocol.."};
+      List.of("proof", "transport", "protocol", "client", "hub", "cli", "lab");
+  private static final String[] PURE = {
+    "muster.proof..", "muster.transport..", "muster.protocol.."
+  };
   private static final JavaClasses SOURCE =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

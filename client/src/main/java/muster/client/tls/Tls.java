@@ -4,9 +4,12 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Objects;
+import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLKeyException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -14,15 +17,19 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
+import muster.transport.circuit.GcmProtection;
+import muster.transport.circuit.Protection;
 import org.jspecify.annotations.Nullable;
 
 /** One node's end of its TLS connections. Safe for use from several threads. */
 public final class Tls {
   /** The ALPN name of a unit's connection to a hub. */
-  public static final String UNIT_PROTOCOL = "muster/1/unit";
+  public static final String UNIT_PROTOCOL = "muster/2/unit";
 
   /** The ALPN name under which an enrolled node asks for the roster. */
   public static final String JOIN_PROTOCOL = "muster/1/join";
+
+  private static final String EXPORTER_LABEL = "EXPERIMENTAL muster/2/circuit";
 
   private final KeyManager[] ownKey;
 
@@ -74,6 +81,29 @@ public final class Tls {
       throw new SSLPeerUnverifiedException("the other end has no Ed25519 key");
     }
     return key;
+  }
+
+  /**
+   * A circuit's keys, exported (RFC 8446, 7.5) from the session in which both ends proved theirs.
+   */
+  public static Protection protection(SSLSession session, boolean dialled) {
+    try {
+      return new GcmProtection(
+          ((ExtendedSSLSession) session)
+              .exportKeyingMaterialData(EXPORTER_LABEL, null, GcmProtection.MATERIAL_BYTES),
+          dialled);
+    } catch (SSLKeyException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Why a connection failed, in an operator's words where TLS has none. */
+  public static String cause(Throwable problem) {
+    String text =
+        Objects.requireNonNullElse(problem.getMessage(), problem.getClass().getSimpleName());
+    return text.contains("no_application_protocol")
+        ? "the hub runs a release of Muster with other messages; upgrade whichever end is older"
+        : text;
   }
 
   /** A context for each connection, so that no session is resumed without proving its key. */

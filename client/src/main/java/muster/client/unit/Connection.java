@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import muster.client.address.AddressBook;
 import muster.client.address.AddressRace;
 import muster.client.address.AddressRace.Attempt;
+import muster.client.tls.Tls;
 import muster.client.unit.Connector.Link;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
@@ -89,7 +90,7 @@ final class Connection {
     } catch (IOException | InterruptedException e) {
       if (link == null && !Thread.interrupted()) {
         String address = dial.hub().host() + ":" + dial.hub().port();
-        closed("cannot be reached at " + address + " (" + e.getMessage() + ")");
+        closed("cannot be reached at " + address + " (" + Tls.cause(e) + ")");
       }
     }
   }

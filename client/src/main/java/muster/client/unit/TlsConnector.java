@@ -10,9 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
-import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLSocket;
-import muster.client.datagram.Secrets;
 import muster.client.tls.Tls;
 import muster.client.unit.Connector.Link;
 import muster.proof.crypto.SigningKey;
@@ -21,10 +19,7 @@ import muster.proof.roster.HubInfo;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reaches a hub over TLS 1.3 in which both ends prove their keys, and then by datagram if that is
- * better.
- */
+/** Reaches a hub over TLS 1.3, in which both ends prove their keys, and opens a circuit with it. */
 public final class TlsConnector implements Connector {
   @Override
   public Link connect(HubInfo hub, InetAddress address, SigningKey key) throws IOException {
@@ -32,27 +27,30 @@ public final class TlsConnector implements Connector {
     try {
       tcp.setTcpNoDelay(true);
       tcp.connect(new InetSocketAddress(address, hub.port()));
-      SSLSocket secure = new Tls(key).secure(tcp, hub.key(), Tls.UNIT_PROTOCOL);
-      Secrets secrets = Secrets.of((ExtendedSSLSession) secure.getSession(), true);
-      return SwitchingLink.over(framed(tcp, secure), tcp.getRemoteSocketAddress(), secrets);
+      return secure(tcp, key, hub.key(), Tls.UNIT_PROTOCOL);
     } catch (IOException e) {
       tcp.close();
       throw e;
     }
   }
 
-  /** Makes a link of a connected socket. See {@link Tls#secure}. */
+  /**
+   * Makes a link of a connected socket: a circuit for a unit, and otherwise plain frames. See
+   * {@link Tls#secure}.
+   */
   public static Link secure(
       Socket tcp, SigningKey key, @Nullable VerifyingKey expected, String protocol)
       throws IOException {
-    return framed(tcp, new Tls(key).secure(tcp, expected, protocol));
-  }
-
-  private static Link framed(Socket tcp, Socket secure) throws IOException {
-    return new TlsLink(
-        tcp,
-        new DataInputStream(new BufferedInputStream(secure.getInputStream())),
-        secure.getOutputStream());
+    SSLSocket secure = new Tls(key).secure(tcp, expected, protocol);
+    Link framed =
+        new TlsLink(
+            tcp,
+            new DataInputStream(new BufferedInputStream(secure.getInputStream())),
+            secure.getOutputStream());
+    return protocol.equals(Tls.UNIT_PROTOCOL)
+        ? CircuitLink.over(
+            framed, tcp.getRemoteSocketAddress(), Tls.protection(secure.getSession(), true))
+        : framed;
   }
 
   private record TlsLink(Socket tcp, DataInputStream in, OutputStream out) implements Link {

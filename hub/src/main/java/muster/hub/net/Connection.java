@@ -2,6 +2,7 @@ package muster.hub.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -9,33 +10,46 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.util.Objects;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import muster.client.datagram.Secrets;
 import muster.client.tls.Tls;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Packet;
+import muster.transport.circuit.Protection;
 import org.jspecify.annotations.Nullable;
 
-/** One TLS socket that carries frames, from its handshake until it ends. */
+/**
+ * One TLS socket, from its handshake until it ends. Once it has a circuit, it carries only pings, a
+ * refusal, and those packets that cannot go as datagrams.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   /** Closing a socket with unread input resets it, and the reset could overtake a refusal. */
   private static final int LINGER_MILLIS = 3_000;
+
+  private static final int LENGTH_BYTES = Integer.BYTES;
+
+  /** Past this, a packet is dropped, as at a router. */
+  private static final int MAX_TUNNELLED_BYTES = 1 << 20;
+
+  /** While the circuit is heard, pings need only keep the connection in being. */
+  private static final int KEEP_ALIVE_MILLIS = 20_000;
 
   /** Whoever a connection reports to. */
   interface Owner {
     /** The other end has proved this key. The purpose is null if it named none. */
     default void secured(Connection connection, VerifyingKey key, @Nullable Purpose purpose) {}
 
-    /** A frame has come, without its length. */
-    default void received(Connection connection, byte[] frame) {}
+    /** A ping has come. */
+    default void pinged(Connection connection) {}
 
     /** All that was sent has gone to the socket. */
     default void drained(Connection connection) {}
@@ -46,35 +60,31 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final Channel channel;
   private final SslHandler tls;
-  private final LengthFieldBasedFrameDecoder frames;
-  private final WireTap tap;
-  private Consumer<Connection> wantsFlush;
-  private SendQueue queue = new SendQueue();
+  private final WireTap tap = new WireTap();
+  private final Consumer<Connection> wantsFlush;
   private Owner owner;
   private @Nullable Purpose purpose;
-  private boolean reading = true;
-  private boolean held;
+  private @Nullable Line line;
+  private long lineHeardAtMicros;
   private boolean flushWanted;
-  private boolean ended;
+  private volatile boolean ended;
   private int lingeredMillis;
-  private long sinceBypassedMillis = Integer.MAX_VALUE;
+  private long sinceLineHeardMillis = Integer.MAX_VALUE;
 
   /** Builds the channel's pipeline. */
-  Connection(
-      Channel channel,
-      SslHandler tls,
-      Traffic traffic,
-      Consumer<Connection> wantsFlush,
-      Owner owner) {
+  Connection(Channel channel, SslHandler tls, Consumer<Connection> wantsFlush, Owner owner) {
     this.channel = channel;
     this.tls = tls;
-    this.tap = new WireTap(traffic);
     this.wantsFlush = wantsFlush;
     this.owner = owner;
-    int header = Frame.LENGTH_BYTES;
-    this.frames =
-        new LengthFieldBasedFrameDecoder(header + Wire.MAX_FRAME_BYTES, 0, header, 0, header);
-    channel.pipeline().addLast(tap, tls, frames, this);
+    int maxBytes = LENGTH_BYTES + Packet.MAX_BYTES;
+    channel
+        .pipeline()
+        .addLast(
+            tap,
+            tls,
+            new LengthFieldBasedFrameDecoder(maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+            this);
   }
 
   Channel channel() {
@@ -82,55 +92,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Hands the connection to the owner that will use it. */
-  void adopt(Owner newOwner, Purpose agreed, Traffic traffic) {
+  void adopt(Owner newOwner, Purpose agreed) {
     owner = newOwner;
     purpose = agreed;
-    tap.countIn(traffic);
-    if (agreed == Purpose.BULK) {
-      tls.setCumulator(BulkCumulators::forTls);
-      frames.setCumulator(BulkCumulators::forFrames);
-    }
   }
 
-  /** Names who flushes it, after a move to another event loop. */
-  void flushWith(Consumer<Connection> flusher) {
-    wantsFlush = flusher;
+  /** Starts its circuit, which ends when it does. */
+  Line openLine(
+      Port port, Remote remote, @Nullable SocketAddress address, Circuit.Listener listener) {
+    Protection protection =
+        Tls.protection(tls.engine().getSession(), tls.engine().getUseClientMode());
+    line =
+        port.open(
+            remote,
+            address,
+            protection,
+            packet -> Threads.runOn(channel.eventLoop(), () -> tunnel(packet)),
+            listener);
+    return line;
   }
 
+  /** Safe on any thread. */
   boolean isOpen() {
     return !ended;
   }
 
   /** Whether a frame that is sent now would go straight to the socket. */
   boolean hasRoom() {
-    return !ended && queue.isEmpty() && channel.isWritable();
+    return !ended && channel.isWritable();
   }
 
-  /** Whether frames wait that have not yet been given to the socket. */
-  boolean hasBacklog() {
-    return !queue.isEmpty();
-  }
-
-  /** With a full queue, a frame of records is dropped, and any other ends the connection. */
-  void send(Frame frame) {
-    if (ended) {
-      return;
-    }
-    if (hasRoom()) {
-      write(frame);
-    } else if (queue.offer(frame)) {
-      flushSoon();
-    } else if (frame.carriesRecords()) {
-      tap.traffic().messagesDropped.increment();
-    } else {
-      close("it is not reading what it is sent");
-    }
+  void send(Message message) {
+    write(Wire.encode(message));
   }
 
   void flush() {
-    while (!ended && channel.isWritable() && !queue.isEmpty()) {
-      write(queue.remove());
-    }
     flushWanted = false;
     channel.flush();
     if (hasRoom()) {
@@ -138,49 +134,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  void setReading(boolean wanted) {
-    reading = wanted;
-    channel.config().setAutoRead((reading && !held) || ended);
-  }
-
-  /** Stops reading on behalf of the link, so that the time still counts as silence. */
+  /** Stops reading on behalf of the link. */
   void holdReads(boolean hold) {
-    held = hold;
-    setReading(reading);
+    channel.config().setAutoRead(!hold || ended);
   }
 
-  /** The other end has been heard by datagram, so this connection's silence means nothing. */
-  void heardElsewhere() {
-    tap.heard();
-  }
-
-  /** The other end will hear of us by datagram, so pings need only keep the connection in being. */
-  void spokeElsewhere() {
-    sinceBypassedMillis = 0;
-  }
-
-  Secrets secrets() {
-    return Secrets.of(
-        (ExtendedSSLSession) tls.engine().getSession(), tls.engine().getUseClientMode());
-  }
-
-  /** Null for a ping, and for a malformed frame, which ends the connection. */
-  @Nullable Message decode(byte[] frame) {
-    try {
-      Message message = Frame.decode(frame);
-      if (message instanceof Message.Ping) {
-        return null;
-      }
-      tap.traffic().messagesIn.increment();
-      return message;
-    } catch (MalformedException e) {
-      refuseMalformed(e);
-      return null;
-    }
-  }
-
-  void refuseMalformed(MalformedException problem) {
-    refuse(new Refused(Refused.Cause.MALFORMED, "malformed frame: " + problem.getMessage()));
+  void refuseMalformed(String problem) {
+    refuse(new Refused(Refused.Cause.MALFORMED, "malformed frame: " + problem));
   }
 
   /** Tells the other end why, and takes no more from it. */
@@ -188,11 +148,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     if (ended) {
       return;
     }
-    channel.writeAndFlush(new Frame(refusal).toBuffer());
+    send(refusal);
+    channel.flush();
     tls.closeOutbound();
     end("refused: " + refusal.text(), true);
     channel.pipeline().remove(LengthFieldBasedFrameDecoder.class);
-    setReading(true);
+    holdReads(false);
   }
 
   void close(String reason) {
@@ -218,19 +179,22 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       }
       return;
     }
-    tap.age(millis, reading);
-    queue.age(millis);
-    sinceBypassedMillis += millis;
-    if (tap.sinceReadMillis() > (purpose == null ? Purpose.LIVE : purpose).deadAfterMillis) {
-      close("nothing heard for " + tap.sinceReadMillis() / 1000 + " s");
+    tap.age(millis);
+    if (line != null && line.heardAtMicros() != lineHeardAtMicros) {
+      lineHeardAtMicros = line.heardAtMicros();
+      sinceLineHeardMillis = 0;
+    }
+    sinceLineHeardMillis += millis;
+    long silentMillis = Math.min(tap.sinceReadMillis(), sinceLineHeardMillis);
+    if (silentMillis > (purpose == null ? Purpose.HUB : purpose).deadAfterMillis) {
+      close("nothing heard for " + silentMillis / 1000 + " s");
     } else if (purpose != null && tap.sinceWriteMillis() >= quietMillis(purpose) && hasRoom()) {
       ping();
     }
   }
 
   void ping() {
-    channel.write(Frame.PING.toBuffer());
-    flushSoon();
+    send(new Message.Ping());
   }
 
   @Override
@@ -254,7 +218,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     if (!ended) {
-      owner.received(this, ByteBufUtil.getBytes(frame));
+      take(ByteBufUtil.getBytes(frame));
     }
   }
 
@@ -276,7 +240,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       refuse(
           new Refused(
               Refused.Cause.MALFORMED,
-              "oversized frame: the limit is " + Wire.MAX_FRAME_BYTES + " bytes"));
+              "oversized frame: the limit is " + Packet.MAX_BYTES + " bytes"));
     } else {
       close(describe(problem));
     }
@@ -289,8 +253,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** A short cause for a log line. Some exceptions quote all the bytes that they did not like. */
   static String describe(Throwable problem) {
-    String text =
-        Objects.requireNonNullElse(problem.getMessage(), problem.getClass().getSimpleName());
+    String text = Tls.cause(problem);
     return text.substring(0, Math.min(text.length(), 160));
   }
 
@@ -302,12 +265,37 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private int quietMillis(Purpose agreed) {
-    return (sinceBypassedMillis > agreed.pingAfterMillis ? agreed : Purpose.BULK).pingAfterMillis;
+    return sinceLineHeardMillis > agreed.pingAfterMillis
+        ? agreed.pingAfterMillis
+        : KEEP_ALIVE_MILLIS;
   }
 
-  private void write(Frame frame) {
-    tap.traffic().messagesOut.increment();
-    channel.write(frame.toBuffer());
+  private void take(byte[] frame) {
+    if (Packet.isPacket(frame) && line != null) {
+      line.tunnelled(frame);
+      return;
+    }
+    try {
+      switch (Wire.decode(frame)) {
+        case Message.Ping _ -> owner.pinged(this);
+        case Refused refusal -> close("it refused: " + refusal.text(), true);
+        default -> refuseMalformed("that message belongs in a packet");
+      }
+    } catch (MalformedException e) {
+      refuseMalformed(describe(e));
+    }
+  }
+
+  private void tunnel(byte[] packet) {
+    if (!ended && channel.bytesBeforeWritable() < MAX_TUNNELLED_BYTES) {
+      write(packet);
+    }
+  }
+
+  private void write(byte[] frame) {
+    channel.write(
+        Unpooled.wrappedBuffer(
+            ByteBuffer.allocate(LENGTH_BYTES).putInt(frame.length).array(), frame));
     flushSoon();
   }
 
@@ -321,7 +309,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private void end(String reason, boolean refused) {
     if (!ended) {
       ended = true;
-      queue = new SendQueue();
+      if (line != null) {
+        line.close();
+      }
       owner.ended(this, reason, refused);
     }
   }

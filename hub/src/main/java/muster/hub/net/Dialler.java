@@ -4,19 +4,16 @@ import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import muster.proof.roster.HubInfo;
-import muster.protocol.wire.HubMessage.Refused;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dials one lane to one hub, with back-off and jitter, until it is stopped or the hub takes the
- * connection. A hub says that it does with a ping, and that it does not with a refusal. Attempts
- * take the hub's addresses in turn, and never overlap, since a hub keeps only its newest
- * connection.
+ * Dials one hub, with back-off and jitter, until it is stopped or the hub takes the connection. A
+ * hub says that it does with a ping, and that it does not with a refusal. Attempts take the hub's
+ * addresses in turn, and never overlap, since a hub keeps only its newest connection.
  */
 final class Dialler implements Connection.Owner {
   private static final int FIRST_PAUSE_MILLIS = 100;
@@ -29,7 +26,7 @@ final class Dialler implements Connection.Owner {
 
   private final Links links;
   private final HubInfo hub;
-  private final Purpose purpose;
+
   private final Consumer<Connection> connected;
   private int pauseMillis = FIRST_PAUSE_MILLIS;
   private boolean stopped;
@@ -39,11 +36,10 @@ final class Dialler implements Connection.Owner {
   private String lastRefusal = "";
 
   /** Makes the first attempt after the delay. */
-  Dialler(
-      Links links, HubInfo hub, Purpose purpose, int delayMillis, Consumer<Connection> connected) {
+  Dialler(Links links, HubInfo hub, int delayMillis, Consumer<Connection> connected) {
     this.links = links;
     this.hub = hub;
-    this.purpose = purpose;
+
     this.connected = connected;
     dialAfter(delayMillis);
   }
@@ -60,15 +56,9 @@ final class Dialler implements Connection.Owner {
   }
 
   @Override
-  public void received(Connection connection, byte[] frame) {
-    if (connection.decode(frame) instanceof Refused refusal) {
-      connection.close("it refused: " + refusal.text(), true);
-    } else if (connection.isOpen()) {
-      attempt = null;
-      InetAddress reached = Objects.requireNonNull(address);
-      Thread.ofVirtual().start(() -> links.addresses().worked(hub.host(), reached));
-      connected.accept(connection);
-    }
+  public void pinged(Connection connection) {
+    attempt = null;
+    connected.accept(connection);
   }
 
   @Override
@@ -119,7 +109,6 @@ final class Dialler implements Connection.Owner {
         .dial(
             hub,
             new InetSocketAddress(address, hub.port()),
-            purpose,
             this,
             connection -> attempt = connection)
         .addListener(result -> {

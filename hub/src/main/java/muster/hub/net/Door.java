@@ -38,7 +38,7 @@ final class Door implements Connection.Owner {
     this.latestRoster = latestRoster;
     this.peers = peers;
     this.units = units;
-    this.joiners = new Joiners(links);
+    this.joiners = new Joiners();
     this.introducer = introducer;
   }
 
@@ -55,7 +55,9 @@ final class Door implements Connection.Owner {
     Roster roster = latestRoster.get();
     if (purpose == null) {
       connection.refuse(
-          new Refused(Refused.Cause.MALFORMED, "ALPN must name one of " + Purpose.PROTOCOLS));
+          new Refused(
+              Refused.Cause.MALFORMED,
+              "this hub runs Muster 0.2, whose messages differ; upgrade this node, which keeps all its records"));
     } else if (roster == null) {
       connection.refuse(new Refused(Refused.Cause.BUSY, "the hub is starting"));
     } else if (purpose == Purpose.JOIN) {
@@ -63,7 +65,7 @@ final class Door implements Connection.Owner {
     } else if (purpose == Purpose.UNIT) {
       admitUnit(connection, roster.unitWithKey(key), roster.cluster());
     } else {
-      admitHub(connection, roster.hubWithKey(key), purpose);
+      admitHub(connection, roster.hubWithKey(key));
     }
   }
 
@@ -83,14 +85,14 @@ final class Door implements Connection.Owner {
     units.connected(connection, unit, cluster);
   }
 
-  private void admitHub(Connection connection, @Nullable HubInfo hub, Purpose purpose) {
+  private void admitHub(Connection connection, @Nullable HubInfo hub) {
     PeerLink link = hub == null ? null : peers.apply(hub.id());
     if (link == null) {
       connection.refuse(notEnrolled("hub"));
       return;
     }
     links.hooks().identified(connection.channel(), link.remote());
-    link.connected(connection, purpose, false);
+    link.connected(connection, false);
   }
 
   private static Refused notEnrolled(String role) {

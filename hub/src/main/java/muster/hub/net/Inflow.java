@@ -1,82 +1,109 @@
 package muster.hub.net;
 
-import java.util.List;
-import muster.hub.datagram.Line;
+import java.util.function.Consumer;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
 import muster.protocol.node.Event;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.UnitMessage;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.TrafficClass;
 
-/** Brings what one connection's live lane and datagrams carry to the loop, from any thread. */
-final class Inflow implements Line.Listener {
+/** Brings what a circuit to a hub carries from the port's thread to the node's loop. */
+final class Inflow implements Circuit.Listener {
   private final Links links;
-  private final PeerLink link;
+  private final int hub;
   private final Connection connection;
 
-  Inflow(Links links, PeerLink link, Connection connection) {
+  Inflow(Links links, int hub, Connection connection) {
     this.links = links;
-    this.link = link;
+    this.hub = hub;
     this.connection = connection;
   }
 
-  @Override
-  public void received(byte[] body) {
-    Message message = Frame.decode(body);
+  /**
+   * Takes a broadcast message, which has no circuit of its own. All but a bundle of that origin is
+   * ignored: relays pass chunks on unread, so a hub could otherwise spend another's share.
+   */
+  static void broadcast(Links links, int neighbour, int origin, byte[] body) {
+    Bundle bundle;
+    try {
+      if (!(Frames.decode(body) instanceof Bundle decoded) || decoded.origin() != origin) {
+        return;
+      }
+      bundle = decoded;
+    } catch (MalformedException _) {
+      return;
+    }
     int bytes = Compression.expandedBytes(body);
+    long arrivedNanos = System.nanoTime();
     links.hubTraffic().messagesIn.increment();
     links.port().hold(bytes);
-    Runnable taken =
-        () -> {
+    Consumer<Bundle> deliver =
+        checked -> {
           links.port().release(bytes);
-          connection.heardElsewhere();
+          links.port().waited((System.nanoTime() - arrivedNanos) / 1_000);
+          links.node().accept(new Event.FromPeer(neighbour, checked));
         };
-    links.port().afterReading(() -> take(message, taken));
+    links
+        .port()
+        .afterReading(() -> {
+          if (!links.heads().prepare(bundle, deliver)) {
+            links.threads().onLoop(() -> deliver.accept(bundle));
+          }
+        });
+  }
+
+  @Override
+  public void received(TrafficClass trafficClass, byte[] body) {
+    int bytes = Compression.expandedBytes(body);
+    if (trafficClass == TrafficClass.BULK) {
+      links.port().hold(bytes);
+      links.threads().decoders.execute(() -> decodeBulk(body, bytes));
+      return;
+    }
+    Message message = Frames.decode(body);
+    links.port().hold(bytes);
+    Runnable deliver = () -> deliver(message, bytes);
+    links
+        .port()
+        .afterReading(() -> {
+          if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, deliver))) {
+            links.threads().onLoop(deliver);
+          }
+        });
   }
 
   @Override
   public void broken(String reason) {
-    onLoop(() -> connection.close(reason));
+    links.threads().onLoop(() -> connection.refuseMalformed(reason));
   }
 
-  void take(Message message) {
-    take(message, () -> {});
-  }
-
-  private void take(Message message, Runnable taken) {
-    Message staying = message instanceof Bundle bundle ? relayed(bundle) : message;
-    Runnable deliver = () -> deliver(staying, taken);
-    boolean checking =
-        switch (staying) {
-          case Bundle bundle -> links.heads().prepare(bundle, joined -> deliver(joined, taken));
-          case Pulled pulled -> links.heads().prepare(pulled, deliver);
-          default -> false;
-        };
-    if (!checking) {
-      onLoop(deliver);
+  private void decodeBulk(byte[] body, int bytes) {
+    try {
+      Message message = Frames.decode(body);
+      if (message instanceof Pulled pulled) {
+        // Each record keeps its hash, so the node finds the work done.
+        pulled.runs().forEach(run -> run.records().forEach(FieldRecord::leafHash));
+      }
+      links.threads().onLoop(() -> deliver(message, bytes));
+    } catch (MalformedException e) {
+      links.port().release(bytes);
+      broken(Connection.describe(e));
     }
   }
 
-  /** Passes a bundle on before it is checked, since other hubs are waiting for it. */
-  private Bundle relayed(Bundle bundle) {
-    if (!bundle.forwardTo().isEmpty()) {
-      links.threads().onLoopFirst(() -> links.node().accept(new Event.ToRelay(bundle)));
-    }
-    return bundle.forwardedTo(List.of());
-  }
-
-  private void deliver(Message message, Runnable taken) {
-    taken.run();
-    // Anything but records belongs to its connection, and would mislead on the next.
-    if (connection.isOpen() || message.carriesRecords()) {
-      link.deliver(connection, message);
-    }
-  }
-
-  private void onLoop(Runnable task) {
-    if (links.threads().loop().inEventLoop()) {
-      task.run();
-    } else {
-      links.threads().onLoop(task);
+  private void deliver(Message message, int bytes) {
+    links.port().release(bytes);
+    links.hubTraffic().messagesIn.increment();
+    if (message instanceof HubMessage || message instanceof UnitMessage) {
+      connection.refuseMalformed("that message is not one between hubs");
+    } else if (connection.isOpen()) {
+      // It belongs to its connection, and would mislead on the next.
+      links.node().accept(new Event.FromPeer(hub, message));
     }
   }
 }

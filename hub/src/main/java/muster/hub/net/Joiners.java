@@ -10,12 +10,8 @@ import muster.protocol.wire.Message;
 
 /** The connections of nodes that have come only for the roster. Each key has one at most. */
 final class Joiners {
-  private final Links links;
-  private final Map<VerifyingKey, Connection> open = new HashMap<>();
 
-  Joiners(Links links) {
-    this.links = links;
-  }
+  private final Map<VerifyingKey, Connection> open = new HashMap<>();
 
   /** Sends the messages, or the refusal that they consist of. The other end then hangs up. */
   void answer(Connection connection, VerifyingKey key, List<Message> messages) {
@@ -24,7 +20,7 @@ final class Joiners {
       return;
     }
     Sender sender = new Sender(key, messages.iterator());
-    connection.adopt(sender, Purpose.JOIN, links.unitTraffic());
+    connection.adopt(sender, Purpose.JOIN);
     Connection earlier = open.put(key, connection);
     if (earlier != null) {
       earlier.close("replaced");
@@ -32,7 +28,7 @@ final class Joiners {
     sender.drained(connection);
   }
 
-  /** Sends as the socket drains, since a large roster would overflow the queue. */
+  /** Sends as the socket drains, so that a large roster takes little memory. */
   private final class Sender implements Connection.Owner {
     private final VerifyingKey key;
     private final Iterator<Message> rest;
@@ -45,7 +41,7 @@ final class Joiners {
     @Override
     public void drained(Connection connection) {
       while (rest.hasNext() && connection.hasRoom()) {
-        connection.send(new Frame(rest.next()));
+        connection.send(rest.next());
       }
     }
 

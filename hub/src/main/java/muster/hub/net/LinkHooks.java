@@ -2,7 +2,6 @@ package muster.hub.net;
 
 import io.netty.channel.Channel;
 import java.util.function.Consumer;
-import muster.hub.datagram.DatagramHooks;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +11,7 @@ public interface LinkHooks extends DatagramHooks {
 
   /**
    * A socket has been accepted, or is about to be dialled. Its pipeline is built and no byte has
-   * passed. A handler that is added first sees the encrypted bytes. After the handshake, a unit's
-   * socket moves to another event loop.
+   * passed. A handler that is added first sees the encrypted bytes.
    *
    * @param holdReads stops, or resumes, the reading of the socket
    */
@@ -22,10 +20,10 @@ public interface LinkHooks extends DatagramHooks {
   /** Follows {@link #opened} at once when dialling, and after the handshake when accepting. */
   default void identified(Channel channel, Remote remote) {}
 
-  /** A unit's connection has been given this line. The call is made on the units' loop. */
-  default void numbered(int line, Remote.Unit unit) {}
-
-  /** What to send in place of a message of the node's or an answer to a pull; null for nothing. */
+  /**
+   * What to send in place of a message of the node's or an answer to a pull; null for nothing. It
+   * is called on any thread, and for a bundle only once.
+   */
   default @Nullable Message outgoing(Remote remote, Message message) {
     return message;
   }

@@ -3,7 +3,6 @@ package muster.hub.net;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.client.address.AddressBook;
-import muster.hub.datagram.Port;
 import muster.protocol.node.Event;
 import muster.protocol.wire.PeerMessage;
 
@@ -25,6 +24,5 @@ record Links(
     Consumer<Event> node,
     Function<PeerMessage.Pull, PeerMessage.Pulled> donor,
     Traffic hubTraffic,
-    Traffic unitTraffic,
     LinkLog changes,
     LinkLog refusals) {}

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.client.address.AddressBook;
 import muster.client.tls.Tls;
-import muster.hub.datagram.Port;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.HubInfo;
@@ -21,6 +20,9 @@ import muster.proof.roster.Roster;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
+import muster.transport.circuit.Tally;
+import muster.transport.flow.LinkState;
+import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's links to hubs and units: keeps them as the roster says, and carries messages. */
@@ -60,9 +62,9 @@ public final class Network {
             node,
             donor,
             new Traffic(),
-            new Traffic(),
             new LinkLog(Level.INFO, 200),
             new LinkLog(Level.WARNING, 20));
+    port.onBroadcast((neighbour, origin, body) -> Inflow.broadcast(links, neighbour, origin, body));
     this.units = new UnitSessions(links);
     this.door = new Door(links, () -> roster, peers::get, units, introducer);
   }
@@ -106,34 +108,24 @@ public final class Network {
     }
   }
 
-  public void toPeers(List<Integer> hubs, Message message) {
-    Frame frame = new Frame(message);
-    for (int id : hubs) {
-      PeerLink link = peers.get(id);
-      if (link == null || !link.isUp()) {
-        continue;
-      }
-      Message outgoing = links.hooks().outgoing(link.remote(), message);
-      if (outgoing != null) {
-        link.send(frame.orFor(outgoing));
-      }
+  public void toPeer(int hub, Message message) {
+    send(hub, message);
+  }
+
+  public void broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
+    Message outgoing = links.hooks().outgoing(new Remote.Hub(hubs.getFirst()), bundle);
+    if (outgoing != null) {
+      links.hubTraffic().messagesOut.increment();
+      links.port().broadcast(bundle.origin(), hubs, Frames.encode(outgoing));
     }
   }
 
-  /**
-   * Sends on the bulk lane, if there is one. It encodes on the caller's thread, which may be any.
-   */
-  public void toBulkLane(int hub, Message message) {
-    Frame frame = new Frame(message);
-    links
-        .threads()
-        .onLoop(() -> {
-          PeerLink link = peers.get(hub);
-          Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
-          if (link != null && outgoing != null) {
-            link.sendBulk(frame.orFor(outgoing));
-          }
-        });
+  public void toPeerFromAnyThread(int hub, Message message) {
+    links.threads().onLoop(() -> send(hub, message));
+  }
+
+  public void advise(Mesh.Advice advice) {
+    links.port().advise(advice);
   }
 
   public void serve(int hub, PeerMessage.Pull pull) {
@@ -158,17 +150,26 @@ public final class Network {
     units.send(session, message);
   }
 
-  public void throttle(long session, boolean paused) {
-    units.throttle(session, paused);
-  }
-
-  /** Safe on any thread, as is the one below. */
+  /** Safe on any thread, as are the two below. */
   public Traffic hubTraffic() {
     return links.hubTraffic();
   }
 
-  public Traffic unitTraffic() {
-    return links.unitTraffic();
+  public Tally packets() {
+    return links.port().tally();
+  }
+
+  public LinkState state() {
+    return links.port().state();
+  }
+
+  private void send(int hub, Message message) {
+    PeerLink link = peers.get(hub);
+    Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
+    if (link != null && outgoing != null) {
+      byte[] body = Frames.encode(outgoing);
+      link.send(outgoing.trafficClass(body.length), body);
+    }
   }
 
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {

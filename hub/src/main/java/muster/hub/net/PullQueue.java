@@ -2,49 +2,39 @@ package muster.hub.net;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
-import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Wire;
-import org.jspecify.annotations.Nullable;
+import muster.transport.circuit.TrafficClass;
 
 /**
- * One hub's pulls on one lane. The disk is read for one of them at a time, and only when no answer
- * waits behind the one being sent, so a slow hub holds little memory and cannot crowd out the
- * others.
+ * One connection's pulls of one class. The disk is read for one of them at a time, and only when
+ * the last answer has nearly left, so a slow hub holds little memory and cannot crowd out the
+ * others. The node's loop makes the calls.
  */
 final class PullQueue {
-  /** Beyond this the oldest goes: its asker is the likeliest to have given up. */
-  private static final int MAX_WAITING = Wire.MAX_PULLS;
+  /** Enough to keep a fast link busy while the next answer is read. */
+  private static final int UNSENT_BYTES = 256 << 10;
 
   private final Links links;
-  private final Executor donors;
-  private final Executor loop;
   private final Remote remote;
-  private final Supplier<@Nullable Connection> lane;
-  private final Consumer<Frame> out;
+  private final Line line;
+  private final TrafficClass trafficClass;
+  private final Executor donors;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
-  private boolean reading;
+  private boolean serving;
 
-  PullQueue(
-      Links links,
-      Executor donors,
-      Executor loop,
-      Remote remote,
-      Supplier<@Nullable Connection> lane,
-      Consumer<Frame> out) {
+  PullQueue(Links links, Remote remote, Line line, TrafficClass trafficClass, Executor donors) {
     this.links = links;
-    this.donors = donors;
-    this.loop = loop;
     this.remote = remote;
-    this.lane = lane;
-    this.out = out;
+    this.line = line;
+    this.trafficClass = trafficClass;
+    this.donors = donors;
   }
 
+  /** Past the limit the oldest goes: its asker is the likeliest to have given up. */
   void add(Pull pull) {
-    if (waiting.size() == MAX_WAITING) {
+    if (waiting.size() == Wire.MAX_PULLS) {
       waiting.remove();
     }
     waiting.add(pull);
@@ -55,27 +45,29 @@ final class PullQueue {
     waiting.clear();
   }
 
-  void serveNext() {
-    Connection connection = lane.get();
-    if (reading || waiting.isEmpty() || connection == null || connection.hasBacklog()) {
-      return;
+  private void serveNext() {
+    if (!serving && !waiting.isEmpty()) {
+      serving = true;
+      Pull pull = waiting.remove();
+      donors.execute(() -> answer(pull));
     }
-    reading = true;
-    Pull pull = waiting.remove();
-    donors.execute(() -> {
-      Pulled answer = links.donor().apply(pull);
-      Frame frame = new Frame(answer);
-      loop.execute(() -> send(connection, answer, frame));
-    });
   }
 
-  private void send(Connection askedOn, Pulled answer, Frame encoded) {
-    reading = false;
-    Message message = links.hooks().outgoing(remote, answer);
-    // On a later connection, its id could be that of another pull.
-    if (message != null && askedOn.equals(lane.get())) {
-      out.accept(encoded.orFor(message));
+  private void answer(Pull pull) {
+    Message answer = links.hooks().outgoing(remote, links.donor().apply(pull));
+    if (answer != null) {
+      links.hubTraffic().messagesOut.increment();
+      line.send(trafficClass, Frames.encode(answer), false);
     }
-    serveNext();
+    line.whenUnder(
+        UNSENT_BYTES,
+        trafficClass,
+        () ->
+            links
+                .threads()
+                .onLoop(() -> {
+                  serving = false;
+                  serveNext();
+                }));
   }
 }

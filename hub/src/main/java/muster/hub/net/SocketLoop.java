@@ -1,6 +1,5 @@
 package muster.hub.net;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -9,12 +8,13 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** The connections of one event loop. It flushes each once for a batch of events, and ages them. */
+/**
+ * The connections of the node's loop. It flushes each once for a batch of events, and ages them.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners and the sweep have no result.
 final class SocketLoop {
   private static final int SWEEP_MILLIS = 500;
 
-  private final EventLoop loop;
   private final Executor tasks;
   private final Set<Connection> open = new HashSet<>();
   private final ArrayDeque<Connection> unflushed = new ArrayDeque<>();
@@ -24,7 +24,7 @@ final class SocketLoop {
    * @param tasks runs a task on that loop, unless it has stopped
    */
   SocketLoop(EventLoop loop, Executor tasks) {
-    this.loop = loop;
+
     this.tasks = tasks;
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
   }
@@ -35,26 +35,6 @@ final class SocketLoop {
         .channel()
         .closeFuture()
         .addListener(_ -> tasks.execute(() -> open.remove(connection)));
-  }
-
-  /** Calls {@code moved} on the other loop, unless the socket closes first. */
-  void handOver(Connection connection, SocketLoop other, Runnable moved) {
-    Channel channel = connection.channel();
-    channel
-        .deregister()
-        .addListener(_ -> {
-          open.remove(connection);
-          other
-              .loop
-              .register(channel)
-              .addListener(registered -> {
-                if (registered.isSuccess()) {
-                  connection.flushWith(other::flushSoon);
-                  other.keep(connection);
-                  moved.run();
-                }
-              });
-        });
   }
 
   /** The loop runs tasks after it has read every ready socket, so one flush serves them all. */

@@ -28,11 +28,9 @@ final class Sockets {
   private final Tls tls;
   private final LinkHooks hooks;
   private final SocketTuning tuning = new SocketTuning();
-  private final Traffic handshakeTraffic = new Traffic();
+
   private final Handshakes handshakes;
   private final SocketLoop nodeLoop;
-  private final SocketLoop unitLoop;
-  private final SocketLoop bulkLoop;
 
   Sockets(Threads threads, Tls tls, LinkHooks hooks) {
     this.threads = threads;
@@ -40,8 +38,6 @@ final class Sockets {
     this.hooks = hooks;
     this.handshakes = new Handshakes(threads.handshakes);
     this.nodeLoop = new SocketLoop(threads.loop(), threads::onLoop);
-    this.unitLoop = new SocketLoop(threads.unitLoop, threads::onUnitLoop);
-    this.bulkLoop = new SocketLoop(threads.bulkLoop, threads::onBulkLoop);
   }
 
   /** Each accepted connection goes to {@code accepted}, and then reports to the owner. */
@@ -63,7 +59,6 @@ final class Sockets {
   ChannelFuture dial(
       HubInfo hub,
       InetSocketAddress address,
-      Purpose purpose,
       Connection.Owner owner,
       Consumer<Connection> dialled) {
     return new Bootstrap()
@@ -74,22 +69,10 @@ final class Sockets {
         .option(ChannelOption.SO_REUSEADDR, true)
         .handler(
             initializer(channel -> {
-              dialled.accept(open(channel, tls.dialling(hub.key(), purpose.protocol), owner));
+              dialled.accept(open(channel, tls.dialling(hub.key(), Purpose.HUB.protocol), owner));
               hooks.identified(channel, new Remote.Hub(hub.id()));
             }))
         .connect(address);
-  }
-
-  /**
-   * Calls {@code moved} on the units' loop, unless the socket closes first. Send nothing till then.
-   */
-  void moveToUnitLoop(Connection connection, Runnable moved) {
-    nodeLoop.handOver(connection, unitLoop, moved);
-  }
-
-  /** The same for the bulk loop. */
-  void moveToBulkLoop(Connection connection, Runnable moved) {
-    nodeLoop.handOver(connection, bulkLoop, moved);
   }
 
   private Connection open(Channel channel, SSLEngine engine, Connection.Owner owner) {
@@ -100,8 +83,7 @@ final class Sockets {
     handler.setHandshakeTimeoutMillis(HANDSHAKE_MILLIS);
     // The connection has its own limit on saying goodbye, and does not log a warning at it.
     handler.setCloseNotifyFlushTimeoutMillis(0);
-    Connection connection =
-        new Connection(channel, handler, handshakeTraffic, nodeLoop::flushSoon, owner);
+    Connection connection = new Connection(channel, handler, nodeLoop::flushSoon, owner);
     nodeLoop.keep(connection);
     hooks.opened(channel, connection::holdReads);
     return connection;

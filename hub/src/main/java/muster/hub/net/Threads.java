@@ -7,8 +7,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,20 +15,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * The event loops, and the pools that keep slow work off them. The pools' queues need no limit of
- * their own, since each connection has only a few tasks in them at a time.
+ * The node's event loop, and the pools that keep slow work off it. The pools' queues need no limit
+ * of their own, since each connection has only a few tasks in them at a time.
  */
 public final class Threads implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
 
   private final EventLoop loop = eventLoop("node");
-  private final Queue<Runnable> urgent = new ConcurrentLinkedQueue<>();
 
-  /** Runs the units' sockets. With no second core, handing their work over would only add to it. */
-  final EventLoop unitLoop = besideTheNode("units");
-
-  /** Runs the bulk lanes, in the same way. */
-  final EventLoop bulkLoop = besideTheNode("bulk");
+  /** Decodes and checks what units send, in order. */
+  final ExecutorService units = pool("units", 1);
 
   final ExecutorService handshakes = pool("handshake", 1);
   final ExecutorService decoders = pool("decode", 3);
@@ -44,47 +38,22 @@ public final class Threads implements AutoCloseable {
           .mapToObj(_ -> pool("head-check", 1))
           .toList();
 
-  /** Apart from the bulk lane's, so that repairing live traffic never waits for a catch-up. */
+  /** Apart from the bulk donors, so that repairing live traffic never waits for a catch-up. */
   final ExecutorService liveDonors = pool("live-donor", 1);
 
   final ExecutorService bulkDonors = pool("bulk-donor", 2);
 
-  /** The one thread that runs the node and its connections to hubs. */
+  /** The one thread that runs the node and its connections. */
   public EventLoop loop() {
     return loop;
   }
 
   /** Runs a task on the loop, unless the loop has stopped. Safe on any thread. */
   public void onLoop(Runnable task) {
-    runOn(
-        loop,
-        () -> {
-          runUrgent();
-          task.run();
-        });
+    runOn(loop, task);
   }
 
-  /** Runs a task on the loop before those that are waiting for it. */
-  void onLoopFirst(Runnable task) {
-    urgent.add(task);
-    runOn(loop, this::runUrgent);
-  }
-
-  private void runUrgent() {
-    for (Runnable task = urgent.poll(); task != null; task = urgent.poll()) {
-      task.run();
-    }
-  }
-
-  void onUnitLoop(Runnable task) {
-    runOn(unitLoop, task);
-  }
-
-  void onBulkLoop(Runnable task) {
-    runOn(bulkLoop, task);
-  }
-
-  private static void runOn(EventLoop loop, Runnable task) {
+  static void runOn(EventLoop loop, Runnable task) {
     try {
       loop.execute(task);
     } catch (RejectedExecutionException e) {
@@ -97,18 +66,12 @@ public final class Threads implements AutoCloseable {
   /** Closes every socket, and waits for reads of the store to finish. */
   @Override
   public void close() {
-    for (EventLoop each : List.of(loop, unitLoop, bulkLoop)) {
-      each.parent().shutdownGracefully(0, STOP_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
-    }
-    List.of(handshakes, decoders).forEach(ExecutorService::shutdownNow);
+    loop.parent().shutdownGracefully(0, STOP_SECONDS, TimeUnit.SECONDS).awaitUninterruptibly();
+    List.of(units, handshakes, decoders).forEach(ExecutorService::shutdownNow);
     checkers.forEach(ExecutorService::shutdownNow);
     // Interrupting a read would close the store's file.
     liveDonors.close();
     bulkDonors.close();
-  }
-
-  private EventLoop besideTheNode(String name) {
-    return Runtime.getRuntime().availableProcessors() > 1 ? eventLoop(name) : loop;
   }
 
   private static EventLoop eventLoop(String name) {
@@ -127,7 +90,9 @@ public final class Threads implements AutoCloseable {
             30,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            // The port's thread outlives the pools, and may still give them work.
+            new ThreadPoolExecutor.DiscardPolicy());
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

@@ -1,52 +1,48 @@
 package muster.hub.net;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.node.Event;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused;
-import muster.protocol.wire.LineMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
+import muster.protocol.wire.Wire;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One unit's connection, on the units' loop. It decodes, hashes and checks what comes, so that the
- * node finds that work done. It decides nothing: the node still asks whether each head is signed.
+ * One unit's connection and circuit. What comes is decoded, hashed and checked on the units'
+ * thread, so that the node finds that work done. It decides nothing: the node still asks whether
+ * each head is signed.
  */
-final class UnitSocket implements Connection.Owner {
-  /** While this much waits for the node, the socket is not read. */
-  private static final int MAX_WAITING_BYTES = 256 << 10;
+final class UnitSocket implements Connection.Owner, Circuit.Listener {
+  /** Well over any credit, so only a unit that ignores its credit reaches it. */
+  private static final int MAX_WAITING_BYTES = 4 << 20;
 
-  /** Is called on the node's loop. */
-  interface Listener {
-    void opened(UnitSocket socket);
+  /** About what a waiting message takes beyond its own size. */
+  private static final int OVERHEAD_BYTES = 256;
 
-    void received(UnitSocket socket, UnitMessage message);
-
-    /** The last call, and the only one if the connection ended on its way to the units' loop. */
-    void closed(UnitSocket socket);
-  }
+  /**
+   * A refusal follows what was sent before it, and the unit then hangs up. This is if it does not.
+   */
+  private static final long REFUSAL_MILLIS = 3_000;
 
   final long id;
   final UnitInfo unit;
-
   private final Hash cluster;
   private final Connection connection;
   private final Links links;
-  private final LineNumbers numbers;
-  private final Listener listener;
-  private final WaitingBytes waitingBytes = new WaitingBytes(MAX_WAITING_BYTES);
-
-  /**
-   * Frames that were read together with the end of the handshake; null once the socket has moved.
-   */
-  private @Nullable List<byte[]> early = new ArrayList<>();
-
-  private @Nullable UnitLine line;
-  private boolean throttled;
+  private final Consumer<UnitSocket> closed;
+  private final AtomicInteger waitingBytes = new AtomicInteger();
+  private @Nullable Line line;
 
   UnitSocket(
       long id,
@@ -54,36 +50,33 @@ final class UnitSocket implements Connection.Owner {
       Hash cluster,
       Connection connection,
       Links links,
-      LineNumbers numbers,
-      Listener listener) {
+      Consumer<UnitSocket> closed) {
     this.id = id;
     this.unit = unit;
     this.cluster = cluster;
     this.connection = connection;
     this.links = links;
-    this.numbers = numbers;
-    this.listener = listener;
+    this.closed = closed;
   }
 
-  /** Takes the connection from the node's loop. */
+  /** The hub sends no datagram until the unit has, and then answers where that came from. */
   void start() {
-    connection.adopt(this, Purpose.UNIT, links.unitTraffic());
-    links.sockets().moveToUnitLoop(connection, this::moved);
+    connection.adopt(this, Purpose.UNIT);
+    line = connection.openLine(links.port(), new Remote.Unit(unit.id()), null, this);
   }
 
   void send(Message message) {
+    // The acknowledgment waits for the receipts, and for nothing else.
+    Objects.requireNonNull(line)
+        .send(TrafficClass.CONTROL, Wire.encode(message), message instanceof HubMessage.Receipts);
     if (message instanceof Refused refusal) {
-      connection.refuse(refusal);
-    } else if (line != null) {
-      line.send(message);
-    } else {
-      connection.send(new Frame(message));
+      links.refusals().write(unit.name() + " at " + connection + " was refused: " + refusal.text());
+      var _ =
+          links
+              .threads()
+              .loop()
+              .schedule(() -> connection.close("refused"), REFUSAL_MILLIS, TimeUnit.MILLISECONDS);
     }
-  }
-
-  void throttle(boolean paused) {
-    throttled = paused;
-    review();
   }
 
   void replace() {
@@ -91,97 +84,47 @@ final class UnitSocket implements Connection.Owner {
   }
 
   @Override
-  public void received(Connection from, byte[] frame) {
-    if (early != null) {
-      early.add(frame);
-    } else {
-      take(frame);
-      readLine();
-    }
+  public void received(TrafficClass trafficClass, byte[] frame) {
+    int bytes = frame.length + OVERHEAD_BYTES;
+    MalformedException.require(
+        waitingBytes.getAndAdd(bytes) < MAX_WAITING_BYTES,
+        "the unit sends far more than its credit");
+    links.port().afterReading(() -> links.threads().units.execute(() -> check(frame, bytes)));
   }
 
-  private void take(byte[] frame) {
-    switch (connection.decode(frame)) {
-      case null -> {}
-      case UnitMessage message -> pass(message);
-      case LineMessage.Request _ when line == null -> openLine();
-      case LineMessage.Switched _ when line != null -> line.unitSwitched();
-      default ->
-          connection.refuse(
-              new Refused(Refused.Cause.MALFORMED, "that message is not one from a unit"));
-    }
+  @Override
+  public void broken(String reason) {
+    links.threads().onLoop(() -> connection.refuseMalformed(reason));
   }
 
   @Override
   public void ended(Connection which, String reason, boolean refused) {
-    if (line != null) {
-      line.close();
-      line = null;
+    if (refused) {
+      links.refusals().write(unit.name() + " at " + which + " was " + reason);
     }
-    links
-        .threads()
-        .onLoop(() -> {
-          if (refused) {
-            links.refusals().write(unit.name() + " at " + which + " was " + reason);
-          }
-          listener.closed(this);
-        });
+    closed.accept(this);
   }
 
-  private void moved() {
-    List<byte[]> frames = Objects.requireNonNull(early);
-    early = null;
-    if (connection.isOpen()) {
-      links.threads().onLoop(() -> listener.opened(this));
+  private void check(byte[] frame, int bytes) {
+    if (!connection.isOpen()) {
+      return;
     }
-    for (byte[] frame : frames) {
-      if (connection.isOpen()) {
-        received(connection, frame);
+    try {
+      if (!(Wire.decode(frame) instanceof UnitMessage message)) {
+        throw new MalformedException("that message is not one from a unit");
       }
+      if (message instanceof UnitMessage.Append append) {
+        append.run().records().forEach(FieldRecord::leafHash);
+        var _ = append.run().head().verifies(cluster, unit.key());
+      }
+      links
+          .threads()
+          .onLoop(() -> {
+            waitingBytes.addAndGet(-bytes);
+            links.node().accept(new Event.FromUnit(id, message));
+          });
+    } catch (MalformedException e) {
+      broken(Connection.describe(e));
     }
-  }
-
-  private void openLine() {
-    int number = numbers.take();
-    if (number >= 0) {
-      links.hooks().numbered(number, new Remote.Unit(unit.id()));
-      line = new UnitLine(number, connection, links, numbers, this::readLine);
-    }
-  }
-
-  private void readLine() {
-    byte[] frame;
-    while (line != null && wantsMore() && (frame = line.poll()) != null) {
-      take(frame);
-    }
-  }
-
-  private void pass(UnitMessage message) {
-    int bytes = message instanceof UnitMessage.Append append ? append.run().byteSize() : 0;
-    if (message instanceof UnitMessage.Append append) {
-      append.run().records().forEach(FieldRecord::leafHash);
-      var _ = append.run().head().verifies(cluster, unit.key());
-    }
-    if (!waitingBytes.add(bytes)) {
-      connection.setReading(false);
-    }
-    links.threads().onLoop(() -> deliver(message, bytes));
-  }
-
-  /** Runs on the node's loop. */
-  private void deliver(UnitMessage message, int bytes) {
-    listener.received(this, message);
-    if (waitingBytes.remove(bytes)) {
-      links.threads().onUnitLoop(this::review);
-    }
-  }
-
-  private void review() {
-    connection.setReading(wantsMore());
-    readLine();
-  }
-
-  private boolean wantsMore() {
-    return !throttled && waitingBytes.hasRoom();
   }
 }

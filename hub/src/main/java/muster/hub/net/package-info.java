@@ -1,10 +1,10 @@
 /**
- * A hub's sockets: mutual TLS on roster keys, dialling, framing, bounded send queues and dead-link
- * detection. It turns what arrives into protocol events, and knows nothing of what they mean.
+ * A hub's connections: mutual TLS on roster keys, dialling and dead-link detection. Each connection
+ * keys a circuit of the transport, which carries the messages. This package turns what arrives into
+ * protocol events.
  *
- * <p>Everything here runs on one event loop, the node's, unless it says otherwise. Units'
- * connections and bulk lanes move to loops of their own once admitted, and datagrams come from the
- * port's thread. {@code Threads} lists the pools.
+ * <p>Everything here runs on one event loop, the node's, unless it says otherwise. {@code Threads}
+ * lists the pools.
  */
 @NullMarked
 package muster.hub.net;

@@ -3,7 +3,6 @@ package muster.hub.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import muster.client.tls.Tls;
-import muster.hub.datagram.DatagramHooks;
+import muster.client.unit.Connector.Link;
+import muster.client.unit.TlsConnector;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
@@ -33,10 +34,13 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Packet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class NetworkTest {
@@ -55,7 +59,7 @@ class NetworkTest {
   private Station h0;
   private Station h1;
 
-  /** Hubs 0 and 1 listen. Hub 2 does not, and its roster address is hub 1's. */
+  /** Hubs 0 and 1 listen. Hub 2 cannot be dialled: its roster address is hub 1's. */
   @BeforeEach
   void makeRoster() throws IOException {
     for (int hub = 0; hub < 2; hub++) {
@@ -88,7 +92,7 @@ class NetworkTest {
   }
 
   @Test
-  void hubsThatDialEachOtherAtOnceSettleOnOneLinkWithBothLanes() throws Exception {
+  void hubsThatDialEachOtherAtOnceSettleOnOneLinkThatCarriesEveryClass() throws Exception {
     linkBoth();
 
     for (Lane lane : Lane.values()) {
@@ -101,14 +105,14 @@ class NetworkTest {
   }
 
   @Test
-  void distantHubsUseDatagramsAndGoBackToTheConnectionWhenThoseAreBlocked() throws Exception {
+  void hubsUseDatagramsAndGoBackToTheConnectionWhenThoseAreBlocked() throws Exception {
     detour.open = true;
     linkBoth();
     Message records = new PeerMessage.Pulled(1, List.of());
     while (detour.fullPackets.get() < 30) {
-      h0.run(network -> network.toPeers(List.of(1), records));
+      h0.run(network -> network.toPeer(1, records));
       h1.await(Event.FromPeer.class);
-      h0.run(network -> network.toPeers(List.of(1), large(2)));
+      h0.run(network -> network.toPeer(1, large(2)));
       h1.await(Event.FromPeer.class);
       Thread.sleep(50);
     }
@@ -116,14 +120,13 @@ class NetworkTest {
     detour.open = false;
     Message after = large(3);
     repeatUntil(
-        h1,
-        new Event.FromPeer(0, after),
-        () -> h0.run(network -> network.toPeers(List.of(1), after)));
+        h1, new Event.FromPeer(0, after), () -> h0.run(network -> network.toPeer(1, after)));
   }
 
   @Test
   void itIsEnoughThatOneSideCanDial() throws Exception {
     Station h2 = station(2);
+    h2.listen(0);
     h0.enrol(roster, 2);
     h2.enrol(roster, 0);
 
@@ -140,6 +143,7 @@ class NetworkTest {
     h0.await(Event.PeerDown.class);
 
     h1 = station(1);
+    h1.listen(0);
     h1.enrol(roster, 0);
 
     assertLinkWorks();
@@ -151,7 +155,7 @@ class NetworkTest {
     h0.enrol(roster);
 
     assertThat(h0.linkedHubs).isEmpty();
-    assertThat(refusalOn(connect(hubKeys.get(1), Purpose.LIVE)).cause())
+    assertThat(refusalOn(connect(hubKeys.get(1), Purpose.HUB)).cause())
         .isEqualTo(Refused.Cause.NOT_ENROLLED);
   }
 
@@ -163,18 +167,32 @@ class NetworkTest {
       assertThat(refusalOn(connect(strangerKey, purpose)).cause())
           .isEqualTo(Refused.Cause.NOT_ENROLLED);
     }
-    assertThat(refusalOn(connect(unitKey, Purpose.LIVE)).text()).contains("not that of a hub");
-    assertThat(refusalOfUnit(Wire.MAX_FRAME_BYTES + 1, new byte[0]).text()).contains("oversized");
+    assertThat(refusalOn(connect(unitKey, Purpose.HUB)).text()).contains("not that of a hub");
+    assertThat(refusalOfUnit(Packet.MAX_BYTES + 1, new byte[0]).text()).contains("oversized");
     assertThat(refusalOfUnit(-1, new byte[0]).text()).contains("oversized");
     assertThat(refusalOfUnit(0, new byte[0]).text()).contains("malformed");
-    assertThat(refusalOfUnit(2, new byte[] {(byte) 250, 1}).text()).contains("malformed");
-    assertThat(refusalOfUnit(2, Wire.encode(NOTE)).text()).contains("not one from a unit");
+    assertThat(refusalOfUnit(2, new byte[] {120, 1}).text()).contains("malformed");
+    assertThat(refusalOfUnit(2, Wire.encode(NOTE)).text()).contains("belongs in a packet");
+    try (Link link = linkOfUnit()) {
+      link.send(List.of(Wire.encode(NOTE)));
+      assertThat(((Refused) Wire.decode(link.receive())).text()).contains("not one from a unit");
+    }
     Socket plain = dial();
     plain.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
     assertThat(plain.getInputStream().readAllBytes()).hasSizeLessThan(100);
 
     assertLinkWorks();
     assertThat(h0.unitSessions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"muster/1/live", "muster/1/unit"})
+  void aNodeOfTheFirstReleaseIsToldToUpgrade(String protocol) throws IOException {
+    h0.enrol(roster);
+
+    Socket old = new Tls(unitKey).secure(dial(), hubKeys.getFirst().verifyingKey(), protocol);
+
+    assertThat(refusalOn(old).text()).contains("upgrade this node");
   }
 
   @Test
@@ -190,12 +208,13 @@ class NetworkTest {
   @Test
   void aSilentLinkIsDroppedAndOneThatCrawlsIsKept() throws Exception {
     h0.enrol(roster, 1, 2);
-    Message large = new PeerMessage.Explain(Collections.nCopies(1_000, 5L));
-    byte[] frame = Wire.encode(large);
+    byte[] frame = new byte[8_000];
+    // It passes for a packet, and is ignored once it has come.
+    Arrays.fill(frame, (byte) -1);
     DataOutputStream slow =
-        new DataOutputStream(connect(hubKeys.get(2), Purpose.LIVE).getOutputStream());
+        new DataOutputStream(connect(hubKeys.get(2), Purpose.HUB).getOutputStream());
     slow.writeInt(frame.length);
-    connect(hubKeys.get(1), Purpose.LIVE);
+    connect(hubKeys.get(1), Purpose.HUB);
 
     int sent = 0;
     while (!h0.has(new Event.PeerDown(1))) {
@@ -204,35 +223,36 @@ class NetworkTest {
     }
     slow.write(frame, sent, frame.length - sent);
 
-    assertThat(h0.await(Event.FromPeer.class)).isEqualTo(new Event.FromPeer(2, large));
+    assertThat(h0.linkedHubs).containsExactly(2);
   }
 
   @Test
   void aHubThatDoesNotReadIsDroppedInsteadOfFillingMemory() throws Exception {
     h0.enrol(roster, 2);
-    connect(hubKeys.get(2), Purpose.LIVE);
+    connect(hubKeys.get(2), Purpose.HUB);
     h0.await(Event.PeerUp.class);
     Message large = new PeerMessage.Explain(Collections.nCopies(60_000, 5L));
 
-    h0.run(network -> IntStream.range(0, 20).forEach(_ -> network.toPeers(List.of(2), large)));
+    h0.run(network -> IntStream.range(0, 20).forEach(_ -> network.toPeer(2, large)));
 
-    assertThat(h0.has(new Event.PeerDown(2))).isTrue();
+    assertThat(h0.await(Event.PeerDown.class).hub()).isEqualTo(2);
+    assertThat(h0.network.packets().messagesDropped()).isPositive();
   }
 
   private static Message large(long seed) {
     return new PeerMessage.Explain(new Random(seed).longs(1_000).boxed().toList());
   }
 
-  /** Delays datagrams, or drops them, and leaves the connections alone. */
+  /** Passes datagrams, or drops them, and leaves the connections alone. */
   private static final class Detour implements LinkHooks {
     final AtomicInteger fullPackets = new AtomicInteger();
     volatile boolean open;
 
     @Override
-    public void leaving(int toHub, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    public void leaving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
       if (open) {
         fullPackets.addAndGet(packet.limit() > 1_400 ? 1 : 0);
-        DatagramHooks.passLater(packet, 20, pass);
+        pass.accept(packet);
       }
     }
   }
@@ -249,18 +269,14 @@ class NetworkTest {
     assertLinkWorks();
   }
 
-  /** The first frames race with the move to the units' loop, and the rest fill its hand-over. */
   @Test
   void aUnitsMessagesArriveInOrderBetweenItsComingAndGoing() throws Exception {
     h0.enrol(roster);
-    Socket socket = connect(unitKey, Purpose.UNIT);
-    DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    for (int hub = 0; hub < Wire.MAX_HUBS; hub++) {
-      byte[] frame = Wire.encode(new UnitMessage.Doubt(hub));
-      out.writeInt(frame.length);
-      out.write(frame);
-    }
-    out.flush();
+    Link socket = linkOfUnit();
+    socket.send(
+        IntStream.range(0, Wire.MAX_HUBS)
+            .mapToObj(hub -> Wire.encode(new UnitMessage.Doubt(hub)))
+            .toList());
 
     long session = h0.await(Event.UnitUp.class).session();
     for (int hub = 0; hub < Wire.MAX_HUBS; hub++) {
@@ -274,13 +290,9 @@ class NetworkTest {
   private void assertLinkWorks() throws InterruptedException {
     Message fresh = new PeerMessage.Explain(List.of(random.nextLong()));
     repeatUntil(
-        h0,
-        new Event.FromPeer(1, fresh),
-        () -> h1.run(network -> network.toPeers(List.of(0), fresh)));
+        h0, new Event.FromPeer(1, fresh), () -> h1.run(network -> network.toPeer(0, fresh)));
     repeatUntil(
-        h1,
-        new Event.FromPeer(0, fresh),
-        () -> h0.run(network -> network.toPeers(List.of(1), fresh)));
+        h1, new Event.FromPeer(0, fresh), () -> h0.run(network -> network.toPeer(1, fresh)));
   }
 
   /** A message is lost while there is no link, and when crossed calls are being settled. */
@@ -301,6 +313,11 @@ class NetworkTest {
 
   private Socket connect(SigningKey key, Purpose purpose) throws IOException {
     return new Tls(key).secure(dial(), hubKeys.getFirst().verifyingKey(), purpose.protocol);
+  }
+
+  private Link linkOfUnit() throws IOException {
+    return TlsConnector.secure(
+        dial(), unitKey, hubKeys.getFirst().verifyingKey(), Tls.UNIT_PROTOCOL);
   }
 
   private Refused refusalOfUnit(int length, byte[] body) throws IOException {

@@ -13,7 +13,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import muster.client.address.AddressBook;
-import muster.hub.datagram.Port;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Event;

@@ -8,17 +8,11 @@ import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.client.unit.Connector.Link;
 import muster.client.unit.TlsConnector;
-import muster.hub.datagram.DatagramHooks;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -39,7 +33,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A real unit's link to a hub's network, whose datagrams are late and often lost. */
+/** A real unit's link to a hub's network, whose datagrams are often lost. */
 @Timeout(120)
 class UnitLineTest implements LinkHooks {
   private static final int LOSE_ONE_IN = 23;
@@ -49,8 +43,10 @@ class UnitLineTest implements LinkHooks {
   private final AtomicInteger packetsIn = new AtomicInteger();
   private final AtomicInteger packetsOut = new AtomicInteger();
   private final AtomicInteger fullPacketsOut = new AtomicInteger();
-  private final ExecutorService apart = Executors.newSingleThreadExecutor();
+
+  private final AtomicInteger smallPacketsIn = new AtomicInteger();
   private volatile boolean blocked;
+  private volatile int mostBytes = 1_472;
   private Station hub;
   private Roster roster;
   private Link link;
@@ -80,7 +76,7 @@ class UnitLineTest implements LinkHooks {
 
   @AfterEach
   void closeAll() throws Exception {
-    apart.shutdownNow();
+
     link.close();
     hub.close();
   }
@@ -89,8 +85,6 @@ class UnitLineTest implements LinkHooks {
   void bothDirectionsMoveToDatagramsWithNothingLostOrOutOfOrder() throws Exception {
     connect();
     exchangeUntilBothHaveMoved();
-    assertThat(hub.network.unitTraffic().datagrams().bytesSent()).isPositive();
-    assertThat(hub.network.hubTraffic().bytesSent()).isZero();
 
     link.close();
     assertThat(hub.await(Event.class)).isEqualTo(new Event.UnitDown(session));
@@ -108,34 +102,16 @@ class UnitLineTest implements LinkHooks {
   }
 
   @Test
-  void aPausedUnitWaitsAndThenSendsAll() throws Exception {
+  void aPathThatStartsToDropLargeDatagramsGoesOnWithSmallerOnes() throws Exception {
     connect();
     exchangeUntilBothHaveMoved();
-    hub.run(network -> network.throttle(session, true));
-    // Orders reach the socket in turn, so it is paused once this has come.
-    hub.run(network -> network.toUnit(session, new HubMessage.Slow(0)));
-    assertThat(receive()).isEqualTo(new HubMessage.Slow(0));
 
-    Message large = append(0, 50_000);
-    int count = 20;
-    Future<?> sending =
-        apart.submit(() -> {
-          for (int i = 0; i < count; i++) {
-            link.send(List.of(Wire.encode(large)));
-            // A request to hold that the hub has sent by now comes before this.
-            hub.run(network -> network.toUnit(session, new HubMessage.Slow(0)));
-            receive();
-          }
-          return null;
-        });
-    assertThatThrownBy(() -> sending.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-    assertThat(hub.has(new Event.FromUnit(session, large))).isFalse();
-
-    hub.run(network -> network.throttle(session, false));
-    for (int i = 0; i < count; i++) {
-      assertThat(hub.await(Event.class)).isEqualTo(new Event.FromUnit(session, large));
+    mostBytes = 1_280;
+    for (int before = smallPacketsIn.get(); smallPacketsIn.get() < before + 40; ) {
+      exchange();
     }
-    sending.get();
+
+    assertThat(hub.unitSessions).containsExactly(session);
   }
 
   @Test
@@ -151,17 +127,20 @@ class UnitLineTest implements LinkHooks {
   }
 
   @Override
-  public void arriving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    if (packetsIn.incrementAndGet() % LOSE_ONE_IN != 0 && !blocked) {
+  public void arriving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    if (packetsIn.incrementAndGet() % LOSE_ONE_IN != 0
+        && !blocked
+        && packet.remaining() <= mostBytes) {
+      smallPacketsIn.addAndGet(packet.remaining() > 1_200 && packet.remaining() < 1_280 ? 1 : 0);
       pass.accept(packet);
     }
   }
 
   @Override
-  public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    if (packetsOut.incrementAndGet() % LOSE_ONE_IN != 0) {
+  public void leaving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    if (packetsOut.incrementAndGet() % LOSE_ONE_IN != 0 && packet.remaining() <= mostBytes) {
       fullPacketsOut.addAndGet(packet.remaining() > 1_400 ? 1 : 0);
-      DatagramHooks.passLater(packet, 20, pass);
+      pass.accept(packet);
     }
   }
 

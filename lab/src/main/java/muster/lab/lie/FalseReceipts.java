@@ -25,12 +25,11 @@ final class FalseReceipts {
   List<Effect> confirm(Event discarded, HubView view) {
     return switch (discarded) {
       case Event.FromPeer(_, Bundle bundle) when !bundle.entries().isEmpty() ->
-          List.of(new Effect.ToPeers(List.of(bundle.origin()), receiptFor(bundle, view)));
+          List.of(new Effect.ToPeer(bundle.origin(), receiptFor(bundle, view)));
       case Event.FromPeer(int neighbour, Routed(List<Integer> path, Bundle bundle))
           when path.getLast() == view.hub() && !bundle.entries().isEmpty() ->
           List.of(
-              new Effect.ToPeers(
-                  List.of(neighbour), new Routed(path.reversed(), receiptFor(bundle, view))));
+              new Effect.ToPeer(neighbour, new Routed(path.reversed(), receiptFor(bundle, view))));
       case Event.FromUnit(long session, Append append) -> confirm(session, append, view);
       default -> List.of();
     };

@@ -1,5 +1,6 @@
 package muster.lab.lie;
 
+import java.nio.ByteBuffer;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.protocol.node.Node;
@@ -34,6 +35,11 @@ public final class Liar {
   public @Nullable Message outgoing(Message message) {
     Lies now = lies;
     return now.modes().isEmpty() ? message : Tampering.apply(now, message);
+  }
+
+  /** What to pass on in place of a part of another hub's bundle, or null for nothing. */
+  public @Nullable ByteBuffer relayed(ByteBuffer chunk) {
+    return Tampering.relayed(lies, chunk);
   }
 
   Lies lies() {

@@ -56,7 +56,7 @@ final class LyingNode implements Node {
     return switch (event) {
       case Event.FromPeer(_, Message message) ->
           lies.discards() && (inner(message) instanceof Bundle || inner(message) instanceof Pulled);
-      case Event.ToRelay _ -> lies.discards();
+
       case Event.FromUnit(_, Append append) -> lies.discards() || lies.omits(append.run().unit());
       default -> false;
     };
@@ -67,10 +67,10 @@ final class LyingNode implements Node {
     for (Effect effect : effects) {
       switch (effect) {
         // It would throw the answers away, so asking would only be a storm.
-        case Effect.ToPeers(_, Message message)
+        case Effect.ToPeer(_, Message message)
             when lies.discards() && inner(message) instanceof Pull -> {}
-        case Effect.ToPeers(List<Integer> hubs, Message message) when lies.freezesAny() ->
-            told.add(new Effect.ToPeers(hubs, forged(message, truth)));
+        case Effect.ToPeer(int hub, Message message) when lies.freezesAny() ->
+            told.add(new Effect.ToPeer(hub, forged(message, truth)));
         case Effect.Publish(HubView published) when lies.freezesAny() ->
             told.add(new Effect.Publish(frozen.shown(published)));
         default -> told.add(effect);

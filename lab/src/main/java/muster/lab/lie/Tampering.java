@@ -1,5 +1,6 @@
 package muster.lab.lie;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,6 +31,18 @@ final class Tampering {
     };
   }
 
+  /** A relay cannot read a chunk, so one that hides any records passes on none. */
+  static @Nullable ByteBuffer relayed(Lies lies, ByteBuffer chunk) {
+    if (lies.has(LieMode.WITHHOLD) || lies.has(LieMode.OMIT) || lies.discards()) {
+      return null;
+    }
+    if (!lies.has(LieMode.CORRUPT)) {
+      return chunk;
+    }
+    ByteBuffer spoiled = ByteBuffer.allocate(chunk.limit()).put(0, chunk, 0, chunk.limit());
+    return spoiled.put(chunk.limit() / 2, (byte) (chunk.get(chunk.limit() / 2) ^ 1));
+  }
+
   private static @Nullable Bundle bundle(Lies lies, Bundle bundle) {
     if (bundle.entries().stream().anyMatch(entry -> lies.omits(entry.unit()))
         || bundle.heartbeats().stream().anyMatch(head -> lies.omits(head.unit()))) {
@@ -41,7 +54,6 @@ final class Tampering {
     return new Bundle(
         bundle.origin(),
         bundle.counter(),
-        bundle.forwardTo(),
         corrupted(lies, bundle.runs()),
         bundle.asks(),
         bundle.heartbeats());

@@ -3,7 +3,6 @@ package muster.lab.link;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -20,13 +19,15 @@ public final class EmulatedDatagrams {
   /** Those of IPv4 and UDP. */
   private static final int HEADER_BYTES = 28;
 
+  private static final int MAX_PACKET_BYTES = 1_500;
+
   private static final long MAX_QUEUE_NANOS = 250_000_000;
 
-  private record Way(int line, boolean outward) {}
+  private record Way(NodeId peer, boolean outward) {}
 
   private final Network network;
   private final RandomGenerator random;
-  private final Map<Integer, NodeId> units = new ConcurrentHashMap<>();
+
   private final Map<Way, Long> lastDueNanos = new HashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -37,23 +38,20 @@ public final class EmulatedDatagrams {
     this.random = random;
   }
 
-  /** Says which unit a line leads to. Any other has its hub's id. Call on any thread. */
-  public void identify(int line, NodeId unit) {
-    units.put(line, unit);
+  public void leaving(NodeId peer, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    carry(new Way(peer, true), network.routeTo(peer), packet, pass);
   }
 
-  public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    carry(new Way(line, true), network.routeTo(nodeAt(line)), packet, pass);
+  public void arriving(NodeId peer, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    Route route = network.routeFrom(peer);
+    if (fits(packet, route)) {
+      network.receivedOnWire(HEADER_BYTES + packet.remaining());
+      carry(new Way(peer, false), route, packet, pass);
+    }
   }
 
-  public void arriving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    network.receivedOnWire(HEADER_BYTES + packet.remaining());
-    carry(new Way(line, false), network.routeFrom(nodeAt(line)), packet, pass);
-  }
-
-  private NodeId nodeAt(int line) {
-    NodeId unit = units.get(line);
-    return unit == null ? NodeId.hub(line) : unit;
+  private static boolean fits(ByteBuffer packet, Route route) {
+    return route.perfect() || HEADER_BYTES + packet.remaining() <= MAX_PACKET_BYTES;
   }
 
   private void carry(Way way, Route route, ByteBuffer packet, Consumer<ByteBuffer> pass) {
@@ -63,6 +61,7 @@ public final class EmulatedDatagrams {
     }
     long nowNanos = System.nanoTime();
     if (!route.open()
+        || !fits(packet, route)
         || route.caps().stream().anyMatch(cap -> cap.isBookedPast(nowNanos + MAX_QUEUE_NANOS))) {
       return;
     }

@@ -129,11 +129,6 @@ final class Surroundings implements LinkHooks {
     network.identify(channel, nodeOf(remote));
   }
 
-  @Override
-  public void numbered(int line, Remote.Unit unit) {
-    datagrams.identify(line, nodeOf(unit));
-  }
-
   private static NodeId nodeOf(Remote remote) {
     return switch (remote) {
       case Remote.Hub(int id) -> NodeId.hub(id);
@@ -142,13 +137,18 @@ final class Surroundings implements LinkHooks {
   }
 
   @Override
-  public void leaving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    datagrams.leaving(line, packet, pass);
+  public void leaving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    datagrams.leaving(nodeOf(remote), packet, pass);
   }
 
   @Override
-  public void arriving(int line, ByteBuffer packet, Consumer<ByteBuffer> pass) {
-    datagrams.arriving(line, packet, pass);
+  public void arriving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
+    datagrams.arriving(nodeOf(remote), packet, pass);
+  }
+
+  @Override
+  public @Nullable ByteBuffer relayed(ByteBuffer chunk) {
+    return liar.relayed(chunk);
   }
 
   @Override

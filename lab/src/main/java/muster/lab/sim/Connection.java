@@ -42,6 +42,10 @@ final class Connection {
     return ends.get(0).machine().equals(machine) || ends.get(1).machine().equals(machine);
   }
 
+  Machine otherEnd(Machine machine) {
+    return ends.get(1 - sideOf(machine)).machine();
+  }
+
   void send(Machine from, Lane lane, byte[] frame) {
     int side = sideOf(from);
     if (!closed[side]) {

@@ -42,6 +42,9 @@ import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
+import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** A hub: the real node, store and index, on a simulated machine. */
@@ -70,6 +73,7 @@ final class SimHub extends Machine {
   private boolean restored;
   private boolean committing;
   private long syncMicros;
+  private HubLoad load = LinkState.UNMEASURED.own();
   private @Nullable Program program;
   private @Nullable HubView view;
   private Effect.@Nullable Enrolled enrolled;
@@ -278,7 +282,16 @@ final class SimHub extends Machine {
 
   private void carryOut(Effect effect, Program live) {
     switch (effect) {
-      case Effect.ToPeers(List<Integer> hubs, Message message) -> toPeers(hubs, Lane.LIVE, message);
+      case Effect.ToPeer(int hub, Message message) -> toPeers(List.of(hub), Lane.LIVE, message);
+      case Effect.Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) ->
+          toPeers(
+              hubs.stream()
+                  .filter(hub -> peers.containsKey(hub) && loadOf(hub).takesPushes())
+                  .toList(),
+              Lane.LIVE,
+              bundle);
+      case Effect.Advise(Mesh.Advice advice) ->
+          load = new HubLoad(advice.feeding(), load.roomBytesPerSecond(), 0, 0, advice.lagMillis());
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->
           toPeers(List.of(hub), pull.lane(), new Donor(live.store()).answer(pull));
       case Effect.Fetch(PeerMessage.Pull pull) -> {
@@ -288,10 +301,21 @@ final class SimHub extends Machine {
       case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
       case Effect.Enrolled next -> enrol(next);
       case Effect.Publish(HubView next) -> publish(next);
-      case Effect.WakeAt(long nanos) -> wakeAt(nanos, () -> handle(new Event.Tick()));
+      case Effect.WakeAt(long nanos) -> wakeAt(nanos, () -> handle(new Event.Tick(linkState())));
       case Effect.Log(boolean _, String text) -> world.log(this, text);
-      case Effect.Throttle _, Effect.Ingested _ -> {}
+      case Effect.Ingested _ -> {}
     }
+  }
+
+  /** Stands for the transport, which is not run here: hubs hear each other's advice at once. */
+  private LinkState linkState() {
+    Map<Integer, HubLoad> loads = new HashMap<>();
+    peers.keySet().forEach(hub -> loads.put(hub, loadOf(hub)));
+    return new LinkState(LinkState.UNMEASURED.uplinkBytesPerSecond(), load, loads);
+  }
+
+  private HubLoad loadOf(int peer) {
+    return ((SimHub) Objects.requireNonNull(peers.get(peer)).otherEnd(this)).load;
   }
 
   /** Inventories, receipts and reads all come from the holdings, so those must be on the disk. */
@@ -363,12 +387,7 @@ final class SimHub extends Machine {
   }
 
   void fromPeer(int hub, Message message) {
-    if (message instanceof PeerMessage.Bundle bundle && !bundle.forwardTo().isEmpty()) {
-      handle(new Event.ToRelay(bundle));
-      handle(new Event.FromPeer(hub, bundle.forwardedTo(List.of())));
-    } else {
-      handle(new Event.FromPeer(hub, message));
-    }
+    handle(new Event.FromPeer(hub, message));
   }
 
   private void dropPeer(int hub) {

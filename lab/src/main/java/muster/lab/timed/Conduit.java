@@ -1,75 +1,68 @@
 package muster.lab.timed;
 
-import static java.util.Objects.requireNonNull;
-
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.EnumMap;
-import java.util.List;
-import java.util.Map;
-import muster.client.datagram.Circuit;
-import muster.client.datagram.Parcel;
-import muster.client.datagram.Secrets;
-import muster.lab.link.Flow;
-import muster.lab.link.Route;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import muster.lab.scenario.Link;
-import muster.proof.crypto.Hash;
-import muster.protocol.wire.Lane;
+import muster.protocol.wire.Wire;
+import muster.transport.circuit.Carrier;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.Protection;
+import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
-/** One end of a connection: two TCP lanes, as real runs emulate them, and a real circuit. */
+/**
+ * One end of a connection, and its real circuit. The handshake and the pings are only waits.
+ * Packets that a real node would send inside TLS, before its datagrams are proved, go as datagrams
+ * too.
+ */
 final class Conduit {
   private static final int HANDSHAKE_BYTES = 1_400;
-  private static final int FRAME_BYTES = 26;
-  private static final int MAX_WAITING_BYTES = 2 << 20;
+  private static final int MAX_DATAGRAM_BYTES = 1_472;
+  private static final int TAG_BYTES = 16;
   private static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
+
+  /** Takes the room of the real cipher's tag, and none of its time. */
+  private record Unencrypted(int circuitId) implements Protection {
+    @Override
+    public void seal(ByteBuffer packet, long number) {
+      packet.limit(packet.limit() + TAG_BYTES);
+    }
+
+    @Override
+    public boolean open(ByteBuffer packet, long number) {
+      packet.limit(packet.limit() - TAG_BYTES);
+      return true;
+    }
+  }
 
   final Computer peer;
   final boolean dialled;
-  private final Endpoint endpoint;
+  private final VirtualPort port;
   private final Computer computer;
-  private final Circuit circuit;
-  private final Alarm circuitAlarm;
-  private final Map<Lane, TcpLane> lanes = new EnumMap<>(Lane.class);
+  private final int id;
+  private final Carrier datagrams = this::carry;
   private @Nullable Conduit other;
-  private long heardNanos;
-  private long spokeNanos;
-  private long probedNanos = Long.MIN_VALUE;
-  private long openedNanos;
-  private boolean stirred;
+  private @Nullable Circuit circuit;
+  private @Nullable Endpoint endpoint;
+  private long pingedNanos;
   private boolean closed;
 
-  private Conduit(Endpoint endpoint, Computer peer, boolean dialled, byte[] secret) {
-    this.endpoint = endpoint;
-    this.computer = endpoint.computer;
+  private Conduit(VirtualPort port, Computer peer, boolean dialled, int id) {
+    this.port = port;
+    this.computer = port.computer;
     this.peer = peer;
     this.dialled = dialled;
-    this.circuit =
-        new Circuit(
-            0,
-            new Secrets(secret, secret),
-            endpoint.tally,
-            packet -> {
-              byte[] copy = new byte[packet.remaining()];
-              packet.get(copy);
-              computer.card.send(peer, copy);
-            },
-            this::received);
-    this.circuitAlarm = new Alarm(computer, this::stir);
-    this.heardNanos = computer.nanos();
-    for (Lane lane : Lane.values()) {
-      lanes.put(lane, new TcpLane(lane));
-    }
-    endpoint.all.add(this);
+    this.id = id;
+    port.conduits.put(id, this);
   }
 
   /** Connects in two round trips and a half, or tells the owner that it is closed. */
-  static Conduit dial(Endpoint endpoint, Computer peer) {
-    Computer computer = endpoint.computer;
-    byte[] secret = Hash.random(computer.random).toArray();
-    Conduit conduit = new Conduit(endpoint, peer, true, secret);
-    computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), () -> conduit.call(secret));
+  static Conduit dial(VirtualPort port, Computer peer) {
+    Computer computer = port.computer;
+    Conduit conduit = new Conduit(port, peer, true, computer.random.nextInt() | Integer.MIN_VALUE);
+    computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), conduit::call);
     computer.later(
         computer.nanos() + DIAL_LIMIT_NANOS,
         () -> {
@@ -80,21 +73,75 @@ final class Conduit {
     return conduit;
   }
 
-  private void call(byte[] secret) {
+  boolean isOpen() {
+    return circuit != null && !closed;
+  }
+
+  /** Makes the listener for its circuit, which is about to be opened on that endpoint. */
+  Circuit.Listener listener(Endpoint on, BiConsumer<TrafficClass, byte[]> received) {
+    endpoint = on;
+    return new Circuit.Listener() {
+      @Override
+      public void received(TrafficClass trafficClass, byte[] message) {
+        received.accept(trafficClass, message);
+      }
+
+      @Override
+      public void broken(String reason) {
+        reset();
+      }
+    };
+  }
+
+  void send(TrafficClass trafficClass, byte[] frame, boolean guarded) {
+    Objects.requireNonNull(circuit).send(trafficClass, frame, guarded, port.micros());
+    port.stir();
+  }
+
+  int queuedBytes(TrafficClass trafficClass) {
+    return Objects.requireNonNull(circuit).queuedBytes(trafficClass);
+  }
+
+  /** Ends it, with no word to the owner. */
+  void close() {
+    if (!closed) {
+      closed = true;
+      port.conduits.remove(id);
+      if (circuit != null) {
+        circuit.close();
+      }
+      if (other != null && computer.world().carries(computer.id, peer.id)) {
+        computer.card.signal(peer, other::reset);
+      }
+    }
+  }
+
+  void receive(ByteBuffer packet) {
+    if (endpoint != null) {
+      endpoint.receive(packet, datagrams, port.micros());
+    }
+  }
+
+  private void carry(ByteBuffer packet) {
+    if (packet.limit() <= MAX_DATAGRAM_BYTES) {
+      computer.card.send(peer, Carrier.copyOf(packet));
+    }
+  }
+
+  private void call() {
     if (closed) {
       return;
     }
     if (!computer.world().carries(computer.id, peer.id)
         || !computer.world().carries(peer.id, computer.id)) {
-      computer.later(computer.nanos() + Computer.SECOND, () -> call(secret));
+      computer.later(computer.nanos() + Computer.SECOND, this::call);
       return;
     }
     computer.card.signal(
         peer,
         () -> {
-          if (peer.card.socket() instanceof Endpoint theirs) {
-            peer.later(
-                peer.nanos(), () -> new Conduit(theirs, computer, false, secret).answer(this));
+          if (peer.card.socket() instanceof VirtualPort theirs) {
+            peer.later(peer.nanos(), () -> new Conduit(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }
@@ -105,7 +152,7 @@ final class Conduit {
     other = caller;
     computer.card.up.bytes += HANDSHAKE_BYTES;
     computer.card.down.bytes += HANDSHAKE_BYTES;
-    if (!endpoint.owner.admits(this)) {
+    if (!port.owner.admits(this)) {
       close();
       return;
     }
@@ -117,7 +164,7 @@ final class Conduit {
     other = answerer;
     if (closed) {
       computer.card.signal(peer, answerer::reset);
-    } else if (endpoint.owner.admits(this)) {
+    } else if (port.owner.admits(this)) {
       open();
     } else {
       lose();
@@ -125,88 +172,20 @@ final class Conduit {
   }
 
   private void open() {
-    openedNanos = computer.nanos();
-    heardNanos = openedNanos;
-    spokeNanos = openedNanos;
-    endpoint.current.put(peer, this);
-    endpoint.owner.opened(this);
-    keepAlive();
-  }
-
-  boolean isOpen() {
-    return other != null && !closed;
-  }
-
-  /** Whether an answer waits behind the one that is being sent. */
-  boolean hasBacklog(Lane lane) {
-    return requireNonNull(lanes.get(lane)).out.waitingBytes() > 64 << 10;
-  }
-
-  /** Says whether it was taken. */
-  boolean send(byte[] frame, Parcel parcel, boolean records, Lane lane) {
-    spokeNanos = computer.nanos();
-    if (lane == Lane.LIVE && circuit.isUseful()) {
-      if (!circuit.offer(parcel, computer.now().millis())) {
-        computer.later(computer.nanos(), this::lose);
-      }
-      stir();
-      return true;
-    }
-    if ((records || computer.nanos() < openedNanos + 10 * Computer.SECOND)
-        && computer.nanos() >= probedNanos + Computer.SECOND) {
-      probedNanos = computer.nanos();
-      circuit.probe(computer.now().millis());
-      stir();
-    }
-    TcpLane stream = requireNonNull(lanes.get(lane));
-    if (records && stream.out.waitingBytes() >= MAX_WAITING_BYTES) {
-      return false;
-    }
-    stream.send(frame);
-    return true;
-  }
-
-  /** Ends it, with no word to the owner. */
-  void close() {
-    if (!closed) {
-      closed = true;
-      endpoint.all.remove(this);
-      endpoint.current.remove(peer, this);
-      if (other != null && computer.world().carries(computer.id, peer.id)) {
-        computer.card.signal(peer, other::reset);
-      }
-    }
-  }
-
-  void receive(byte[] datagram) {
-    if (circuit.receive(ByteBuffer.wrap(datagram), computer.now().millis())
-        != Circuit.Arrival.IGNORED) {
-      stir();
-    }
-  }
-
-  void poll() {
-    stirred = false;
-    if (!closed) {
-      long nowMillis = computer.now().millis();
-      circuit.poll(nowMillis);
-      long dueMillis = Math.clamp(circuit.dueAtMillis(), nowMillis + 1, nowMillis + 60_000);
-      circuitAlarm.set(computer.trueNanos(dueMillis * Computer.MILLI));
-    }
-  }
-
-  private void stir() {
-    if (!stirred) {
-      stirred = true;
-      endpoint.stir(this);
-    }
-  }
-
-  private void received(byte[] frame) {
-    heardNanos = computer.nanos();
-    if (!closed && frame.length > 0) {
-      endpoint.owner.received(this, frame);
-    }
+    boolean betweenHubs = computer.id.isHub() && peer.id.isHub();
+    Carrier stream = packet -> carry(packet);
+    Circuit.Setup setup =
+        new Circuit.Setup(
+            new Unencrypted(id),
+            stream,
+            dialled || betweenHubs ? datagrams : null,
+            betweenHubs,
+            Wire.MAX_FRAME_BYTES);
+    circuit = port.owner.open(this, setup);
+    pingedNanos = computer.nanos();
+    port.owner.opened(this);
+    port.stir();
+    keepAlive(betweenHubs ? 7 * Computer.SECOND : 100 * Computer.SECOND);
   }
 
   private void reset() {
@@ -218,20 +197,19 @@ final class Conduit {
   private void lose() {
     if (!closed) {
       close();
-      endpoint.owner.closed(this);
+      port.owner.closed(this);
     }
   }
 
-  private void keepAlive() {
-    boolean betweenHubs = computer.id.isHub() && peer.id.isHub();
-    if (computer.nanos() - heardNanos > (betweenHubs ? 7 : 100) * Computer.SECOND) {
+  private void keepAlive(long deadAfterNanos) {
+    if (computer.nanos() - pingedNanos > deadAfterNanos) {
       lose();
     } else if (!closed) {
-      if (computer.nanos() - spokeNanos > (betweenHubs ? 2 : 30) * Computer.SECOND) {
-        spokeNanos = computer.nanos();
-        requireNonNull(lanes.get(Lane.LIVE)).send(new byte[0]);
+      Conduit theirs = Objects.requireNonNull(other);
+      if (computer.world().carries(computer.id, peer.id)) {
+        computer.card.signal(peer, () -> theirs.pingedNanos = peer.nanos());
       }
-      computer.later(computer.nanos() + Computer.SECOND, this::keepAlive);
+      computer.later(computer.nanos() + deadAfterNanos / 7, () -> keepAlive(deadAfterNanos));
     }
   }
 
@@ -240,77 +218,5 @@ final class Conduit {
     Link theirs = computer.world().of(peer.id).link();
     double jitterMillis = (own.jitterMillis() + theirs.jitterMillis()) / 2;
     return (long) ((own.delayMillis() + theirs.delayMillis() + jitterMillis) * Computer.MILLI);
-  }
-
-  /** Bytes take turns on this end's uplink, and then on the other end's downlink. */
-  private final class TcpLane {
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    private record Framed(long end, byte[] frame) {}
-
-    private final Lane lane;
-    private final Flow out = new Flow(routeOut(), computer.random.split());
-    private final Flow in =
-        new Flow(
-            new Route(true, Link.PERFECT, 0, List.of(computer.card.down.cap)), computer.random);
-    private final Alarm alarm = new Alarm(computer, this::pump);
-    private final ArrayDeque<Framed> leaving = new ArrayDeque<>();
-    private final ArrayDeque<Framed> arriving = new ArrayDeque<>();
-    private long offeredBytes;
-    private long leftBytes;
-    private long arrivedBytes;
-
-    TcpLane(Lane lane) {
-      this.lane = lane;
-    }
-
-    void send(byte[] frame) {
-      offeredBytes += FRAME_BYTES + frame.length;
-      leaving.add(new Framed(offeredBytes, frame));
-      out.offer(FRAME_BYTES + frame.length);
-      computer.processor.charge(Cost.PACKET_OUT, 1 + frame.length / 8_192);
-      pump();
-    }
-
-    /** The link's delay is left to the signal that hands the bytes over. */
-    private Route routeOut() {
-      Link link = computer.state().link().with(new Link.Change(0.0, null, null, null, null));
-      boolean open = computer.world().carries(computer.id, peer.id);
-      return new Route(open, link, roundTripNanos(), List.of(computer.card.up.cap));
-    }
-
-    private void pump() {
-      if (closed) {
-        return;
-      }
-      long nowNanos = computer.nanos();
-      Route route = routeOut();
-      out.use(route);
-      computer.card.up.bytes += Flow.wireBytes(out.depart(nowNanos));
-      int bytes = out.arrive(nowNanos);
-      if (bytes > 0) {
-        leftBytes += bytes;
-        List<Framed> whole = new ArrayList<>();
-        while (!leaving.isEmpty() && leaving.element().end <= leftBytes) {
-          whole.add(leaving.remove());
-        }
-        TcpLane theirs = requireNonNull(requireNonNull(other).lanes.get(lane));
-        computer.card.signal(peer, () -> theirs.take(bytes, whole));
-      }
-      computer.card.down.bytes += Flow.wireBytes(in.depart(nowNanos));
-      arrivedBytes += in.arrive(nowNanos);
-      long dueNanos = Math.min(out.dueNanos(), in.dueNanos());
-      alarm.set(route.open() ? dueNanos : Math.min(dueNanos, nowNanos + 200 * Computer.MILLI));
-      while (!arriving.isEmpty() && arriving.element().end <= arrivedBytes) {
-        received(arriving.remove().frame);
-      }
-    }
-
-    private void take(int bytes, List<Framed> whole) {
-      if (!closed) {
-        arriving.addAll(whole);
-        in.offer(bytes);
-        alarm.setBy(computer.nanos());
-      }
-    }
   }
 }

@@ -1,14 +1,14 @@
 package muster.lab.timed;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import muster.client.datagram.Parcel;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
@@ -21,21 +21,18 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.LinkState;
+import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** A hub's connections, in place of {@code hub.net}. */
-final class HubLinks implements Endpoint.Owner {
+final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   private static final int MAX_RUNS_AT_ONCE = 1_000;
 
-  private static final class Session {
-    final long number;
-    final ArrayDeque<Message> waiting = new ArrayDeque<>();
-    boolean paused;
-
-    Session(long number) {
-      this.number = number;
-    }
-  }
+  private static final int UNSENT_BYTES = 256 << 10;
 
   private static final class Pulls {
     final ArrayDeque<PeerMessage.Pull> waiting = new ArrayDeque<>();
@@ -44,30 +41,33 @@ final class HubLinks implements Endpoint.Owner {
 
   private record PullLane(Conduit conduit, Lane lane) {}
 
-  private record Unchecked(int hub, PeerMessage.Bundle bundle, int bytes) {}
+  private record Unchecked(int hub, PeerMessage.Bundle bundle, int bytes, long atMicros) {}
 
   private record CheckThread(Processor.Worker worker, ArrayDeque<Unchecked> waiting) {}
 
   private final HubSite site;
   private final HubSite.Program program;
   private final Computer computer;
-  private final Endpoint endpoint;
+  private final VirtualPort port;
+  private final Tally tally = new Tally();
+  private final Mesh mesh;
   private final Processor.Worker unitThread;
   private final List<CheckThread> checkers = new ArrayList<>();
   private final Map<Integer, Conduit> peers = new HashMap<>();
   private final Set<Integer> enrolled = new HashSet<>();
   private final Set<Integer> dialling = new HashSet<>();
-  private final Map<Conduit, Session> sessions = new HashMap<>();
+  private final Map<Conduit, Long> sessions = new HashMap<>();
   private final Map<Long, Conduit> units = new HashMap<>();
   private final Map<PullLane, Pulls> pulls = new HashMap<>();
   private long lastSession;
-  private long droppedMessages;
 
   HubLinks(HubSite site, HubSite.Program program) {
     this.site = site;
     this.program = program;
     this.computer = site.computer;
-    this.endpoint = new Endpoint(computer, this);
+    this.port = new VirtualPort(computer, this);
+    this.mesh = new Mesh(Wire.MAX_FRAME_BYTES, tally, computer.random.split(), this, port.micros());
+    site.trace.watch(tally, mesh::state);
     this.unitThread = computer.processor.newWorker();
     for (int i = 0; i < Math.clamp(computer.processor.cores() / 2, 1, 4); i++) {
       checkers.add(new CheckThread(computer.processor.newWorker(), new ArrayDeque<>()));
@@ -77,17 +77,18 @@ final class HubLinks implements Endpoint.Owner {
   /** Takes the effects that concern links. */
   void carryOut(Effect effect) {
     switch (effect) {
-      case Effect.ToPeers(List<Integer> hubs, Message message) ->
-          send(hubs.stream().map(peers::get).toList(), message, Lane.LIVE);
-      case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
-      case Effect.Serve(int hub, PeerMessage.Pull pull) -> serve(hub, pull);
-      case Effect.Throttle(long number, boolean paused) -> {
-        Session session = sessions.get(units.get(number));
-        if (session != null) {
-          session.paused = paused;
-          program.loop.run(() -> drain(session));
+      case Effect.ToPeer(int hub, Message message) ->
+          send(peers.get(hub), message, TrafficClass.CONTROL);
+      case Effect.Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) -> {
+        Message told = program.outgoing(bundle);
+        if (told != null) {
+          mesh.broadcast(bundle.origin(), hubs, Wire.encode(told), port.micros());
+          port.stir();
         }
       }
+      case Effect.ToUnit(long session, Message message) -> toUnit(session, message);
+      case Effect.Serve(int hub, PeerMessage.Pull pull) -> serve(hub, pull);
+      case Effect.Advise(Mesh.Advice advice) -> mesh.advise(advice);
       case Effect.Enrolled next -> {
         enrolled.clear();
         enrolled.addAll(next.peers());
@@ -98,7 +99,46 @@ final class HubLinks implements Endpoint.Owner {
   }
 
   void close() {
-    endpoint.close();
+    port.close();
+  }
+
+  LinkState state() {
+    return mesh.state();
+  }
+
+  @Override
+  public long poll(long nowMicros) {
+    return mesh.poll(nowMicros);
+  }
+
+  @Override
+  public Circuit open(Conduit conduit, Circuit.Setup setup) {
+    Circuit.Listener listener =
+        conduit.listener(mesh.endpoint(), (_, frame) -> received(conduit, frame));
+    return conduit.peer.id.isHub()
+        ? mesh.open(conduit.peer.id.index(), setup, listener, port.micros())
+        : mesh.endpoint().open(setup, listener, port.micros());
+  }
+
+  @Override
+  public @Nullable ByteBuffer relayed(ByteBuffer payload) {
+    return program.relayed(payload);
+  }
+
+  @Override
+  public void broadcast(int neighbour, int origin, byte[] frame) {
+    try {
+      if (site.setting.messages().decode(frame) instanceof PeerMessage.Bundle bundle
+          && bundle.origin() == origin) {
+        site.trace.received(bundle.runs());
+        CheckThread checker = checkers.get(bundle.origin() % checkers.size());
+        port.heldBytes += frame.length;
+        checker.waiting.add(new Unchecked(neighbour, bundle, frame.length, port.micros()));
+        checker.worker.run(() -> checkWaiting(checker));
+      }
+    } catch (MalformedException _) {
+      // A relay has spoiled it, and its records will be pulled.
+    }
   }
 
   @Override
@@ -127,7 +167,7 @@ final class HubLinks implements Endpoint.Owner {
       }
       program.post(new Event.PeerUp(index));
     } else {
-      sessions.put(conduit, new Session(++lastSession));
+      sessions.put(conduit, ++lastSession);
       units.put(lastSession, conduit);
       program.post(new Event.UnitUp(lastSession, site.setting.unitId(index)));
     }
@@ -136,11 +176,10 @@ final class HubLinks implements Endpoint.Owner {
   @Override
   public void closed(Conduit conduit) {
     int index = conduit.peer.id.index();
-    Session session = sessions.remove(conduit);
+    Long session = sessions.remove(conduit);
     if (session != null) {
-      units.remove(session.number);
-      session.waiting.clear();
-      program.post(new Event.UnitDown(session.number));
+      units.remove(session);
+      program.post(new Event.UnitDown(session));
     } else if (conduit.peer.id.isHub()) {
       if (peers.remove(index, conduit)) {
         site.trace.log("lost h" + index);
@@ -152,30 +191,13 @@ final class HubLinks implements Endpoint.Owner {
     }
   }
 
-  @Override
-  public void received(Conduit conduit, byte[] frame) {
+  private void received(Conduit conduit, byte[] frame) {
     Message message = site.setting.messages().decode(frame);
-    int hub = conduit.peer.id.index();
-    Session session = sessions.get(conduit);
+    Long session = sessions.get(conduit);
     if (session != null) {
       List<Run> runs = message instanceof UnitMessage.Append it ? List.of(it.run()) : List.of();
       site.trace.received(runs);
-      checked(
-          unitThread,
-          runs,
-          () -> {
-            session.waiting.add(message);
-            drain(session);
-          });
-    } else if (message instanceof PeerMessage.Bundle bundle) {
-      site.trace.received(bundle.runs());
-      if (!bundle.forwardTo().isEmpty()) {
-        program.post(new Event.ToRelay(bundle));
-      }
-      CheckThread checker = checkers.get(bundle.origin() % checkers.size());
-      endpoint.heldBytes += frame.length;
-      checker.waiting.add(new Unchecked(hub, bundle.forwardedTo(List.of()), frame.length));
-      checker.worker.run(() -> checkWaiting(checker));
+      checked(unitThread, runs, () -> program.handle(new Event.FromUnit(session, message)));
     } else if (message instanceof PeerMessage.Pulled pulled) {
       site.trace.received(pulled.runs());
       checked(checkers.getFirst().worker, pulled.runs(), () -> fromPeer(conduit, message));
@@ -187,12 +209,6 @@ final class HubLinks implements Endpoint.Owner {
   private void fromPeer(Conduit conduit, Message message) {
     if (conduit.isOpen()) {
       program.handle(new Event.FromPeer(conduit.peer.id.index(), message));
-    }
-  }
-
-  private void drain(Session session) {
-    while (!session.paused && !session.waiting.isEmpty() && units.containsKey(session.number)) {
-      program.handle(new Event.FromUnit(session.number, session.waiting.remove()));
     }
   }
 
@@ -218,7 +234,8 @@ final class HubLinks implements Endpoint.Owner {
     Runnable deliver =
         () -> {
           for (int i = 0; i < taken.size(); i++) {
-            endpoint.heldBytes -= taken.get(i).bytes;
+            port.heldBytes -= taken.get(i).bytes;
+            mesh.waited(port.micros() - taken.get(i).atMicros);
             program.handle(new Event.FromPeer(taken.get(i).hub, joined.get(i)));
           }
         };
@@ -244,7 +261,7 @@ final class HubLinks implements Endpoint.Owner {
             if (peers.containsKey(hub) || !enrolled.contains(hub)) {
               dialling.remove(hub);
             } else {
-              Conduit.dial(endpoint, site.hubs.get(hub));
+              Conduit.dial(port, site.hubs.get(hub));
             }
           });
     }
@@ -252,42 +269,18 @@ final class HubLinks implements Endpoint.Owner {
 
   private void toUnit(long session, Message message) {
     Conduit conduit = units.get(session);
-    send(Collections.singletonList(conduit), message, Lane.LIVE);
+    send(conduit, message, TrafficClass.CONTROL);
     if (conduit != null && message instanceof HubMessage.Refused) {
       closed(conduit);
       computer.later(computer.nanos() + Computer.SECOND, conduit::close);
     }
   }
 
-  private void send(List<? extends @Nullable Conduit> conduits, Message meant, Lane lane) {
+  private void send(@Nullable Conduit conduit, Message meant, TrafficClass trafficClass) {
     Message message = program.outgoing(meant);
-    if (message == null) {
-      return;
+    if (conduit != null && message != null) {
+      conduit.send(trafficClass, Wire.encode(message), message instanceof HubMessage.Receipts);
     }
-    byte[] frame = Wire.encode(message);
-    boolean records = message instanceof PeerMessage && message.carriesRecords();
-    boolean forRelay = message instanceof PeerMessage.Bundle it && !it.forwardTo().isEmpty();
-    Parcel parcel = new Parcel(frame, !records, forRelay || message instanceof HubMessage.Receipts);
-    String name = classOf(message, lane);
-    for (Conduit conduit : conduits) {
-      if (conduit != null) {
-        site.trace.count(name, frame.length);
-        if (!conduit.send(frame, parcel, records, lane)) {
-          site.trace.count("dropped_messages", 1);
-        }
-      }
-    }
-    site.trace.count("dropped_messages", endpoint.tally.messagesDropped() - droppedMessages);
-    droppedMessages = endpoint.tally.messagesDropped();
-  }
-
-  private String classOf(Message message, Lane lane) {
-    return switch (message) {
-      case PeerMessage.Bundle it when it.origin() != computer.id.index() -> "relayed_bytes";
-      case PeerMessage.Bundle _ -> "own_bytes";
-      case PeerMessage.Pulled _ -> lane == Lane.BULK ? "bulk_bytes" : "repair_bytes";
-      default -> "control_bytes";
-    };
   }
 
   private void serve(int hub, PeerMessage.Pull pull) {
@@ -309,13 +302,13 @@ final class HubLinks implements Endpoint.Owner {
     queue.busy = !queue.waiting.isEmpty() && lane.conduit.isOpen();
     if (!queue.busy) {
       pulls.remove(lane);
-    } else if (lane.conduit.hasBacklog(lane.lane)) {
+    } else if (lane.conduit.queuedBytes(lane.lane.trafficClass()) >= UNSENT_BYTES) {
       computer.later(computer.nanos() + 2 * Computer.MILLI, () -> serveNext(lane, queue));
     } else {
       program.read(
           queue.waiting.remove(),
           answer -> {
-            send(List.of(lane.conduit), answer, lane.lane);
+            send(lane.conduit, answer, lane.lane.trafficClass());
             serveNext(lane, queue);
           });
     }

@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.lab.lie.Liar;
@@ -102,7 +103,8 @@ final class HubSite extends Site<VirtualReplica.Image> {
     final VirtualReplica replica =
         new VirtualReplica(computer, setting, disk, this::post, trace::stored);
     private final HubLinks links = new HubLinks(HubSite.this, this);
-    private final Alarm timer = new Alarm(computer, () -> post(new Event.Tick()));
+    private final Alarm timer =
+        new Alarm(computer, () -> loop.run(() -> handle(new Event.Tick(links.state()))));
     private final VirtualProver prover = new VirtualProver(computer, this::post);
     private final Processor.Worker donor = computer.processor.newWorker();
     private final Node node;
@@ -154,6 +156,10 @@ final class HubSite extends Site<VirtualReplica.Image> {
     /** What is really sent in place of a message, if anything. */
     @Nullable Message outgoing(Message message) {
       return liar.outgoing(message);
+    }
+
+    @Nullable ByteBuffer relayed(ByteBuffer chunk) {
+      return liar.relayed(chunk);
     }
 
     private void publish(HubView view) {

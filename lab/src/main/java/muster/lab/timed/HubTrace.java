@@ -8,9 +8,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import muster.lab.history.Observation;
 import muster.proof.log.Run;
 import muster.protocol.view.HubView;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.LinkState;
 import org.jspecify.annotations.Nullable;
 
 /** What one hub did in each second, and what it logged. */
@@ -23,10 +27,19 @@ final class HubTrace {
   private long receivedRecordBytes;
   private long storedRecordBytes;
   private @Nullable HubView view;
+  private Tally tally = new Tally();
+  private Supplier<LinkState> links = () -> LinkState.UNMEASURED;
 
   HubTrace(Computer computer) {
     this.computer = computer;
     computer.at(0, this::closeSecond);
+  }
+
+  /** Follows the transport of a hub that has just started. */
+  void watch(Tally next, Supplier<LinkState> nextLinks) {
+    lastTotals.keySet().removeIf(name -> name.endsWith("_sent"));
+    tally = next;
+    links = nextLinks;
   }
 
   /** Adds to a figure of this second. */
@@ -65,6 +78,24 @@ final class HubTrace {
     describe("down", card.down, second);
     second.put("received_record_bytes", rise("received", receivedRecordBytes));
     second.put("stored_record_bytes", rise("stored", storedRecordBytes));
+    for (TrafficClass each : TrafficClass.values()) {
+      String name = each.name().toLowerCase(Locale.ROOT) + "_bytes";
+      second.put(name, rise(name + "_sent", tally.bytesSent(each)));
+    }
+    second.put("resent_bytes", rise("resent_sent", tally.bytesResent()));
+    second.put("dropped_messages", rise("dropped_sent", tally.messagesDropped()));
+    LinkState state = links.get();
+    second.put("uplink_estimate_bytes", (long) state.uplinkBytesPerSecond());
+    second.put("send_wait_ms", (long) state.own().sendWaitMillis());
+    second.put("downlink_wait_ms", (long) state.own().downlinkMillis());
+    second.put("lag_ms", (long) state.own().lagMillis());
+    second.put(
+        "feeding",
+        switch (state.own().feeding()) {
+          case PUSHED -> 0L;
+          case CATCHING_UP -> 1L;
+          case OUTRUN -> 2L;
+        });
     counters.forEach((name, amount) -> second.put(name, amount[0]));
     counters.clear();
     if (computer.nanos() > 0) {

@@ -4,42 +4,51 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import muster.client.datagram.Parcel;
 import muster.proof.roster.HubInfo;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
-import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
 
 /** A unit's connections, in place of the sockets of {@code client.unit}. */
-final class UnitLinks implements Endpoint.Owner {
-  private record Open(long link, List<Message> early) {}
+final class UnitLinks implements VirtualPort.Owner {
+  private record Open(long link, List<Message> early, Endpoint endpoint) {}
 
   private final Setting setting;
   private final List<Computer> hubs;
   private final Consumer<UnitEvent> node;
-  private final Endpoint endpoint;
+  private final VirtualPort port;
+  private final Tally tally = new Tally();
   private final Map<Long, Conduit> byLink = new HashMap<>();
-  private final Map<Conduit, Open> open = new HashMap<>();
+  private final Map<Conduit, Open> open = new LinkedHashMap<>();
 
   UnitLinks(Computer computer, Setting setting, List<Computer> hubs, Consumer<UnitEvent> node) {
     this.setting = setting;
     this.hubs = hubs;
     this.node = event -> computer.later(computer.nanos(), () -> node.accept(event));
-    this.endpoint = new Endpoint(computer, this);
+    this.port = new VirtualPort(computer, this);
   }
 
   /** Takes the effects that concern links. */
   void carryOut(UnitEffect effect) {
     switch (effect) {
       case UnitEffect.Dial(long link, HubInfo hub) -> {
-        Conduit conduit = Conduit.dial(endpoint, hubs.get(hub.id()));
+        Conduit conduit = Conduit.dial(port, hubs.get(hub.id()));
         byLink.put(link, conduit);
-        open.put(conduit, new Open(link, new ArrayList<>()));
+        open.put(
+            conduit,
+            new Open(
+                link,
+                new ArrayList<>(),
+                Endpoint.forUnit(tally, port.computer.random, port.micros())));
       }
       case UnitEffect.Send(long link, Message message) -> {
         Conduit conduit = byLink.get(link);
@@ -61,7 +70,7 @@ final class UnitLinks implements Endpoint.Owner {
   }
 
   void close() {
-    endpoint.close();
+    port.close();
   }
 
   @Override
@@ -75,9 +84,23 @@ final class UnitLinks implements Endpoint.Owner {
   }
 
   @Override
-  public void received(Conduit conduit, byte[] frame) {
-    long link = requireNonNull(open.get(conduit)).link;
-    node.accept(new UnitEvent.Received(link, setting.messages().decode(frame)));
+  public Circuit open(Conduit conduit, Circuit.Setup setup) {
+    Open link = requireNonNull(open.get(conduit));
+    Circuit.Listener listener =
+        conduit.listener(
+            link.endpoint,
+            (_, frame) ->
+                node.accept(new UnitEvent.Received(link.link, setting.messages().decode(frame))));
+    return link.endpoint.open(setup, listener, port.micros());
+  }
+
+  @Override
+  public long poll(long nowMicros) {
+    long dueAtMicros = Long.MAX_VALUE;
+    for (Open link : open.values()) {
+      dueAtMicros = Math.min(dueAtMicros, link.endpoint.poll(nowMicros));
+    }
+    return dueAtMicros;
   }
 
   @Override
@@ -88,9 +111,6 @@ final class UnitLinks implements Endpoint.Owner {
   }
 
   private static void send(Conduit conduit, Message message) {
-    if (!(message instanceof Message.Ping)) {
-      byte[] frame = Wire.encode(message);
-      conduit.send(frame, new Parcel(frame, true, true), false, Lane.LIVE);
-    }
+    conduit.send(TrafficClass.CONTROL, Wire.encode(message), true);
   }
 }

@@ -31,6 +31,7 @@ import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Node;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
@@ -115,11 +116,12 @@ class FloodedHubsTest {
     try (Socket socket = new Socket(hub.host(), hub.port())) {
       // A hub may stop reading, and then only closing the socket ends the send.
       Thread.startVirtualThread(() -> closeAt(socket, endNanos));
-      Connector.Link link =
-          TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL);
-      link.send(List.of(Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen)))));
-      while (System.nanoTime() < endNanos) {
-        link.send(List.of(frame));
+      try (Connector.Link link =
+          TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL)) {
+        link.send(List.of(Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen)))));
+        while (System.nanoTime() < endNanos) {
+          link.send(List.of(frame));
+        }
       }
     } catch (IOException _) {
       // The hub has hung up, as it should on most of these.
@@ -138,7 +140,11 @@ class FloodedHubsTest {
   private Node lying(Node real) {
     return (event, now) -> {
       List<Effect> effects = new ArrayList<>(real.handle(event, now));
-      effects.add(new Effect.ToPeers(VICTIMS, lie.get()));
+      Message told = lie.get();
+      if (told instanceof PeerMessage.Bundle bundle) {
+        effects.add(new Effect.Broadcast(VICTIMS, bundle));
+      }
+      VICTIMS.forEach(victim -> effects.add(new Effect.ToPeer(victim, told)));
       effects.add(new Effect.WakeAt(now.monotonicNanos() + 1_000_000));
       return effects;
     };

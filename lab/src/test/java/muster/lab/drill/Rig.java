@@ -281,7 +281,8 @@ final class Rig {
       }
       for (Effect effect : node.handle(event, now())) {
         switch (effect) {
-          case Effect.ToPeers send -> send.hubs().forEach(hub -> send(hub, send.message()));
+          case Effect.ToPeer send -> send(send.hub(), send.message());
+          case Effect.Broadcast send -> send.hubs().forEach(hub -> send(hub, send.bundle()));
           case Effect.Serve serve -> send(serve.hub(), new Donor(store).answer(serve.pull()));
           case Effect.Publish publish -> view = publish.view();
           default -> {}

@@ -98,7 +98,7 @@ class IntakeTest {
   }
 
   private static Bundle bundle(int origin, Run... runs) {
-    return new Bundle(origin, 1, List.of(), List.of(runs), List.of(), List.of());
+    return new Bundle(origin, 1, List.of(runs), List.of(), List.of());
   }
 
   private long id(int unit) {

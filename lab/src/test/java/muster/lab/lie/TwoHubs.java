@@ -31,6 +31,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 
@@ -93,8 +94,8 @@ final class TwoHubs {
 
     private void perform(Effect effect) {
       switch (effect) {
-        case Effect.ToPeers(List<Integer> hubs, Message message) ->
-            hubs.forEach(_ -> send(message));
+        case Effect.ToPeer(_, Message message) -> send(message);
+        case Effect.Broadcast(_, Bundle bundle) -> send(bundle);
         case Effect.Serve serve -> send(new Donor(store).answer(serve.pull()));
         case Effect.ToUnit(_, Message message) -> toUnits.add(message);
         case Effect.Publish(HubView published) -> view = published;

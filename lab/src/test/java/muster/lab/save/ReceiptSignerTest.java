@@ -3,7 +3,9 @@ package muster.lab.save;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import muster.cli.cluster.ClusterPlan;
@@ -17,9 +19,9 @@ import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.link.Greetings;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Effect;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Turn;
@@ -28,10 +30,12 @@ import muster.protocol.save.ReceiptSigner;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.Voice;
-import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,7 +48,7 @@ class ReceiptSignerTest {
 
   private final Turn turn = new Turn(new Moment(0, 0));
   private final Peers peers = new Peers(0, turn);
-  private final Weather weather = new Weather(peers, turn);
+  private final LinkMonitor monitor = new LinkMonitor(peers, turn);
   private final ReceiptSigner signer;
 
   ReceiptSignerTest() throws IOException {
@@ -59,7 +63,7 @@ class ReceiptSignerTest {
     Intake intake = new Intake(store, ledger, turn);
     Voice voice = new Voice(identity, new RosterRepair(store), ledger, store, turn);
     ReceiptGatherer gatherer = new ReceiptGatherer(ledger, intake, turn);
-    signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
+    signer = new ReceiptSigner(ledger, intake, voice, peers, monitor, gatherer, turn);
     peers.enrol(OTHERS, OTHERS);
     for (Peer peer : peers.all()) {
       peers.linked(peer.hub(), true);
@@ -72,32 +76,28 @@ class ReceiptSignerTest {
       useHeadersInDisplayName = true,
       textBlock =
           """
-          own lag, others' lag, others heard, asked again, signs
-          0,       0,           11,           false,       true
-          20,      20,          11,           false,       true
-          20,      0,           11,           false,       false
-          20,      0,           11,           true,        true
-          20,      0,           8,            false,       false
-          20,      0,           7,            false,       true
+          own room, others' room, others heard, asked again, signs
+          100,      100,          11,           false,       true
+          10,       15,           11,           false,       true
+          10,       100,          11,           false,       false
+          10,       100,          11,           true,        true
+          10,       100,          5,            false,       false
+          10,       100,          4,            false,       true
           """)
-  void aSluggishHubLeavesABundleOnlyWhileTheQuickerHalfCanSaveIt(
-      int lagMillis, int othersLagMillis, int heard, boolean askedAgain, boolean signs) {
-    for (long now = 25; now < 20_000; now += 25) {
-      turn.begin(new Moment(now * 1_000_000, now));
-      for (Peer peer : peers.all().subList(0, heard)) {
-        peer.measure(new Echo(1, List.of(), now, 0, 0, othersLagMillis, 0, 255, true), now, now);
-        peers.heard(peer);
-      }
-      weather.strain().late(lagMillis);
-      weather.tick();
-    }
-    Bundle pushed = new Bundle(1, 1, List.of(), List.of(HELD), List.of(), List.of());
+  void aThinHubLeavesABundleOnlyWhileEnoughRoomierOnesCanSaveIt(
+      int room, int othersRoom, int heard, boolean askedAgain, boolean signs) {
+    Map<Integer, HubLoad> loads = new HashMap<>();
+    OTHERS
+        .subList(0, heard)
+        .forEach(hub -> loads.put(hub, new HubLoad(Feeding.PUSHED, othersRoom, 0, 0, 0)));
+    monitor.measured(new LinkState(room, new HubLoad(Feeding.PUSHED, room, 0, 0, 0), loads));
+    Bundle pushed = new Bundle(1, 1, List.of(HELD), List.of(), List.of());
 
     signer.consider(askedAgain ? pushed.withoutRecords() : pushed, null);
 
     assertThat(turn.end())
         .filteredOn(
-            effect -> effect instanceof Effect.ToPeers to && to.message() instanceof BundleReceipt)
+            effect -> effect instanceof Effect.ToPeer to && to.message() instanceof BundleReceipt)
         .hasSize(signs ? 1 : 0);
   }
 }

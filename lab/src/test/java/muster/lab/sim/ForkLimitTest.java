@@ -139,7 +139,7 @@ class ForkLimitTest {
     assertThat(stage.world.mayBeDishonest(liar)).isTrue();
     List<Run> comb = thief.comb(MANY);
     if (pushed) {
-      Bundle bundle = new Bundle(liar.id, 7, List.of(), comb, List.of(), List.of());
+      Bundle bundle = new Bundle(liar.id, 7, comb, List.of(), List.of());
       IntStream.range(0, liar.id)
           .forEach(hub -> stage.hub(hub).handle(new Event.FromPeer(liar.id, bundle)));
     } else {

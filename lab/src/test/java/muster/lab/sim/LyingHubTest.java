@@ -52,7 +52,7 @@ class LyingHubTest {
     stage.world.agenda.every(
         3,
         () -> {
-          Bundle forged = new Bundle(0, counter[0] + 1, List.of(), List.of(), other, List.of());
+          Bundle forged = new Bundle(0, counter[0] + 1, List.of(), other, List.of());
           IntStream.rangeClosed(1, 3).forEach(victim -> fromLiar(victim, forged));
         });
 
@@ -140,7 +140,7 @@ class LyingHubTest {
     stage.add(stage.unit(0), 1);
 
     for (int i = 0; i < 30_000; i++) {
-      fromLiar(0, new Bundle(LIAR, i + 1, List.of(), List.of(), held, List.of()));
+      fromLiar(0, new Bundle(LIAR, i + 1, List.of(), held, List.of()));
     }
     stage.awaitSaved(stage.unit(0));
 
@@ -150,7 +150,7 @@ class LyingHubTest {
   @Test
   void aFloodThatHonestHubsPassOnDoesNotSilenceThem() {
     List<Entry> asks = Collections.nCopies(Bundle.MAX_ENTRIES, new Entry(-1, 1, Hash.ZERO));
-    Bundle bundle = new Bundle(LIAR, 1, List.of(), List.of(), asks, List.of());
+    Bundle bundle = new Bundle(LIAR, 1, List.of(), asks, List.of());
     Message explain = new Explain(Collections.nCopies(2_000, -1L));
     floodEvery(
         5,
@@ -168,9 +168,7 @@ class LyingHubTest {
   void aFloodInTheNamesOfHonestHubsDoesNotSilenceThem() {
     List<Entry> asks = Collections.nCopies(Bundle.MAX_ENTRIES, new Entry(-1, 1, Hash.ZERO));
     floodEvery(
-        5,
-        (named, victim) ->
-            fromLiar(victim, new Bundle(named, 1, List.of(), List.of(), asks, List.of())));
+        5, (named, victim) -> fromLiar(victim, new Bundle(named, 1, List.of(), asks, List.of())));
 
     assertSavesAndProvesPromptly();
   }

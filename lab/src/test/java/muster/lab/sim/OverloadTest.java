@@ -10,6 +10,7 @@ import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.flow.Batching;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,8 +30,8 @@ class OverloadTest {
     light.move(List.of(0));
     stage.world.network.tamper((_, frame) -> {
       Message message = Wire.decode(frame);
-      if (message instanceof HubMessage.Gather gather) {
-        gatherMillis.add(gather.millis());
+      if (message instanceof HubMessage.Credit credit) {
+        gatherMillis.add(credit.batchMillis() - Batching.UNIT_MILLIS);
       }
       boolean lost = receiptsLost && message instanceof PeerMessage.BundleReceipt;
       return lost ? List.of() : List.of(frame);
@@ -69,7 +70,7 @@ class OverloadTest {
     writeBacklog();
     lag(40, List.of(stage.hub(3)));
 
-    assertThat(gatherMillis).isEmpty();
+    assertThat(gatherMillis).containsOnly(0L);
   }
 
   /** It lasts past the time after which hubs with CPU to spare would lift the unit's limit. */

@@ -113,13 +113,13 @@ class SabotageTest {
     stage.until(() -> stage.isComplete(0));
   }
 
-  /** The two ways' least delays then add up to more than a long holds. */
+  /** Two of the round trips that follow from these add up to more than a long holds. */
   private static byte[] withFalseTimings(byte[] frame) {
     if (!(Wire.decode(frame) instanceof Report real)) {
       return frame;
     }
-    long seenAt = real.inventory().counter() % 2 == 0 ? 3L << 61 : -3L << 61;
-    Echo echo = new Echo(real.echo().counter(), real.echo().path(), seenAt, 0, 0, 0, 0, 0, true);
+    long heldMillis = real.inventory().counter() % 2 == 0 ? 3L << 61 : 0;
+    Echo echo = new Echo(real.echo().counter(), real.echo().path(), heldMillis, true);
     return Wire.encode(
         new Report(real.inventory(), real.base(), real.growth(), real.spelled(), echo));
   }

@@ -203,7 +203,7 @@ final class Saboteur {
         runs.add(new Run(run.start(), null, run.records(), new Seal(head(whole), run.end(), tail)));
       }
     }
-    return new Bundle(real.origin(), real.counter(), List.of(), runs, real.asks(), List.of());
+    return new Bundle(real.origin(), real.counter(), runs, real.asks(), List.of());
   }
 
   private Head head(Peaks peaks) {

@@ -11,12 +11,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a hub sends its units away. The unit's home is hub 0. */
+/** When a unit leaves a hub that works. The unit's home is hub 0. */
 class SheddingTest {
   private final Stage stage = new Stage(5, 1, 1);
   private final SimUnit unit = stage.unit(0);
   private final List<Machine> acceptedBy = new ArrayList<>();
-  private final List<Machine> crowded = new ArrayList<>();
 
   @BeforeEach
   void overhear() {
@@ -25,8 +24,6 @@ class SheddingTest {
       Message message = Wire.decode(frame);
       if (message instanceof HubMessage.Accepted) {
         acceptedBy.add(from);
-      } else if (message instanceof HubMessage.Crowded) {
-        crowded.add(from);
       }
       return List.of(frame);
     });
@@ -37,7 +34,7 @@ class SheddingTest {
   void aHubThatAlwaysRunsLateLosesItsUnitsUntilItRecovers(int turnMillis) {
     write(20, turnMillis, List.of());
     write(50, turnMillis, List.of(stage.hub(0)));
-    assertThat(crowded).containsOnly(stage.hub(0));
+
     assertThat(acceptedBy).last().isEqualTo(stage.hub(1));
 
     write(400, turnMillis, List.of());
@@ -50,7 +47,7 @@ class SheddingTest {
   void nobodyMovesWhenAllHubsRunLateAlike(int turnMillis) {
     write(20, turnMillis, List.of());
     write(100, turnMillis, stage.world.hubs);
-    assertThat(crowded).isEmpty();
+
     assertThat(acceptedBy).containsOnly(stage.hub(0));
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import muster.protocol.unit.UnitEvent;
-import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,7 +77,7 @@ class FailoverTest {
   void aCrowdedHubIsLeftForOneThatIsNotWithNoRecordDelayed(int records) {
     rig.scripts.get(0).crowded = true;
     rig.scripts.get(1).crowded = true;
-    rig.deliver(new HubMessage.Crowded());
+    rig.deliver(UnitRig.CROWDED);
     for (int i = 0; i < records; i++) {
       assertThat(rig.saveOne()).isLessThan(200);
     }
@@ -89,11 +88,11 @@ class FailoverTest {
   }
 
   @Test
-  void whenEveryHubIsCrowdedTheUnitSoonStopsLooking() {
+  void whenEveryHubIsCrowdedTheUnitLooksLessAndLessOften() {
     rig.scripts.forEach(script -> script.crowded = true);
-    rig.deliver(new HubMessage.Crowded());
-    rig.runFor(60_000);
-    assertThat(rig.dials).containsExactly(0, 1, 2);
+    rig.deliver(UnitRig.CROWDED);
+    writeFor(60_000);
+    assertThat(rig.dials).hasSize(1 + 3 * 2);
     assertThat(rig.node.hub().id()).isZero();
   }
 

@@ -44,10 +44,9 @@ class SavingTest {
   }
 
   @Test
-  void aLoneRecordLeavesAtOnceAndAPingFollowsIt() {
+  void aLoneRecordLeavesAtOnce() {
     assertThat(rig.saveOne()).isEqualTo(2 * rig.oneWayMillis + rig.gatherMillis);
-    assertThat(rig.sent).extracting(UnitRig.Sent::atMillis).containsExactly(1_000L, 1_010L);
-    assertThat(rig.sent.getLast().message()).isEqualTo(new Message.Ping());
+    assertThat(rig.sent).extracting(UnitRig.Sent::atMillis).containsExactly(1_000L);
   }
 
   @Test

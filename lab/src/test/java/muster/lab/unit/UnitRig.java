@@ -24,14 +24,17 @@ import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
-import muster.protocol.wire.UnitMessage.Flushing;
 import muster.protocol.wire.UnitMessage.Hello;
 import muster.protocol.wire.Wire;
 
 /** One real unit and its outbox, on a simulated clock and link, with hubs that follow a script. */
 final class UnitRig {
+  /** A hub with more than its share of the work quotes a long time for a save. */
+  static final Credit CROWDED = new Credit(Credit.MIN_BYTES, 0, 0, 400);
+
   /** How one hub behaves. */
   static final class Script {
     boolean down;
@@ -45,7 +48,6 @@ final class UnitRig {
     /** How long it takes over each message. */
     long lateMillis;
 
-    long paceBytesPerSecond = 1_000_000_000;
     List<Integer> signers = List.of(0, 1, 2, 3, 4);
 
     /** The least time between two sets of receipts. */
@@ -218,9 +220,7 @@ final class UnitRig {
     if (script.refuses) {
       reply(id, nowMillis, new HubMessage.Refused(HubMessage.Refused.Cause.DISK_FULL, "no room"));
     } else if (message instanceof Hello hello) {
-      if (script.crowded) {
-        reply(id, nowMillis, new HubMessage.Crowded());
-      }
+      reply(id, nowMillis, script.crowded ? CROWDED : new Credit(Credit.MIN_BYTES, 0, 0, 60));
       reply(
           id,
           nowMillis,
@@ -228,9 +228,8 @@ final class UnitRig {
               ? new HubMessage.Welcome(List.of(), List.of(), List.of())
               : hubs.welcome(hello.log()));
       reply(id, nowMillis, new Message.StandingBody(ScriptedHubs.SOUND));
-    } else if (message instanceof Flushing) {
-      reply(id, nowMillis, new HubMessage.Pace(script.paceBytesPerSecond));
-    } else if (message instanceof Append(Run run, boolean wantsReceipts)) {
+
+    } else if (message instanceof Append(Run run, boolean wantsReceipts, long _)) {
       Peaks before = run.before() == null ? link.peaks : run.before();
       hubs.store(run, before);
       link.peaks = run.sealedAfter(before);

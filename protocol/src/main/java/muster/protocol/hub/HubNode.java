@@ -19,24 +19,21 @@ import muster.protocol.inventory.Announcer;
 import muster.protocol.inventory.Listener;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Greetings;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.link.Routes;
-import muster.protocol.link.Uplink;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
 import muster.protocol.node.Turn;
-import muster.protocol.repair.DonorQueue;
+import muster.protocol.repair.Donations;
 import muster.protocol.repair.Puller;
 import muster.protocol.repair.Salvage;
-import muster.protocol.repair.Stragglers;
 import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
 import muster.protocol.save.Bundler;
-import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.Release;
@@ -45,9 +42,7 @@ import muster.protocol.standing.Identity;
 import muster.protocol.standing.Recovery;
 import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.Voice;
-import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.HubMessage;
-import muster.protocol.wire.LineMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
@@ -63,6 +58,7 @@ import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.Statement;
 import muster.protocol.wire.UnitMessage;
+import muster.transport.flow.LinkState;
 import org.jspecify.annotations.Nullable;
 
 /** One hub's protocol. It passes each event to the part that owns it, and runs their timers. */
@@ -79,8 +75,8 @@ public final class HubNode implements Node {
   private final Intake intake;
   private final PeerShares shares;
   private final Peers peers;
-  private final Weather weather;
-  private final Uplink uplink;
+  private final LinkMonitor monitor;
+
   private final Routes routes;
   private final Witnesses witnesses;
   private final Greetings greetings;
@@ -89,12 +85,12 @@ public final class HubNode implements Node {
   private final Recovery recovery;
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
-  private final Fanout fanout;
+
   private final Bundler bundler;
   private final UnitDesk desk;
   private final Puller puller;
   private final Release release;
-  private final DonorQueue donors;
+  private final Donations donations;
   private final Salvage salvage;
   private final Ingestion ingestion;
   private final Company company;
@@ -102,6 +98,7 @@ public final class HubNode implements Node {
   private final Publisher publisher;
 
   private Effect.@Nullable Enrolled enrolled;
+  private long behindRecords;
   private long choresAtMillis;
   private long slowChoresAtMillis;
   private long busyUntilMillis;
@@ -125,33 +122,25 @@ public final class HubNode implements Node {
     intake = new Intake(replica, ledger, turn);
     shares = new PeerShares(turn);
     peers = new Peers(self, turn);
-    weather = new Weather(peers, turn);
-    uplink = new Uplink(weather, turn);
+    monitor = new LinkMonitor(peers, turn);
+
     routes = new Routes(peers, turn);
     witnesses = new Witnesses(self, replica, turn);
     greetings = new Greetings(peers, turn, witnesses::lastSeen);
-    announcer = new Announcer(ledger, voice, peers, witnesses, weather, random, turn);
+    announcer = new Announcer(ledger, voice, peers, witnesses, monitor, random, turn);
     listener = new Listener(ledger, peers, witnesses, announcer, turn);
     recovery = new Recovery(identity, rosterRepair, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
-    signer = new ReceiptSigner(ledger, intake, voice, peers, weather, gatherer, turn);
-    fanout = new Fanout(peers, uplink, weather, random, turn);
-    bundler = new Bundler(self, fanout, gatherer, signer, random, turn);
-    desk =
-        new UnitDesk(
-            ledger,
-            intake,
-            bundler,
-            gatherer,
-            new Admission(ledger, intake, bundler, peers, weather, turn),
-            weather,
-            turn);
-    puller = new Puller(replica, ledger, intake, peers, witnesses, weather, random, turn);
-    release = new Release(ledger, peers, witnesses, fanout, weather, turn);
-    donors = new DonorQueue(weather, release::covers, turn);
+    signer = new ReceiptSigner(ledger, intake, voice, peers, monitor, gatherer, turn);
+    bundler = new Bundler(peers, monitor, gatherer, signer, random, turn);
+    Admission admission = new Admission(ledger, intake, bundler, peers, monitor, turn);
+    desk = new UnitDesk(ledger, intake, bundler, gatherer, admission, monitor, turn);
+    puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
+    release = new Release(ledger, peers, witnesses, admission, monitor, turn);
+    donations = new Donations(monitor, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
-    tidings = new Tidings(peers, desk::heard, turn);
+    tidings = new Tidings(peers, monitor, desk::heard, turn);
     company = new Company(self, identity.oldestNeededEpoch(ledger.holdings()), now.millis());
     publisher = new Publisher(ledger, voice, intake, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
@@ -164,11 +153,11 @@ public final class HubNode implements Node {
   public List<Effect> handle(Event event, Moment now) {
     turn.begin(now);
     switch (event) {
-      case Event.Tick _ -> woken();
+      case Event.Tick(LinkState links) -> woken(links);
       case Event.PeerUp(int hub) -> linked(hub, true);
       case Event.PeerDown(int hub) -> linked(hub, false);
       case Event.FromPeer(int hub, Message message) -> fromNeighbour(hub, message);
-      case Event.ToRelay(Bundle bundle) -> fanout.relay(bundle);
+
       case Event.UnitUp(long session, long unit) -> desk.open(session, unit);
       case Event.UnitDown(long session) -> desk.close(session);
       case Event.FromUnit(long session, Message message) -> desk.receive(session, message);
@@ -186,9 +175,10 @@ public final class HubNode implements Node {
     return turn.end();
   }
 
-  private void woken() {
+  private void woken(LinkState links) {
+    monitor.measured(links);
     if (wakeAtMillis != Long.MAX_VALUE) {
-      weather.strain().late(turn.millis() - wakeAtMillis);
+      monitor.late(turn.millis() - wakeAtMillis);
     }
     wakeAtMillis = Long.MAX_VALUE;
   }
@@ -223,7 +213,7 @@ public final class HubNode implements Node {
       case Bundle bundle -> bundle(bundle, share);
       case BundleReceipt receipt -> receipt(peer, receipt, true);
       case Report report -> listener.receive(peer, report, share);
-      case Pull pull -> donors.offer(peer, pull);
+      case Pull pull -> donations.offer(peer, pull);
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
@@ -233,8 +223,7 @@ public final class HubNode implements Node {
       case RouteOffer offer -> routes.offered(peer, offer);
       case Routed routed -> routed(peer, routed, share);
       case Message.Ping _, SampleMessage _ -> {}
-      case UnitMessage _, HubMessage _, LineMessage _ ->
-          throw new MalformedException("not a hub's message");
+      case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }
   }
 
@@ -375,11 +364,11 @@ public final class HubNode implements Node {
       bundler.flush();
     }
     if (now >= announcer.dueAtMillis()) {
-      announcer.announce(uplink.room(), intake.writable(), intake.addedRecords());
+      announcer.announce(intake.writable());
     }
-    donors.drain();
+
     long due = Math.min(choresAtMillis, Math.min(signer.dueAtMillis(), bundler.dueAtMillis()));
-    due = Math.min(due, Math.min(announcer.dueAtMillis(), donors.dueAtMillis()));
+    due = Math.min(due, announcer.dueAtMillis());
     if (Math.max(due, now) < wakeAtMillis) {
       wakeAtMillis = Math.max(due, now);
       turn.emit(new Effect.WakeAt(wakeAtMillis * 1_000_000));
@@ -388,22 +377,25 @@ public final class HubNode implements Node {
 
   private void chores() {
     long now = turn.millis();
-    weather.tick();
-    // A hub far behind is pushed nothing, so part of what it pulls stands in for the live traffic.
-    uplink.tick(intake.addedBytes() - puller.pulledBytes() / 2, peers.all().size());
+    monitor.tick(
+        intake.addedRecords() - puller.pulledRecords(),
+        intake.addedBytes() - puller.pulledBytes(),
+        behindRecords,
+        intake.pressure(),
+        ledger.roster().quorum().liars());
     greetings.tick();
     routes.tick();
-    fanout.tick();
+
     listener.tick();
     puller.tick();
     release.tick();
-    donors.tick(uplink.clusterBytesPerSecond());
+
     desk.tick();
     if (now >= slowChoresAtMillis) {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;
       slowChores();
     }
-    boolean busy = now < busyUntilMillis || puller.isBusy() || donors.isBusy() || release.isBusy();
+    boolean busy = now < busyUntilMillis || puller.isBusy() || desk.isHolding() || release.isBusy();
     choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
   }
 
@@ -421,7 +413,6 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     refreshStanding();
-    SyncStatus status = publisher.survey(puller.pulledRecords(), desk.waitingUnits());
-    Stragglers.mark(peers, status.peers());
+    behindRecords = publisher.survey(puller.pulledRecords(), desk.waitingUnits()).behindRecords();
   }
 }

@@ -6,11 +6,13 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.proof.log.Head;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.view.Heard;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.transport.flow.HubLoad;
 
 /**
  * Sends the heads of this hub's units to peers that have missed its bundles, and would otherwise
@@ -18,12 +20,14 @@ import muster.protocol.wire.PeerMessage.Bundle;
  */
 final class Tidings {
   private final Peers peers;
+  private final LinkMonitor monitor;
   private final Supplier<Stream<Heard>> ownUnits;
   private final Turn turn;
   private final Map<Integer, Long> toldAtMillis = new HashMap<>();
 
-  Tidings(Peers peers, Supplier<Stream<Heard>> ownUnits, Turn turn) {
+  Tidings(Peers peers, LinkMonitor monitor, Supplier<Stream<Heard>> ownUnits, Turn turn) {
     this.peers = peers;
+    this.monitor = monitor;
     this.ownUnits = ownUnits;
     this.turn = turn;
   }
@@ -36,7 +40,7 @@ final class Tidings {
         toldAtMillis.put(peer.hub(), turn.millis());
         List<Head> heads = recentHeads();
         if (!heads.isEmpty()) {
-          peers.send(peer, new Bundle(peers.self(), 0, List.of(), List.of(), List.of(), heads));
+          peers.send(peer, new Bundle(peers.self(), 0, List.of(), List.of(), heads));
         }
       }
     }
@@ -44,7 +48,8 @@ final class Tidings {
 
   private boolean isDue(Peer peer) {
     Long toldAt = toldAtMillis.get(peer.hub());
-    boolean unpushed = peer.farBehind() || !peer.direct();
+    HubLoad load = monitor.loadOf(peer);
+    boolean unpushed = (load != null && !load.takesPushes()) || !peer.direct();
     return toldAt == null || (unpushed && turn.millis() - toldAt >= Heard.RECENT_MILLIS);
   }
 

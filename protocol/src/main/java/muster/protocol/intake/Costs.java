@@ -40,10 +40,7 @@ public final class Costs {
   private static long ofContents(PeerMessage message) {
     return switch (message) {
       case PeerMessage.Bundle bundle ->
-          bundle.forwardTo().size()
-              + bundle.runs().size()
-              + bundle.asks().size()
-              + bundle.heartbeats().size();
+          bundle.runs().size() + bundle.asks().size() + bundle.heartbeats().size();
       case PeerMessage.BundleReceipt receipt -> SIGNATURE + receipt.receipt().except().size();
       case PeerMessage.Greeting greeting ->
           SIGNATURE + (greeting.yours() == null ? 0 : ofStanding(greeting.yours().standing()));

@@ -47,13 +47,7 @@ public final class NewestHeads {
     for (Bundle bundle : bundles) {
       List<Run> runs = runsOf.get(joined.size());
       joined.add(
-          new Bundle(
-              bundle.origin(),
-              bundle.counter(),
-              bundle.forwardTo(),
-              runs,
-              bundle.asks(),
-              bundle.heartbeats()));
+          new Bundle(bundle.origin(), bundle.counter(), runs, bundle.asks(), bundle.heartbeats()));
     }
     return joined;
   }

@@ -1,8 +1,8 @@
 package muster.protocol.intake;
 
 import java.util.List;
-import muster.protocol.link.Budget;
 import muster.protocol.node.Turn;
+import muster.transport.flow.TokenBucket;
 
 /**
  * The part of the protocol's thread that one sender may use on work that adds no record. Work is
@@ -13,13 +13,13 @@ public final class WorkShare {
   /** So much of a share can be saved up, for the bursts that follow a stall. */
   private static final long BURST_MILLIS = 2_000;
 
-  private final Budget micros;
+  private final TokenBucket micros;
   private final Turn turn;
   private final List<WorkShare> within;
 
   /** Whatever it is charged, the shares that it lies {@code within} are charged too. */
   public WorkShare(int percent, Turn turn, WorkShare... within) {
-    this.micros = new Budget(percent * 10_000.0, BURST_MILLIS, turn.millis());
+    this.micros = new TokenBucket(percent * 10_000.0, BURST_MILLIS, turn.millis());
     this.turn = turn;
     this.within = List.of(within);
   }

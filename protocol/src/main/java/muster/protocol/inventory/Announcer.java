@@ -12,10 +12,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.tree.HashTree;
 import muster.protocol.intake.Ledger;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.link.Train;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.Voice;
@@ -27,6 +26,7 @@ import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Packet;
 import org.jspecify.annotations.Nullable;
 
 /** Signs this hub's inventories, and reports each to every peer. */
@@ -43,7 +43,7 @@ public final class Announcer {
   private final Witnesses witnesses;
   private final RandomGenerator random;
   private final Turn turn;
-  private final Weather weather;
+
   private final Cadence cadence;
   private final RunningRoot stateRoot = new RunningRoot();
   private final Map<Integer, Feed> feeds = new HashMap<>();
@@ -55,7 +55,7 @@ public final class Announcer {
       Voice voice,
       Peers peers,
       Witnesses witnesses,
-      Weather weather,
+      LinkMonitor monitor,
       RandomGenerator random,
       Turn turn) {
     this.ledger = ledger;
@@ -64,8 +64,8 @@ public final class Announcer {
     this.witnesses = witnesses;
     this.random = random;
     this.turn = turn;
-    this.weather = weather;
-    this.cadence = new Cadence(weather, turn);
+
+    this.cadence = new Cadence(monitor, turn);
   }
 
   /** Oldest first. */
@@ -109,7 +109,7 @@ public final class Announcer {
   }
 
   /** Makes and sends an inventory. */
-  public void announce(int room, boolean writable, long recordsSoFar) {
+  public void announce(boolean writable) {
     Holdings held = ledger.holdings();
     List<Hash> seen = new ArrayList<>();
     for (WitnessLog log : witnesses.all()) {
@@ -124,19 +124,20 @@ public final class Announcer {
     witness(inventory, held, previous, echoes);
     Map<Long, Bytes> growths = new HashMap<>();
     int sent = 0;
-    for (Peer peer : Train.isReversed(inventory.counter()) ? peers.all().reversed() : peers.all()) {
+    int reportBytes = 0;
+    for (Peer peer : peers.all()) {
       Feed feed = feed(peer);
       boolean due = peer.direct() || turn.millis() - feed.sentAtMillis() >= ROUTED_EVERY_MILLIS;
       if (peer.greeted() && due) {
-        Echo echo = echoFor(peer, echoes, room, writable);
+        Echo echo = echoFor(peer, echoes, writable);
         PeerMessage report = feed.report(peer, inventory, held, echo, growths, turn.millis());
         peers.sendSigned(peer, voice.standing(), report);
         if (sent++ == 0) {
-          weather.widths().train().carried(Wire.encode(report).length);
+          reportBytes = Wire.encode(report).length + Packet.OVERHEAD_BYTES;
         }
       }
     }
-    cadence.made(sent, recordsSoFar);
+    cadence.made((long) sent * reportBytes);
   }
 
   private Inventory sign(Holdings held, Hash previous, HashTree echoes) {
@@ -171,39 +172,22 @@ public final class Announcer {
     Map<Integer, List<Entry>> spelled = new HashMap<>();
     held.forked().forEach(ordinal -> spelled.put(ordinal, held.entriesAt(ordinal)));
     long echoed = previous == null ? 0 : previous.inventory().counter();
-    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, 0, 0, 0, 0, 0, true);
+    Echo echo = new Echo(echoed, echoes.path(peers.self()), 0, true);
     Statement statement = new Statement(inventory, voice.standing());
     witnesses.add(
         new Sighting(statement, held.sizes(), spelled, echo, previous, turn.now()),
         held.roster().maxAgeMillis());
   }
 
-  private Echo echoFor(Peer peer, HashTree echoes, int room, boolean writable) {
+  private Echo echoFor(Peer peer, HashTree echoes, boolean writable) {
     Sighting newest = witnesses.of(peer.hub()).newest();
-    if (newest == null) {
-      return new Echo(
-          0,
-          List.of(),
-          0,
-          0,
-          room,
-          weather.strain().lagMillis(),
-          weather.strain().saveWaitMillis(),
-          weather.widths().own(),
-          writable);
-    }
-    long seenAt = newest.arrivedAt().millis();
-    long counter = newest.inventory().counter();
-    return new Echo(
-        counter,
-        echoes.path(peer.hub()),
-        seenAt,
-        turn.millis() - seenAt,
-        room,
-        weather.strain().lagMillis(),
-        weather.strain().saveWaitMillis(),
-        weather.widths().own(),
-        writable);
+    return newest == null
+        ? new Echo(0, List.of(), 0, writable)
+        : new Echo(
+            newest.inventory().counter(),
+            echoes.path(peer.hub()),
+            turn.millis() - newest.arrivedAt().millis(),
+            writable);
   }
 
   private Feed feed(Peer peer) {

@@ -117,10 +117,6 @@ public final class Listener {
     OwnInventory echoed = announcer.own(report.echo().counter());
     if (echoed != null) {
       peer.measure(report.echo(), echoed.madeAt().millis(), turn.millis());
-      OwnInventory next = announcer.own(report.echo().counter() + 1);
-      if (next != null) {
-        peer.awaits(report.echo(), next.madeAt().millis());
-      }
     }
     if (echoed == null || base == null) {
       // One of us is new to the other, and should not wait long for a first echo.

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long MAX_ROUND_TRIP_MILLIS = 30_000;
-  private static final long DELAY_MEMORY_MILLIS = 30_000;
+
   private static final int REFUSALS_TO_WITHHOLD = 2;
   private static final long WITHHOLDS_FOR_MILLIS = 60_000;
 
@@ -26,20 +26,13 @@ public final class Peer {
   long greetedAtMillis = NEVER;
   boolean greeted;
   @Nullable Hash standingSent;
-  Delay outward = new Delay(DELAY_MEMORY_MILLIS);
-  Delay inward = new Delay(DELAY_MEMORY_MILLIS);
-  final Swing swing = new Swing();
-  private long echoedMillis = NEVER;
+
   private long session;
   private double roundTripMillis = -1;
-  private int room;
-  int width;
-  private boolean farBehind;
+
   private long refusals;
   private long refusedAtMillis = NEVER;
-  int lagMillis;
-  double usualLagMillis;
-  long saveWaitMillis;
+
   private @Nullable String suspicion;
   private long suspectedAtMillis = NEVER;
 
@@ -83,26 +76,6 @@ public final class Peer {
     return Math.round(roundTripMillis);
   }
 
-  /** The least round trip lately, which is the link's own, with no queues or lag. */
-  long distanceMillis() {
-    // Both halves rest on the peer's word, and may be anything.
-    return Math.clamp(outward.leastMillis() + inward.leastMillis(), 0, MAX_ROUND_TRIP_MILLIS);
-  }
-
-  /** See {@link Echo#room}. */
-  public int room() {
-    return room;
-  }
-
-  /** Whether it is catching up, and has no use for live records yet. */
-  public boolean farBehind() {
-    return farBehind;
-  }
-
-  public void setFarBehind(boolean farBehind) {
-    this.farBehind = farBehind;
-  }
-
   /** It has answered a pull with none of the records that it lists, or has given some. */
   public void noteGiving(boolean gave, long nowMillis) {
     refusals = gave ? 0 : refusals + 1;
@@ -131,41 +104,6 @@ public final class Peer {
     // Falling fast and rising slowly keeps a retransmission from passing for distance.
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
-    // An echo is repeated until the next inventory comes.
-    if (sentMillis == echoedMillis) {
-      outward.confirm(echo.seenAtMillis() - sentMillis, nowMillis);
-    } else {
-      echoedMillis = sentMillis;
-      outward.sample(echo.seenAtMillis() - sentMillis, nowMillis);
-    }
-    swing.sample(echo.counter(), echo.seenAtMillis() - sentMillis);
-    inward.sample(nowMillis - echo.seenAtMillis() - echo.heldMillis(), nowMillis);
-    room = echo.room();
-    width = echo.width();
-    lagMillis = echo.lagMillis();
-    usualLagMillis += (lagMillis - usualLagMillis) / 64;
-    saveWaitMillis = echo.saveWaitMillis();
-  }
-
-  /**
-   * Our next inventory after the one that this echoes had not come, although it was made at {@code
-   * sentMillis}. That is all that shows of a queue that loses what enters it.
-   */
-  public void awaits(Echo echo, long sentMillis) {
-    outward.atLeast(echo.seenAtMillis() + echo.heldMillis() - sentMillis);
-  }
-
-  /** The path has changed, so only the last timings still hold. */
-  void startAfresh() {
-    outward.startAfresh();
-    inward.startAfresh();
-    roundTripMillis = (double) distanceMillis();
-  }
-
-  void forgetDelays() {
-    echoedMillis = NEVER;
-    outward = new Delay(DELAY_MEMORY_MILLIS);
-    inward = new Delay(DELAY_MEMORY_MILLIS);
   }
 
   void suspect(String reason, long nowMillis) {

@@ -49,7 +49,7 @@ public final class Peers {
     Peer peer = slot(hub);
     peer.direct = up;
     peer.route = List.of();
-    peer.forgetDelays();
+
     peer.greeted = false;
     peer.greetedAtMillis = Long.MIN_VALUE / 2;
     peer.restart();
@@ -78,25 +78,19 @@ public final class Peers {
 
   public void send(Peer peer, Message message) {
     if (peer.direct) {
-      turn.emit(new Effect.ToPeers(List.of(peer.hub()), message));
+      turn.emit(new Effect.ToPeer(peer.hub(), message));
     } else if (!peer.route.isEmpty()) {
       List<Integer> path = new ArrayList<>(List.of(self));
       path.addAll(peer.route);
-      turn.emit(new Effect.ToPeers(List.of(path.get(1)), new Routed(path, message)));
+      turn.emit(new Effect.ToPeer(path.get(1), new Routed(path, message)));
     }
   }
 
-  /** Sends to those of the hubs with which there is a direct link. */
-  public void sendDirect(List<Integer> hubs, Message message) {
-    List<Integer> linked = new ArrayList<>(hubs.size());
-    for (int hub : hubs) {
-      Peer peer = get(hub);
-      if (peer != null && peer.direct && (peer.partner || !message.carriesRecords())) {
-        linked.add(hub);
-      }
-    }
-    if (!linked.isEmpty()) {
-      turn.emit(new Effect.ToPeers(linked, message));
+  /** Sends to a hub if there is a direct link with it. */
+  void sendDirect(int hub, Message message) {
+    Peer peer = get(hub);
+    if (peer != null && peer.direct) {
+      send(peer, message);
     }
   }
 

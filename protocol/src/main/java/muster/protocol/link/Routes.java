@@ -86,7 +86,7 @@ public final class Routes {
       return null;
     }
     if (hop < path.size() - 1) {
-      peers.sendDirect(List.of(path.get(hop + 1)), routed);
+      peers.sendDirect(path.get(hop + 1), routed);
       return null;
     }
     adopt(path.subList(0, hop).reversed());

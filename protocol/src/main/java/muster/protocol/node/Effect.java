@@ -7,16 +7,16 @@ import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
+import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 
 /** Something for a hub's sockets and threads to do. */
 public sealed interface Effect {
-  /**
-   * Sends one message on the live lane of each of these hubs, encoding it once. With no connection
-   * it is dropped. With a full queue, one that {@linkplain Message#carriesRecords carries records}
-   * is dropped, and for any other the connection is closed.
-   */
-  record ToPeers(List<Integer> hubs, Message message) implements Effect {}
+  /** Sends a message to a hub. With no connection it is dropped. */
+  record ToPeer(int hub, Message message) implements Effect {}
+
+  /** Gets this hub's own bundle to those of these hubs that take pushes, by any ways. */
+  record Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
 
   /** Has {@link Donor} answer off this thread, and sends that on the lane that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}
@@ -27,8 +27,8 @@ public sealed interface Effect {
   /** Sends a message to a unit. After a {@link HubMessage.Refused}, closes the connection. */
   record ToUnit(long session, Message message) implements Effect {}
 
-  /** Stops, or resumes, reading from a unit's connection, to push back when overloaded. */
-  record Throttle(long session, boolean paused) implements Effect {}
+  /** What the transport is to go by, and to tell other hubs, from now on. */
+  record Advise(Mesh.Advice advice) implements Effect {}
 
   /** Whom to admit and dial from now on. {@code peers} includes hubs that are handing over. */
   record Enrolled(Roster roster, List<Integer> peers) implements Effect {}

@@ -5,25 +5,25 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.protocol.replica.Replica;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage;
+import muster.transport.flow.LinkState;
 
 /** Something that has happened to a hub. The first event is a {@link Tick}. */
 public sealed interface Event {
   /** The time that the last {@link Effect.WakeAt} named has come. An early one does no harm. */
-  record Tick() implements Event {}
+  record Tick(LinkState links) implements Event {
+    /** From a transport that has measured nothing. */
+    public Tick() {
+      this(LinkState.UNMEASURED);
+    }
+  }
 
-  /** A live connection with this hub is up, in place of any earlier one. */
+  /** A connection with this hub is up, in place of any earlier one. */
   record PeerUp(int hub) implements Event {}
 
   record PeerDown(int hub) implements Event {}
 
-  /** A message from a hub that has proved its key, on either lane. */
+  /** A message from a hub that has proved its key. A bundle may be one that it only passed on. */
   record FromPeer(int hub, Message message) implements Event {}
-
-  /**
-   * A bundle that other hubs wait for has come. It follows once checked, with nobody to pass to.
-   */
-  record ToRelay(PeerMessage.Bundle bundle) implements Event {}
 
   /** A unit has proved its key. {@code session} names the connection, and is never used again. */
   record UnitUp(long session, long unit) implements Event {}

@@ -2,7 +2,6 @@ package muster.protocol.repair;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,9 +19,9 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Outcome;
 import muster.protocol.inventory.Witnesses;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -33,21 +32,24 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.PullWindow;
 
 /**
  * Pulls what peers' inventories list and this hub lacks: disjoint ranges, from many peers at once.
  * It keeps nothing on disk, so after a crash it simply goes on from what the replica holds.
  */
 public final class Puller {
-  private static final int PULLS_FOR_EACH_PEER = 3;
+
   private static final int MAX_LIVE_BYTES = 32 << 10;
   private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
+
+  private static final long PATIENCE_MILLIS = 300;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
-  private static final double MAX_CAUTION_MILLIS = 2_000;
 
   private record Asked(Source source, Pull pull, int bytes, long atMillis) {}
 
@@ -56,7 +58,7 @@ public final class Puller {
   private final Intake intake;
   private final Peers peers;
   private final Witnesses witnesses;
-  private final Weather weather;
+  private final LinkMonitor monitor;
   private final RandomGenerator random;
   private final Turn turn;
   private final ForkQuota forks;
@@ -70,16 +72,13 @@ public final class Puller {
   private long pulledRecords;
   private long pulledBytes;
 
-  /** Extra time to wait for a push, which grows when pulls turn out to have been needless. */
-  private double cautionMillis;
-
   public Puller(
       Replica replica,
       Ledger ledger,
       Intake intake,
       Peers peers,
       Witnesses witnesses,
-      Weather weather,
+      LinkMonitor monitor,
       RandomGenerator random,
       Turn turn) {
     this.replica = replica;
@@ -87,13 +86,13 @@ public final class Puller {
     this.intake = intake;
     this.peers = peers;
     this.witnesses = witnesses;
-    this.weather = weather;
+    this.monitor = monitor;
     // The hub's own generator is a secure one, and too slow for a draw for each log.
     this.random = new SplittableRandom(random.nextLong());
     this.turn = turn;
     this.forks = new ForkQuota(ledger, witnesses, this.random);
     this.needs = new Needs(replica, ledger, intake, forks);
-    this.window = new PullWindow(weather, turn);
+    this.window = new PullWindow();
     this.lastId = random.nextLong(1L << 34);
   }
 
@@ -111,10 +110,7 @@ public final class Puller {
 
   public void tick() {
     expire();
-    // With CPU to spare, a needless pull costs less than a wait that holds up every proof.
-    long lagMillis = Math.max(weather.strain().lagMillis(), weather.strain().medianLagMillis());
-    cautionMillis =
-        Math.min(0.995 * cautionMillis, weather.roundTripMillis() / 2.0 + 40 * lagMillis);
+
     plan();
   }
 
@@ -136,7 +132,11 @@ public final class Puller {
       window.abandoned(asked.bytes());
     } else {
       close(asked);
-      window.answered(asked.bytes(), turn.millis() - asked.atMillis());
+      window.answered(
+          asked.bytes(),
+          turn.millis() - asked.atMillis(),
+          monitor.links().own().downlinkMillis(),
+          turn.millis());
     }
     if (intake.pressure() < 1) {
       take(asked, pulled.runs());
@@ -195,9 +195,7 @@ public final class Puller {
     if (probe) {
       return outcome.holds() && advance(source, want, run);
     }
-    if (outcome == Outcome.HELD && want.root() == null) {
-      cautionMillis = Math.min(MAX_CAUTION_MILLIS, cautionMillis * 1.02 + 0.5);
-    }
+
     return outcome != Outcome.FORK_REFUSED;
   }
 
@@ -228,27 +226,30 @@ public final class Puller {
       }
     }
     window.shareAmong((int) order.stream().filter(source -> source.pulls > 0).count());
-    Collections.shuffle(order, random);
-    order.sort(Comparator.comparing(source -> source.isResting(turn.millis())));
+    // The more room a donor has, the likelier it is to be asked first.
+    order.forEach(source -> source.rank = random.nextExponential() / roomOf(source));
+    order.sort(
+        Comparator.<Source, Boolean>comparing(source -> source.isResting(turn.millis()))
+            .thenComparingDouble(source -> source.rank));
     List<Damage> damage = replica.damage();
     BitSet offeredByRested = new BitSet();
-    // A push that is merely late, or being sent again, is given time to arrive.
-    long graceMillis =
-        40
-            + 2 * weather.roundTripMillis()
-            + weather.downlinkQueueMillis()
-            + 4L * weather.strain().lagMillis();
-    long agedMillis = turn.millis() - graceMillis - (long) cautionMillis;
+    Offers offers = new Offers(peers.all(), witnesses, monitor, turn.millis());
     for (Source source : order) {
-      Sighting offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
+      Sighting offer = offers.of(source.peer);
       if (offer != null && window.isOpen()) {
-        pullFrom(source, offer, damage, offeredByRested);
+        pullFrom(source, offer, offers, damage, offeredByRested);
       }
     }
   }
 
+  /** A peer that has stopped answering has none. */
+  private double roomOf(Source source) {
+    HubLoad load = monitor.loadOf(source.peer);
+    return load == null ? 1 : load.roomBytesPerSecond();
+  }
+
   private void pullFrom(
-      Source source, Sighting offer, List<Damage> damage, BitSet offeredByRested) {
+      Source source, Sighting offer, Offers offers, List<Damage> damage, BitSet offeredByRested) {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
@@ -257,10 +258,10 @@ public final class Puller {
     } else {
       offeredByRested.or(lacking);
     }
-    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= pullsEach()) {
+    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= pullsFor(source)) {
       return;
     }
-    int maxBytes = window.pullBytes();
+    int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
     // One that keeps failing would otherwise hold up these logs each time that its turn came.
     boolean mayProbe = !resting || random.nextInt(8) == 0;
     List<Want> wants = mayProbe ? needs.particular(offer, source, damage) : new ArrayList<>();
@@ -274,7 +275,8 @@ public final class Puller {
         break;
       }
       long unit = ledger.holdings().unitAt(ordinal);
-      Want want = needs.next(unit, offer.sizeAt(ordinal), maxBytes - bytes, source);
+      Want want =
+          needs.next(unit, offers.sizeAt(ordinal, source.peer, offer), maxBytes - bytes, source);
       if (want != null) {
         wants.add(want);
         needs.ask(want);
@@ -282,18 +284,17 @@ public final class Puller {
       }
     }
     if (!wants.isEmpty()) {
-      send(source, wants, Math.min(bytes, maxBytes));
+      send(source, wants, Math.min(bytes, maxBytes), bytes > maxBytes * 3 / 4);
     }
   }
 
-  /** More would only queue at a distant donor, while a near one runs dry between answers. */
-  private int pullsEach() {
-    return weather.isNear() ? Wire.MAX_PULLS : PULLS_FOR_EACH_PEER;
+  /** At a donor that is slower than most, more than one would only queue. */
+  private int pullsFor(Source source) {
+    return source.answerMillis > 2 * window.answerMillis() + REPLAN_MILLIS ? 1 : Wire.MAX_PULLS;
   }
 
-  private void send(Source source, List<Want> wants, int bytes) {
-    boolean full = bytes > window.pullBytes() * 3 / 4;
-    Lane lane = full || bytes > MAX_LIVE_BYTES ? Lane.BULK : Lane.LIVE;
+  private void send(Source source, List<Want> wants, int bytes, boolean full) {
+    Lane lane = full || bytes > MAX_LIVE_BYTES || !monitor.takesPushes() ? Lane.BULK : Lane.LIVE;
     // The size is a guess from the usual record, so the answer gets room to be larger.
     Pull pull = new Pull(++lastId, lane, Math.max(2 * bytes, MIN_ANSWER_BYTES), wants);
     open.put(pull.id(), new Asked(source, pull, bytes, turn.millis()));
@@ -305,8 +306,10 @@ public final class Puller {
   private void expire() {
     for (Asked asked : List.copyOf(open.values())) {
       long usualMillis = asked.pull().lane() == Lane.BULK ? asked.source().answerMillis : 0;
+      long patienceMillis =
+          PATIENCE_MILLIS + 3 * (asked.source().peer.roundTripMillis() + window.answerMillis());
       boolean overdue =
-          turn.millis() - asked.atMillis() > Math.max(window.patienceMillis(), 2 * usualMillis);
+          turn.millis() - asked.atMillis() > Math.max(patienceMillis, 2 * usualMillis);
       if (overdue || !asked.source().peer.direct()) {
         open.remove(asked.pull().id());
         close(asked);

@@ -24,6 +24,9 @@ final class Source {
 
   int pulls;
 
+  /** Its place in this round of asking. */
+  double rank;
+
   /** How long its last answer in bulk took. A donor that every hub needs is slow, yet working. */
   long answerMillis;
 

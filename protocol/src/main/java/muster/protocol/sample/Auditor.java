@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import muster.protocol.Moment;
-import muster.protocol.link.Budget;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
 import muster.protocol.view.Holdings;
@@ -18,6 +17,7 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage.Certified;
 import muster.protocol.wire.Want;
+import muster.transport.flow.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,7 @@ final class Auditor {
   private final Host host;
   private final Shelf shelf;
   private final Calls calls;
-  private final Budget budget;
+  private final TokenBucket budget;
   private final Map<Integer, Case> cases = new HashMap<>();
   private final Set<Integer> unresponsive = new TreeSet<>();
   private final Map<Integer, Long> askedAtMillis = new HashMap<>();
@@ -80,7 +80,7 @@ final class Auditor {
     this.host = host;
     this.shelf = shelf;
     this.calls = calls;
-    this.budget = new Budget(IDLE_BYTES_PER_SECOND, 2_000, scene.millis());
+    this.budget = new TokenBucket(IDLE_BYTES_PER_SECOND, 2_000, scene.millis());
     this.alertUntilMillis = scene.millis() + ALERT_MILLIS;
     this.turn = scene.random().nextInt(1 << 16);
   }

@@ -1,6 +1,6 @@
 package muster.protocol.sample;
 
-import muster.protocol.link.Budget;
+import muster.transport.flow.TokenBucket;
 
 /**
  * Rations the processor. Work that someone waits for has one budget, and everything else that the
@@ -20,8 +20,8 @@ final class Effort {
   private final Scene scene;
   private final Host host;
   private final WarmUp warmUp;
-  private final Budget urgent;
-  private final Budget background;
+  private final TokenBucket urgent;
+  private final TokenBucket background;
   private final JobQueue urgentJobs = new JobQueue();
   private final JobQueue backgroundJobs = new JobQueue();
   private long chargedNanos;
@@ -32,8 +32,8 @@ final class Effort {
     this.scene = scene;
     this.host = host;
     this.warmUp = new WarmUp(host);
-    this.urgent = new Budget(URGENT_CORES * 1e9, 20_000, scene.millis());
-    this.background = new Budget(BACKGROUND_CORES * 1e9, 15_000, scene.millis());
+    this.urgent = new TokenBucket(URGENT_CORES * 1e9, 20_000, scene.millis());
+    this.background = new TokenBucket(BACKGROUND_CORES * 1e9, 15_000, scene.millis());
     this.chargedNanos = host.cpuNanos();
   }
 
@@ -86,7 +86,7 @@ final class Effort {
     return false;
   }
 
-  private long charge(Budget budget) {
+  private long charge(TokenBucket budget) {
     long spentNanos = host.cpuNanos() - chargedNanos;
     chargedNanos += spentNanos;
     budget.spend((double) spentNanos, scene.millis());

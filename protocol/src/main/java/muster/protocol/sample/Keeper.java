@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import muster.protocol.link.Budget;
 import muster.protocol.replica.Branch;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
@@ -14,6 +13,7 @@ import muster.protocol.stripe.Stripe;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.SampleMessage.Locate;
 import muster.protocol.wire.SampleMessage.Located;
+import muster.transport.flow.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +47,9 @@ final class Keeper {
   private final Notary notary;
   private final List<CodedLog> logs = new ArrayList<>();
   private final SequencedMap<Stripe, Certificate> announced = new LinkedHashMap<>();
-  private final Budget tails;
-  private final Budget inquiries;
-  private final Budget tailInquiries;
+  private final TokenBucket tails;
+  private final TokenBucket inquiries;
+  private final TokenBucket tailInquiries;
   private int cursor;
   private boolean leading;
 
@@ -68,11 +68,11 @@ final class Keeper {
     this.effort = effort;
     this.columns = columns;
     this.notary = notary;
-    this.tails = new Budget(MAX_IDLE_TAILS_PER_SECOND, 1_000, scene.millis());
-    this.tailInquiries = new Budget(MAX_IDLE_TAILS_PER_SECOND, 2_000, scene.millis());
+    this.tails = new TokenBucket(MAX_IDLE_TAILS_PER_SECOND, 1_000, scene.millis());
+    this.tailInquiries = new TokenBucket(MAX_IDLE_TAILS_PER_SECOND, 2_000, scene.millis());
     // Hubs that start together would otherwise all code their tails at the same moment.
     tails.spend(1 + scene.random().nextDouble(), scene.millis());
-    this.inquiries = new Budget(INQUIRIES_PER_SECOND, 4_000, scene.millis());
+    this.inquiries = new TokenBucket(INQUIRIES_PER_SECOND, 4_000, scene.millis());
   }
 
   /** By ordinal, with the sizes that are held now. */
@@ -199,7 +199,7 @@ final class Keeper {
     }
   }
 
-  private boolean take(Budget budget) {
+  private boolean take(TokenBucket budget) {
     boolean allowed = budget.balance(scene.millis()) >= 0;
     budget.spend(allowed ? 1 : 0, scene.millis());
     return allowed;

@@ -8,6 +8,8 @@ import java.util.random.RandomGenerator;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.protocol.link.LinkMonitor;
+import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.save.Pushes.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -17,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Bundler {
 
   private static final int MAX_ENTRIES = Bundle.MAX_ENTRIES;
-  private static final int MAX_QUEUED_BYTES = 4 << 20;
+  private static final int MAX_BYTES = 256 << 10;
 
   /** Heartbeats are in no hurry, and ride with the next bundle or wait this long. */
   private static final long HEARTBEAT_MILLIS = 5_000;
 
-  private final int self;
-  private final Fanout fanout;
+  private final Peers peers;
+  private final LinkMonitor monitor;
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
   private final Turn turn;
@@ -36,14 +38,14 @@ public final class Bundler {
 
   /** Counters start at random, so that a receipt for an earlier run's bundle finds nothing. */
   public Bundler(
-      int self,
-      Fanout fanout,
+      Peers peers,
+      LinkMonitor monitor,
       ReceiptGatherer gatherer,
       ReceiptSigner signer,
       RandomGenerator random,
       Turn turn) {
-    this.self = self;
-    this.fanout = fanout;
+    this.peers = peers;
+    this.monitor = monitor;
     this.gatherer = gatherer;
     this.signer = signer;
     this.turn = turn;
@@ -53,7 +55,7 @@ public final class Bundler {
   }
 
   int self() {
-    return self;
+    return peers.self();
   }
 
   void push(@Nullable Session session, Run run) {
@@ -68,12 +70,8 @@ public final class Bundler {
     heartbeats.put(head.unit(), head);
   }
 
-  long lingerMillis() {
-    return fanout.lingerMillis();
-  }
-
-  boolean isBackedUp() {
-    return pushes.bytes() > MAX_QUEUED_BYTES;
+  long queuedBytes() {
+    return pushes.bytes();
   }
 
   public long dueAtMillis() {
@@ -85,7 +83,7 @@ public final class Bundler {
 
   /** Sends one bundle. */
   public void flush() {
-    List<Push> taken = pushes.take(fanout.bundleBytes(pushes.bytes()), MAX_ENTRIES);
+    List<Push> taken = pushes.take(MAX_BYTES, MAX_ENTRIES);
     List<@Nullable Session> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     for (Push push : taken) {
@@ -102,10 +100,9 @@ public final class Bundler {
     List<Head> heads = heartbeats.values().stream().limit(MAX_ENTRIES).toList();
     heads.forEach(head -> heartbeats.remove(head.unit()));
     heartbeatsAtMillis = turn.millis() + (heartbeats.isEmpty() ? HEARTBEAT_MILLIS : 0);
-    Bundle bundle = new Bundle(self, ++counter, List.of(), runs, asked, heads);
-    long waitMillis = fanout.send(bundle, pushes.bytes());
-    nextAtMillis =
-        turn.millis() + Math.max(waitMillis, pushes.isEmpty() ? fanout.lingerMillis() : 0);
+    Bundle bundle = new Bundle(self(), ++counter, runs, asked, heads);
+    Fanout.send(bundle, peers, turn);
+    nextAtMillis = turn.millis() + (pushes.isEmpty() ? monitor.batching().bundleMillis() : 0);
     if (!sessions.isEmpty()) {
       gatherer.expect(bundle, sessions);
       signer.consider(bundle, null);

@@ -13,9 +13,9 @@ import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.WorkShare;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.Voice;
 import muster.protocol.view.Holdings;
@@ -72,7 +72,7 @@ public final class ReceiptSigner {
   private final Intake intake;
   private final Voice voice;
   private final Peers peers;
-  private final Weather weather;
+  private final LinkMonitor monitor;
   private final ReceiptGatherer gatherer;
   private final Turn turn;
 
@@ -91,14 +91,14 @@ public final class ReceiptSigner {
       Intake intake,
       Voice voice,
       Peers peers,
-      Weather weather,
+      LinkMonitor monitor,
       ReceiptGatherer gatherer,
       Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
     this.voice = voice;
     this.peers = peers;
-    this.weather = weather;
+    this.monitor = monitor;
     this.gatherer = gatherer;
     this.turn = turn;
     this.retriedAtMillis = turn.millis();
@@ -145,14 +145,13 @@ public final class ReceiptSigner {
   }
 
   /**
-   * A hub on a slow machine would seldom be among the first to sign, so it saves the work while the
-   * quicker half suffices. It still signs when the origin has to ask again.
+   * A hub with a thin uplink or a slow machine saves itself the work, while enough hubs with far
+   * more room are there to sign. It still signs when the origin has to ask again.
    */
   private boolean leavesToOthers(Bundle bundle) {
     return bundle.asks().isEmpty()
         && bundle.origin() != peers.self()
-        && weather.strain().isSluggish()
-        && weather.heardPeers() / 2 > ledger.roster().quorum().receipts();
+        && 2 * monitor.links().roomierPeers() > 3 * ledger.roster().quorum().receipts();
   }
 
   /** A long list is a hub far behind, which has better things to do than go through it. */

@@ -13,10 +13,9 @@ import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.Ledger;
 import muster.protocol.inventory.Witnesses;
-import muster.protocol.link.Budget;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
-import muster.protocol.link.Weather;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.view.Holdings;
@@ -41,11 +40,12 @@ public final class Release {
   /** Fewer are pulled in one go. */
   private static final long MIN_RECORDS = 100;
 
-  private static final double START_BYTES_PER_SECOND = 250e3;
-  private static final double MAX_BYTES_PER_SECOND = 6e6;
-  private static final double GROWTH = 1.5;
-  private static final double SHRINK = 0.7;
-  private static final long BURST_MILLIS = 50;
+  private static final int MIN_BUNDLE_BYTES = 16 << 10;
+  private static final int MAX_BUNDLE_BYTES = 256 << 10;
+
+  /** A bundle takes the uplink about this long. */
+  private static final long BUNDLE_MILLIS = 30;
+
   private static final long HEARD_MILLIS = 4_000;
 
   /** A peer that links after the first pushes would have to pull them. */
@@ -56,15 +56,14 @@ public final class Release {
   /** After a stall, pulls get this long, however often the links come and go. */
   private static final long REST_MILLIS = 60_000;
 
-  private record Sent(int ordinal, long end, boolean endsLog, long atMillis) {}
+  private record Sent(int ordinal, long end, boolean endsLog) {}
 
   private final Ledger ledger;
   private final Peers peers;
   private final Witnesses witnesses;
-  private final Fanout fanout;
-  private final Weather weather;
+  private final Admission admission;
+  private final LinkMonitor monitor;
   private final Turn turn;
-  private final Budget budget;
 
   /** The ordinals of the logs being released, each with how far it has been sent. */
   private final Map<Integer, Long> logs = new HashMap<>();
@@ -76,21 +75,23 @@ public final class Release {
   private int mostHeard;
   private long gatheredAtMillis;
   private long movedAtMillis;
-  private long adjustedAtMillis;
+
   private long restUntilMillis;
 
-  /** The least time from sending a run until most peers list it. */
-  private long usualMillis;
-
   public Release(
-      Ledger ledger, Peers peers, Witnesses witnesses, Fanout fanout, Weather weather, Turn turn) {
+      Ledger ledger,
+      Peers peers,
+      Witnesses witnesses,
+      Admission admission,
+      LinkMonitor monitor,
+      Turn turn) {
     this.ledger = ledger;
     this.peers = peers;
     this.witnesses = witnesses;
-    this.fanout = fanout;
-    this.weather = weather;
+    this.admission = admission;
+    this.monitor = monitor;
     this.turn = turn;
-    this.budget = new Budget(START_BYTES_PER_SECOND, BURST_MILLIS, turn.millis());
+
     this.restUntilMillis = turn.millis();
   }
 
@@ -109,7 +110,7 @@ public final class Release {
     if (!joined && heard.size() > heardBefore && turn.millis() >= restUntilMillis) {
       findSoleLogs();
     }
-    joined = heard.size() >= ledger.roster().quorum().witnesses();
+    joined = heard.size() + 1 >= ledger.roster().quorum().receipts();
     if (logs.isEmpty()) {
       return;
     }
@@ -120,11 +121,10 @@ public final class Release {
     }
     noteListed();
     logs.keySet().removeIf(ordinal -> soleRecords(ordinal) <= 0);
-    if (turn.millis() - movedAtMillis > STALL_MILLIS + 4 * weather.distanceMillis()) {
+    if (turn.millis() - movedAtMillis > STALL_MILLIS + 4 * monitor.roundTripMillis()) {
       logs.clear();
       restUntilMillis = turn.millis() + REST_MILLIS;
     }
-    adjust();
     fetch();
   }
 
@@ -136,9 +136,9 @@ public final class Release {
       int ordinal = UnitId.ordinal(run.unit());
       boolean endsLog = run.end() == size;
       if (logs.replace(ordinal, endsLog ? Long.MAX_VALUE : run.end()) != null) {
-        fanout.send(new Bundle(peers.self(), COUNTER, List.of(), runs, List.of(), List.of()), 0);
-        budget.spend(run.byteSize(), turn.millis());
-        unlisted.add(new Sent(ordinal, run.end(), endsLog, turn.millis()));
+        Fanout.send(new Bundle(peers.self(), COUNTER, runs, List.of(), List.of()), peers, turn);
+        admission.released(run.byteSize());
+        unlisted.add(new Sent(ordinal, run.end(), endsLog));
         fetch();
       }
     }
@@ -163,8 +163,6 @@ public final class Release {
     if (logs.isEmpty()) {
       unlisted.clear();
       mostHeard = 0;
-      usualMillis = STALL_MILLIS;
-      budget.setPerSecond(START_BYTES_PER_SECOND);
     }
     Holdings held = ledger.holdings();
     List<Integer> sole =
@@ -184,30 +182,15 @@ public final class Release {
       if (sent.endsLog()) {
         logs.remove(sent.ordinal());
       }
-      usualMillis = Math.min(usualMillis, turn.millis() - sent.atMillis());
+
       movedAtMillis = turn.millis();
     }
-  }
-
-  private void adjust() {
-    if (!unlisted.isEmpty() && turn.millis() - adjustedAtMillis >= usualMillis) {
-      adjustedAtMillis = turn.millis();
-      double rate = budget.perSecond() * (isHeldUp() ? SHRINK : GROWTH);
-      budget.setPerSecond(Math.clamp(rate, START_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
-    }
-  }
-
-  /** Whatever has run short, at this hub or the others, shows as a longer wait to be listed. */
-  private boolean isHeldUp() {
-    return weather.uplinkCongested()
-        || (!unlisted.isEmpty()
-            && turn.millis() - unlisted.getFirst().atMillis() > 100 + 2 * usualMillis);
   }
 
   /** The shortest log goes first, since its unit can save nothing more until all of it is out. */
   private void fetch() {
     boolean gathered = joined && turn.millis() >= gatheredAtMillis;
-    if (!gathered || fetching != null || isHeldUp() || budget.debtMillis(turn.millis()) > 0) {
+    if (!gathered || fetching != null || !admission.allowsRelease()) {
       return;
     }
     Holdings held = ledger.holdings();
@@ -217,7 +200,11 @@ public final class Release {
         .ifPresent(ordinal -> {
           long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByMost(ordinal));
           Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
-          int bytes = fanout.bundleBytes(Long.MAX_VALUE);
+          int bytes =
+              Math.clamp(
+                  (long) (monitor.links().uplinkBytesPerSecond() * BUNDLE_MILLIS / 1000),
+                  MIN_BUNDLE_BYTES,
+                  MAX_BUNDLE_BYTES);
           fetching = want;
           turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bytes, List.of(want))));
         });

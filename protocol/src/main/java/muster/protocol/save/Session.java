@@ -1,7 +1,6 @@
 package muster.protocol.save;
 
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -20,24 +19,30 @@ import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** One connection from a unit. */
 final class Session {
   private static final int MAX_STANDINGS = 256;
-  private static final int MAX_UNSAVED_RUNS = 1_024;
-  private static final long STUCK_MILLIS = 5_000;
 
-  private record Unsaved(long end, int bytes, long atMillis) {}
+  /** A unit that keeps to its credit has no more than this held, with its last batch and a fill. */
+  private static final int MAX_HELD_BYTES =
+      HubMessage.Credit.MAX_BYTES + 2 * UnitMessage.Append.MAX_BYTES;
+
+  /** About what a held message takes beyond its records. */
+  private static final int MESSAGE_BYTES = 512;
+
+  /** And a held record beyond its bytes. */
+  private static final int RECORD_BYTES = 16;
 
   final long id;
   final long unit;
   private final Turn turn;
-  private final Deque<Unsaved> unsaved = new ArrayDeque<>();
-  private final Deque<Message> unread = new ArrayDeque<>(0);
-  private long unsavedBytes;
-  private long savedAtMillis = Long.MIN_VALUE / 2;
+  final UnitShare share;
+  private final Deque<Message> held = new ArrayDeque<>(0);
+  private long heldBytes;
   private final Set<Hash> standingsSent = new HashSet<>();
 
   /** The roster that the unit holds, as far as we know; null until it has said hello. */
@@ -49,104 +54,63 @@ final class Session {
   /** The newest head that wants receipts and has not had enough. */
   @Nullable Entry waiting;
 
-  /** What the unit was last asked for. */
-  HubMessage.Gather gather = HubMessage.Gather.NONE;
+  /** Whether the run that was last admitted is to go to the other hubs. If not, they pull it. */
+  boolean pushesNext;
 
-  long mayAdviseAtMillis = Long.MIN_VALUE;
+  long bytesSinceSave;
+  long savedAtMillis = Long.MIN_VALUE / 2;
   long savedSize;
   long askAtMillis;
   long progressAtMillis;
   long patienceMillis;
   long fillAtMillis = Long.MIN_VALUE / 2;
-  long excusedAtMillis = Long.MIN_VALUE / 2;
-  long mayShedAtMillis = Long.MIN_VALUE;
-  long flushingAtMillis = Long.MIN_VALUE / 2;
   boolean closed;
 
   Session(long id, long unit, Turn turn) {
     this.id = id;
     this.unit = unit;
     this.turn = turn;
-  }
-
-  /** Counts a run that now waits to be saved. */
-  void took(long end, int bytes) {
-    if (unsaved.size() == MAX_UNSAVED_RUNS) {
-      unsavedBytes -= unsaved.removeFirst().bytes();
-    }
-    unsaved.add(new Unsaved(end, bytes, turn.millis()));
-    unsavedBytes += bytes;
+    this.share = new UnitShare(turn.millis());
   }
 
   void saved(long size) {
     savedSize = size;
     savedAtMillis = turn.millis();
-    while (!unsaved.isEmpty() && unsaved.getFirst().end() <= size) {
-      unsavedBytes -= unsaved.removeFirst().bytes();
-    }
-  }
-
-  long savedAtMillis() {
-    return savedAtMillis;
-  }
-
-  long unsavedBytes() {
-    return unsavedBytes;
-  }
-
-  /** When its newest unsaved run came. It must have one. */
-  long tookAtMillis() {
-    return unsaved.getLast().atMillis();
-  }
-
-  /** How long its oldest unsaved run has waited. */
-  long waitedMillis() {
-    return unsaved.isEmpty() ? 0 : turn.millis() - unsaved.getFirst().atMillis();
-  }
-
-  /**
-   * Whether nothing has been saved for longer than load explains. Sending less would not help then,
-   * and the records that close a gap may be among those to come.
-   */
-  boolean isStuck() {
-    return Math.min(waitedMillis(), turn.millis() - savedAtMillis) > STUCK_MILLIS;
+    bytesSinceSave = 0;
   }
 
   boolean isBusy() {
     return waiting != null || isHolding();
   }
 
-  /**
-   * How long most of the units that wait for receipts have waited, at least. Stuck ones count only
-   * while hubs or links are loaded.
-   */
-  static long usualWaitMillis(Collection<Session> sessions, boolean loaded) {
-    long[] waits =
-        sessions.stream()
-            .filter(session -> session.waiting != null && (loaded || !session.isStuck()))
-            .mapToLong(Session::waitedMillis)
-            .sorted()
-            .toArray();
-    return waits.length == 0 ? 0 : waits[(waits.length - 1) / 2];
-  }
-
-  /** Keeps a message for later. The connection is not read meanwhile, which bounds how many. */
+  /** Keeps a message until it is admitted. */
   void hold(Message message) {
-    if (unread.isEmpty()) {
-      turn.emit(new Effect.Throttle(id, true));
+    held.add(message);
+    heldBytes += bytesOf(message);
+    if (heldBytes > MAX_HELD_BYTES) {
+      held.clear();
+      refuse(HubMessage.Refused.Cause.BUSY, "this unit has sent far more than its credit");
     }
-    unread.add(message);
   }
 
   boolean isHolding() {
-    return !unread.isEmpty();
+    return !held.isEmpty();
+  }
+
+  Message nextHeld() {
+    return held.element();
   }
 
   Message release() {
-    if (unread.size() == 1) {
-      turn.emit(new Effect.Throttle(id, false));
-    }
-    return unread.remove();
+    heldBytes -= bytesOf(held.element());
+    return held.remove();
+  }
+
+  private static int bytesOf(Message message) {
+    return MESSAGE_BYTES
+        + (message instanceof UnitMessage.Append append
+            ? append.run().byteSize() + RECORD_BYTES * append.run().records().size()
+            : 0);
   }
 
   void send(Message message) {

@@ -24,7 +24,7 @@ import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.Outcome;
 import muster.protocol.intake.WorkShare;
-import muster.protocol.link.Weather;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Heard;
@@ -51,7 +51,7 @@ public final class UnitDesk {
   private final Bundler bundler;
   private final ReceiptGatherer gatherer;
   private final Admission admission;
-  private final Weather weather;
+  private final LinkMonitor monitor;
   private final Turn turn;
   private final Map<Long, Session> sessions = new LinkedHashMap<>();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
@@ -65,14 +65,14 @@ public final class UnitDesk {
       Bundler bundler,
       ReceiptGatherer gatherer,
       Admission admission,
-      Weather weather,
+      LinkMonitor monitor,
       Turn turn) {
     this.admission = admission;
     this.ledger = ledger;
     this.intake = intake;
     this.bundler = bundler;
     this.gatherer = gatherer;
-    this.weather = weather;
+    this.monitor = monitor;
     this.turn = turn;
   }
 
@@ -92,6 +92,10 @@ public final class UnitDesk {
     return sessions.values().stream().map(s -> intake.lastHeard(s.unit)).filter(Objects::nonNull);
   }
 
+  public boolean isHolding() {
+    return sessions.values().stream().anyMatch(Session::isHolding);
+  }
+
   public int waitingUnits() {
     return (int) sessions.values().stream().filter(session -> session.waiting != null).count();
   }
@@ -101,8 +105,12 @@ public final class UnitDesk {
     if (session == null || session.closed || message instanceof Message.Ping) {
       return;
     }
-    if (session.isHolding()
-        || (message.carriesRecords() && intake.writable() && admission.pauses(session))) {
+    switch (message) {
+      case UnitMessage.Hello hello -> session.share.began(hello.log().size());
+      case UnitMessage.Append append -> session.share.saw(append);
+      default -> {}
+    }
+    if (session.isHolding() || !admission.takes(session, message)) {
       session.hold(message);
     } else {
       serve(session, message);
@@ -137,7 +145,7 @@ public final class UnitDesk {
       case UnitMessage.Hello hello -> welcome(session, hello);
       case UnitMessage.Append append when session.roster != null -> append(session, append);
       case UnitMessage.Doubt doubt when session.roster != null -> gatherer.doubt(doubt.hub());
-      case UnitMessage.Flushing _ when session.roster != null -> admission.pace(session);
+
       default -> session.refuse(Cause.MALFORMED, "expected a hello, and then appends");
     }
   }
@@ -158,7 +166,7 @@ public final class UnitDesk {
     admission.tick(sessions.values());
     serveHeld();
     for (Session session : sessions.values()) {
-      admission.explain(session);
+
       session.updateRoster(ledger.holdings());
       Entry waiting = session.waiting;
       if (waiting != null && turn.millis() >= session.progressAtMillis) {
@@ -174,13 +182,15 @@ public final class UnitDesk {
     }
   }
 
-  /** Whoever has least unsaved goes next. */
+  /** Whoever has had least lately goes next. */
   private void serveHeld() {
-    Queue<Session> holding = new PriorityQueue<>(Comparator.comparingLong(Session::unsavedBytes));
+    Queue<Session> holding =
+        new PriorityQueue<>(
+            Comparator.comparingDouble(session -> session.share.bytesPerSecond(turn.millis())));
     sessions.values().stream().filter(Session::isHolding).forEach(holding::add);
     while (!holding.isEmpty()) {
       Session session = holding.remove();
-      if (session.isHolding() && !session.closed && !admission.pauses(session)) {
+      if (session.isHolding() && !session.closed && admission.takes(session, session.nextHeld())) {
         serve(session, session.release());
         holding.add(session);
       }
@@ -215,9 +225,7 @@ public final class UnitDesk {
         ahead.add(branch.seal().at(branch, log.size()));
       }
     }
-    if (admission.isCrowded()) {
-      session.send(new HubMessage.Crowded());
-    }
+    admission.welcome(session);
     session.send(new HubMessage.Welcome(tips, ahead, intake.kept(session.unit)));
   }
 
@@ -293,12 +301,11 @@ public final class UnitDesk {
     acknowledge(session, entry);
     if (wantsReceipts) {
       await(session, entry);
-      admission.took(session, run);
     }
     if (outcome == Outcome.GAP) {
       admission.metGap(session);
     }
-    if (outcome != Outcome.HELD && admission.pushes(session, wantsReceipts)) {
+    if (outcome != Outcome.HELD && session.pushesNext) {
       push(session, run, outcome, wantsReceipts);
     } else if (outcome == Outcome.HELD && wantsReceipts) {
       bundler.ask(session, entry);
@@ -339,14 +346,11 @@ public final class UnitDesk {
 
   /** When to show a unit the receipts that there are, if they have not become enough by then. */
   private long progressDueMillis() {
-    return turn.millis() + 250 + 4 * weather.distanceMillis();
+    return turn.millis() + 250 + 4 * monitor.roundTripMillis();
   }
 
   private long leastPatienceMillis() {
-    return 300
-        + 4 * weather.roundTripMillis()
-        + 10 * weather.strain().medianLagMillis()
-        + 2 * weather.strain().usualSaveWaitMillis();
+    return 300 + 4 * monitor.roundTripMillis() + 4 * monitor.queueMillis();
   }
 
   private long mostPatienceMillis() {

@@ -28,11 +28,8 @@ final class Failover {
   /** How long the last hub may still deliver receipts that are already on their way. */
   private static final long PARTING_MILLIS = 2_000;
 
-  /** How long a unit looks for another hub while its own is crowded or slack. */
-  private static final long LOOK_MILLIS = 2_000;
-
-  private static final long LOOK_AGAIN_MILLIS = 10_000;
-  private static final long WORTH_MOVING_MILLIS = 50;
+  /** A unit goes home again unless saves would take this much longer there. */
+  private static final long HOME_MARGIN_MILLIS = 20;
 
   /** One each for TCP, TLS and the hello. */
   private static final int ROUND_TRIPS_TO_DIAL = 3;
@@ -48,11 +45,12 @@ final class Failover {
   private final Dialler dialler;
   private final Consumer<UnitEffect> effects;
   private final SplittableRandom jitter;
+  private final QuoteRound quotes;
   private final List<Session> dialling = new ArrayList<>();
   private List<HubInfo> hubs = List.of();
   private @Nullable Session active;
   private @Nullable Session parting;
-  private @Nullable SendWindow lastWindow;
+
   private long partingUntilMillis;
   private long activeSinceMillis;
   private int cursor;
@@ -61,12 +59,12 @@ final class Failover {
   private long dialAtMillis = -NEVER;
   private long awayMillis = MIN_AWAY_MILLIS;
   private long homeAtMillis = NEVER;
-  private long slackAtMillis = -NEVER;
 
   Failover(Dialler dialler, Consumer<UnitEffect> effects, long seed) {
     this.dialler = dialler;
     this.effects = effects;
     this.jitter = new SplittableRandom(seed);
+    this.quotes = new QuoteRound(jitter);
   }
 
   @Nullable Session active() {
@@ -107,16 +105,19 @@ final class Failover {
     if (hubs.isEmpty()) {
       return NEVER;
     }
-    if (active != null
-        && active.window.isSlack(now.millis())
-        && now.millis() >= slackAtMillis + LOOK_AGAIN_MILLIS) {
-      slackAtMillis = now.millis();
-    }
-    if (now.millis() >= dueMillis || isCrowded(active, now) || isLookingAround(now)) {
+    if (now.millis() >= dueMillis) {
       if (now.millis() >= dialAtMillis) {
         dialNext(now);
       }
       return Math.min(nextMillis, dialAtMillis);
+    }
+    if (active != null
+        && active.window.isInUse(now.millis())
+        && quotes.isDue(active.window.saveMillis(), now.millis())) {
+      for (int asked = 0; asked < QuoteRound.HUBS; asked++) {
+        dialNext(now);
+      }
+      dialAtMillis = now.millis();
     }
     if (now.millis() >= homeAtMillis) {
       dial(hubs.getFirst(), now);
@@ -134,8 +135,10 @@ final class Failover {
     if (!dialling.contains(session)) {
       return false;
     }
+    session.window.roundTrip(
+        (now.millis() - session.dialledAtMillis) / ROUND_TRIPS_TO_DIAL, now.millis());
     boolean overdue = now.millis() >= dueMillis();
-    if (!overdue && (behind || !isBetter(session, now))) {
+    if (!overdue && (behind || !isBetter(session))) {
       hangUp(session);
       return false;
     }
@@ -144,17 +147,13 @@ final class Failover {
     }
     dialling.remove(session);
     active = session;
-    if (lastWindow != null) {
-      session.window.follow(lastWindow);
-    }
-    lastWindow = session.window;
-    session.crowdedAtMillis = -NEVER;
+
     activeSinceMillis = now.millis();
     failedLinks = 0;
     cursor = hubs.indexOf(session.hub) + 1;
     dialAtMillis = now.millis();
     homeAtMillis = isHome(session) ? NEVER : now.millis() + spread(awayMillis);
-    List.copyOf(dialling).stream().filter(other -> !isHome(other)).forEach(this::hangUp);
+
     return true;
   }
 
@@ -175,32 +174,14 @@ final class Failover {
     fruitlessDials = 0;
   }
 
-  /**
-   * Whether a hub is worth leaving a working one for. The time that it took to dial shows its pace.
-   */
-  private boolean isBetter(Session other, Moment now) {
+  /** Whether a hub is worth leaving a working one for. */
+  private boolean isBetter(Session other) {
     if (active == null) {
       return true;
     }
-    if (isCrowded(other, now)) {
-      return false;
-    }
-    long roundTripMillis = (now.millis() - other.dialledAtMillis) / ROUND_TRIPS_TO_DIAL;
-    long gainMillis =
-        active.window.roundTripMillis() + active.window.delayMillis() - roundTripMillis;
-    return isCrowded(active, now)
-        || (isHome(other) && gainMillis > -WORTH_MOVING_MILLIS)
-        || (isLookingAround(now) && gainMillis > WORTH_MOVING_MILLIS);
-  }
-
-  private boolean isLookingAround(Moment now) {
-    return active != null
-        && active.window.isSlack(now.millis())
-        && now.millis() < slackAtMillis + LOOK_MILLIS;
-  }
-
-  private static boolean isCrowded(@Nullable Session session, Moment now) {
-    return session != null && now.millis() < session.crowdedAtMillis + LOOK_MILLIS;
+    long saveMillis = active.window.saveMillis();
+    return QuoteRound.isWorthMoving(saveMillis, other.window.saveMillis())
+        || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);
   }
 
   private long dueMillis() {

@@ -1,33 +1,16 @@
 package muster.protocol.unit;
 
 import java.util.ArrayDeque;
-import muster.protocol.link.Delay;
-import muster.protocol.wire.HubMessage.Gather;
+import muster.protocol.wire.HubMessage.Credit;
 
-/**
- * The batches under way on one link: how much more may be sent, and when the hub is overdue. The
- * window grows while answers come promptly and shrinks when they queue, so a backlog fills a slow
- * link without looking like a stalled hub.
- */
+/** The batches under way on one link: how much more may be sent, and when the hub is overdue. */
 final class SendWindow {
   static final long NEVER = Long.MAX_VALUE / 2;
 
-  private static final int MIN_BYTES = 16 << 10;
-  private static final int MAX_BYTES = 2 << 20;
-
-  private static final int MAX_INHERITED_BYTES = 256 << 10;
-
-  /** A hub that holds a unit back gains nothing from more of its records in socket buffers. */
-  private static final int MAX_HELD_BYTES = 256 << 10;
-
   private static final int MAX_BATCHES = 512;
-  private static final long UNMEASURED_ROUND_TRIP_MILLIS = 150;
 
-  /**
-   * Well above the delays of a hub that is merely busy. A smaller window would not shorten those,
-   * and would starve the units that send most.
-   */
-  private static final long QUEUEING_MILLIS = 500;
+  /** A hub cannot split a batch, and all the unit's later records wait for the whole of it. */
+  private static final int MAX_BATCH_BYTES = 64 << 10;
 
   /** A record too large for a batch first gets as long as it would take at 128 kbit/s. */
   private static final int SLOW_BYTES_PER_MILLI = 16;
@@ -36,98 +19,113 @@ final class SendWindow {
   private static final long MAX_SLUGGISH_MILLIS = 60_000;
 
   private static final long SLUGGISH_SAVE_MILLIS = 3_000;
+
+  /** A hub that asks for patience could be lying, so that has a limit. */
   private static final long MAX_EXCUSE_MILLIS = 15_000;
 
-  /** For this long after a hub has said that it is slow, delays are not put down to the link. */
-  private static final long SLOW_LASTS_MILLIS = 3_000;
+  /** The quickest answer is remembered for one or two spells of this length. */
+  private static final long SPELL_MILLIS = 1_000;
 
-  /** Answers that come this much later than the quickest, for a second, point to a poor hub. */
-  private static final long SLACK_MILLIS = 80;
+  /** With more than this under way, a late answer may be the fault of the unit's own link. */
+  private static final int TIMED_BYTES = 4 << 10;
 
-  private static final long SLACK_FOR_MILLIS = 1_000;
-
-  /** A large batch on a thin link can take nearly this much longer than a small one. */
-  private static final long LONGER_PATH_MILLIS = 250;
-
-  private record Batch(long end, int bytes, long sentAtMillis, long allowanceMillis) {}
+  private record Batch(
+      long end, int bytes, long sentAtMillis, long allowanceMillis, boolean timed) {}
 
   private record Answered(long end, long sentAtMillis, long answeredAtMillis) {}
 
-  private final Delay answers = new Delay(NEVER);
   private final Patience forAnswer;
   private final Patience forSave;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
-
-  /** What the hub has last asked for. */
-  Gather gather = Gather.NONE;
-
-  private int limitBytes = 2 * MIN_BYTES;
+  private Credit credit = Credit.FIRST;
   private int unansweredBytes;
-  private double delayMillis;
+  private long roundTripMillis = NEVER;
+  private long nextRoundTripMillis = NEVER;
+  private long spellSinceMillis = -NEVER;
   private long excusedUntilMillis = -NEVER;
-  private long slowUntilMillis = -NEVER;
   private long answeredAtMillis = -NEVER;
   private long savedAtMillis = -NEVER;
   private long sluggishSinceMillis = NEVER;
-  private long slackSinceMillis = NEVER;
 
   SendWindow(Patience forAnswer, Patience forSave) {
     this.forAnswer = forAnswer;
     this.forSave = forSave;
   }
 
-  /** Starts from the last link's window, since it is mostly the unit's own link that sets it. */
-  void follow(SendWindow last) {
-    limitBytes = Math.clamp(last.limitBytes, limitBytes, MAX_INHERITED_BYTES);
+  void credit(Credit given, long nowMillis) {
+    credit = given;
+    excusedUntilMillis =
+        Math.max(
+            excusedUntilMillis, nowMillis + Math.min(given.patienceMillis(), MAX_EXCUSE_MILLIS));
   }
 
   boolean hasRoom() {
-    return unansweredBytes < limitBytes && unanswered.size() < MAX_BATCHES;
+    return unansweredBytes < credit.bytes() && unanswered.size() < MAX_BATCHES;
   }
 
   int batchBytes() {
-    return (int) Math.min(limitBytes / 4, gather.batchBytes());
+    return (int) Math.min(credit.bytes() / 4, MAX_BATCH_BYTES);
   }
 
-  /** The quickest answer on this path, which stands for the round trip. */
+  /** How long to leave between batches that are not full. */
+  long batchMillis() {
+    return credit.batchMillis();
+  }
+
+  /** The hub has answered something in this time. */
+  void roundTrip(long millis, long nowMillis) {
+    if (nowMillis - spellSinceMillis > SPELL_MILLIS) {
+      roundTripMillis = nextRoundTripMillis;
+      nextRoundTripMillis = NEVER;
+      spellSinceMillis = nowMillis;
+    }
+    roundTripMillis = Math.min(roundTripMillis, millis);
+    nextRoundTripMillis = Math.min(nextRoundTripMillis, millis);
+  }
+
+  /** The quickest answer lately. There has been one by the time of the welcome. */
   long roundTripMillis() {
-    return answers.isKnown() ? answers.leastMillis() : UNMEASURED_ROUND_TRIP_MILLIS;
+    return roundTripMillis;
   }
 
-  /** How much longer than the quickest the hub's answers have been taking. */
-  long delayMillis() {
-    return (long) delayMillis;
+  /** How long a save should take here, by the way to the hub and by its own quote. */
+  long saveMillis() {
+    return roundTripMillis + credit.saveMillis();
   }
 
-  /** Whether the hub has been answering late for a while, though never so late as to be overdue. */
-  boolean isSlack(long nowMillis) {
-    return answeredAtMillis - slackSinceMillis >= SLACK_FOR_MILLIS
-        && nowMillis - answeredAtMillis < SLACK_FOR_MILLIS;
+  /** Whether records have been saved in about the last second, so that a quicker hub would help. */
+  boolean isInUse(long nowMillis) {
+    return nowMillis - savedAtMillis < 1_000;
   }
 
   void sent(long end, int bytes, long nowMillis) {
-    long allowanceMillis = Math.max(0, bytes - 2L * batchBytes()) / SLOW_BYTES_PER_MILLI;
-    unanswered.add(new Batch(end, bytes, nowMillis, allowanceMillis));
+    long allowanceMillis = Math.max(0, bytes - Credit.MIN_BYTES / 2) / SLOW_BYTES_PER_MILLI;
+    unanswered.add(
+        new Batch(
+            end,
+            bytes,
+            nowMillis,
+            bytes > 2 * batchBytes() ? allowanceMillis : 0,
+            unansweredBytes + bytes <= TIMED_BYTES));
     unansweredBytes += bytes;
-    // A unit that fills its window makes its own queue.
-    slackSinceMillis = hasRoom() ? slackSinceMillis : NEVER;
   }
 
   /** The hub holds the log up to {@code size}. */
   void answered(long size, long nowMillis) {
     while (!unanswered.isEmpty() && unanswered.getFirst().end <= size) {
       Batch batch = unanswered.removeFirst();
-      long tookMillis = nowMillis - batch.sentAtMillis;
-      resize(batch, tookMillis, nowMillis);
       unansweredBytes -= batch.bytes;
+      // Time spent behind earlier batches, or held by the hub, is not the link's.
+      if (nowMillis >= excusedUntilMillis) {
+        long tookMillis =
+            nowMillis - Math.max(batch.sentAtMillis, answeredAtMillis - roundTripMillis);
+        forAnswer.replied(tookMillis);
+        if (batch.timed) {
+          roundTrip(tookMillis, nowMillis);
+        }
+      }
       answeredAtMillis = nowMillis;
-      boolean slack =
-          delayMillis > SLACK_MILLIS
-              && batch.allowanceMillis == 0
-              && nowMillis >= excusedUntilMillis;
-      slackSinceMillis = slack ? Math.min(slackSinceMillis, nowMillis) : NEVER;
-      forAnswer.replied(tookMillis);
       if (unsaved.size() == MAX_BATCHES) {
         unsaved.removeLast();
       }
@@ -138,7 +136,8 @@ final class SendWindow {
   void saved(long size, long nowMillis) {
     answered(size, nowMillis);
     while (!unsaved.isEmpty() && unsaved.getFirst().end <= size) {
-      long tookMillis = nowMillis - unsaved.removeFirst().sentAtMillis;
+      Answered batch = unsaved.removeFirst();
+      long tookMillis = nowMillis - batch.answeredAtMillis;
       forSave.replied(tookMillis);
       savedAtMillis = nowMillis;
       boolean sluggish = tookMillis > SLUGGISH_SAVE_MILLIS;
@@ -170,50 +169,12 @@ final class SendWindow {
     return excused(Math.min(dueMillis, sluggishSinceMillis + MAX_SLUGGISH_MILLIS));
   }
 
-  /**
-   * The hub says that it is slow, and asks for patience. It could be lying, so that has a limit.
-   */
-  void bearWith(long millis, long nowMillis) {
-    excusedUntilMillis =
-        Math.max(excusedUntilMillis, nowMillis + Math.min(millis, MAX_EXCUSE_MILLIS));
-    slowUntilMillis = nowMillis + SLOW_LASTS_MILLIS;
-  }
-
-  private long excused(long dueMillis) {
-    return Math.max(dueMillis, Math.min(excusedUntilMillis, dueMillis + MAX_EXCUSE_MILLIS));
-  }
-
   /** The unit gives this hub up for being overdue. */
   void abandon(long nowMillis) {
     (nowMillis >= answerDueMillis() ? forAnswer : forSave).missed();
   }
 
-  private boolean isWellUsed() {
-    return 2 * unansweredBytes >= limitBytes;
-  }
-
-  private void followPath(long tookMillis, boolean hubIsSlow, long nowMillis) {
-    answers.sample(tookMillis, nowMillis);
-    // A window that could still shrink may be holding its own queue level.
-    boolean ownQueue = isWellUsed() && limitBytes > MIN_BYTES;
-    if (ownQueue || hubIsSlow || tookMillis - roundTripMillis() < LONGER_PATH_MILLIS) {
-      answers.excuse();
-    } else if (answers.seemsLonger()) {
-      answers.startAfresh();
-    }
-  }
-
-  private void resize(Batch batch, long tookMillis, long nowMillis) {
-    boolean hubIsSlow = nowMillis < slowUntilMillis;
-    followPath(tookMillis, hubIsSlow, nowMillis);
-    long quickestMillis = answers.leastMillis();
-    long lateMillis = Math.min(tookMillis - quickestMillis, QUEUEING_MILLIS);
-    delayMillis += (lateMillis - delayMillis) / 4;
-    boolean queued = tookMillis > 2 * quickestMillis + QUEUEING_MILLIS;
-    if (queued && !hubIsSlow) {
-      limitBytes = Math.max(MIN_BYTES, limitBytes - batch.bytes / 2);
-    } else if (isWellUsed() && !(queued && limitBytes >= MAX_HELD_BYTES)) {
-      limitBytes = Math.min(MAX_BYTES, limitBytes + batch.bytes);
-    }
+  private long excused(long dueMillis) {
+    return Math.max(dueMillis, Math.min(excusedUntilMillis, dueMillis + MAX_EXCUSE_MILLIS));
   }
 }

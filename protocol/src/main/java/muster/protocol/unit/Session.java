@@ -22,21 +22,10 @@ import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
-import muster.protocol.wire.UnitMessage.Flushing;
+import muster.transport.flow.Batching;
 
-/** What a unit sends on one link, and when: batches, fills, heartbeats and pings. */
+/** What a unit sends on one link, and when: batches, fills and heartbeats. */
 final class Session {
-  private static final long LINGER_MILLIS = 20;
-  private static final long MAX_LINGER_MILLIS = 300;
-
-  /** Syncs and lost packets delay answers by about this much on average, with no hub to blame. */
-  private static final long USUAL_DELAY_MILLIS = 20;
-
-  private static final long PING_AFTER_MILLIS = 10;
-
-  /** A link this short loses too little for pings to be worth the hub's time. */
-  private static final long NEAR_MILLIS = 25;
-
   private static final long HEARTBEAT_MILLIS = 30_000;
   private static final long ASK_AGAIN_MILLIS = 3_000;
   private static final long UNREADABLE_RETRY_MILLIS = 1_000;
@@ -51,10 +40,6 @@ final class Session {
   final long savedWhenDialled;
   final SendWindow window;
 
-  /** When the hub last said that it is not keeping up. */
-  long crowdedAtMillis = -NEVER;
-
-  private final Backlog backlog;
   private final UnitLog log;
   private final Signer signer;
   private final Consumer<UnitEffect> effects;
@@ -67,10 +52,10 @@ final class Session {
   /** Where the link's last run ended, or -1 if the next must say what comes before it. */
   private long runEnd = -1;
 
-  private long batchAtMillis = -NEVER;
+  private long readAtMillis = -NEVER;
   private long gatherSinceMillis = -NEVER;
   private long headAtMillis = -NEVER;
-  private long pingAtMillis = NEVER;
+
   private long fillAtMillis = -NEVER;
   private long unheardSinceMillis = NEVER;
   private long fillFrom;
@@ -81,7 +66,6 @@ final class Session {
       HubInfo hub,
       long nowMillis,
       SendWindow window,
-      Backlog backlog,
       UnitLog log,
       Signer signer,
       Consumer<UnitEffect> effects) {
@@ -90,7 +74,7 @@ final class Session {
     this.dialledAtMillis = nowMillis;
     this.savedWhenDialled = log.saved();
     this.window = window;
-    this.backlog = backlog;
+
     this.log = log;
     this.signer = signer;
     this.effects = effects;
@@ -138,18 +122,12 @@ final class Session {
     }
   }
 
-  void startBacklog(Moment now) {
-    if (backlog.connected(log.queued().size() - Math.max(sent, log.saved()), now.millis())) {
-      send(new Flushing(), now);
-    }
-  }
-
   /** Names the hubs whose receipts were bad, each only once, and says whether any was new. */
-  boolean doubt(List<Integer> hubs, Moment now) {
+  boolean doubt(List<Integer> hubs) {
     int before = doubted.size();
     for (int doubtful : hubs) {
       if (doubted.add(doubtful)) {
-        send(new Doubt(doubtful), now);
+        send(new Doubt(doubtful));
       }
     }
     return doubted.size() > before;
@@ -164,35 +142,25 @@ final class Session {
   /** Records behind others that wait to be sent are in no hurry at all. */
   long syncSlackMillis(long nowMillis) {
     return sent < log.queued().size()
-        ? window.gather.millis()
-        : Math.max(0, gatherUntilMillis() - nowMillis);
+        ? window.batchMillis() - Batching.UNIT_MILLIS
+        : Math.max(0, gatherUntilMillis() - Batching.UNIT_MILLIS - nowMillis);
   }
 
   /** Sends whatever is due, and returns when to call again. */
   long pump(Moment now) {
     sent = Math.max(sent, log.saved());
-    backlog.note(log.queued().size(), sent, now.millis());
     long nextMillis = Math.min(sendBatches(now), sendFill(now));
-    backlog.note(log.queued().size(), sent, now.millis());
-    nextMillis = Math.min(nextMillis, sendHeartbeat(now));
-    if (now.millis() >= pingAtMillis) {
-      effects.accept(new UnitEffect.Send(link, new Message.Ping()));
-      pingAtMillis = NEVER;
-    }
-    return Math.min(nextMillis, pingAtMillis);
+    return Math.min(nextMillis, sendHeartbeat(now));
   }
 
   void sendHead(Peaks at, boolean wantsReceipts, Moment now) {
-    send(new Append(signer.head(at, now), wantsReceipts), now);
+    send(new Append(signer.head(at, now), wantsReceipts));
     headAtMillis = now.millis();
     runEnd = -1;
   }
 
-  /** A TCP sender learns of a lost packet from the ones after it, so a ping follows the last. */
-  void send(Message message, Moment now) {
+  void send(Message message) {
     effects.accept(new UnitEffect.Send(link, message));
-    pingAtMillis =
-        window.roundTripMillis() < NEAR_MILLIS ? NEVER : now.millis() + PING_AFTER_MILLIS;
   }
 
   private long sendBatches(Moment now) {
@@ -200,47 +168,30 @@ final class Session {
     while (sent < queued && window.hasRoom()) {
       long dueMillis =
           queued - sent >= UnitNode.AMPLE_RECORDS
-              ? batchAtMillis
-              : Math.max(batchAtMillis, gatherUntilMillis());
+              ? readAtMillis
+              : Math.max(readAtMillis, gatherUntilMillis());
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
-      long to = Math.min(queued, sent + backlog.allowedRecords(now.millis()));
-      if (to == sent) {
-        return backlog.turnAtMillis();
-      }
-      Stretch stretch = log.read(sent, to, backlog.allowedBytes(window.batchBytes(), now.millis()));
+      Stretch stretch = log.read(sent, queued, window.batchBytes());
       if (stretch == null) {
-        batchAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
-        return batchAtMillis;
+        readAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
+        return readAtMillis;
       }
       Run run = signer.run(stretch, runEnd == sent, now);
-      send(new Append(run, true), now);
+      send(new Append(run, true, queued - run.end()));
       sent = run.end();
       runEnd = sent;
       window.sent(sent, run.byteSize(), now.millis());
       headAtMillis = now.millis();
-      if (backlog.sent(run.records().size(), run.byteSize(), now.millis()) && sent < queued) {
-        send(new Flushing(), now);
-      }
       // A full batch is followed at once. Otherwise records that come soon share a signature.
-      batchAtMillis = now.millis() + (sent < to ? 0 : lingerMillis());
-      gatherSinceMillis = sent < to ? -NEVER : now.millis();
+      gatherSinceMillis = sent < queued ? -NEVER : now.millis();
     }
     return NEVER;
   }
 
   private long gatherUntilMillis() {
-    return gatherSinceMillis + window.gather.millis();
-  }
-
-  /**
-   * A hub's work goes by batches more than by records, so a hub that is slow gets fewer. On a long
-   * link a lost packet delays answers by a round trip or two, and waiting would only add to that.
-   */
-  private long lingerMillis() {
-    long usualMillis = Math.max(USUAL_DELAY_MILLIS, 3 * window.roundTripMillis());
-    return Math.clamp(2 * (window.delayMillis() - usualMillis), LINGER_MILLIS, MAX_LINGER_MILLIS);
+    return gatherSinceMillis + window.batchMillis();
   }
 
   /** Fills get no answer, so they are paced to a quarter of the window for each round trip. */
@@ -248,11 +199,11 @@ final class Session {
     if (fillFrom < fillTo && now.millis() >= fillAtMillis) {
       Stretch stretch = log.read(fillFrom, fillTo, window.batchBytes());
       if (stretch != null) {
-        send(new Append(signer.run(stretch, false, now), false), now);
+        send(new Append(signer.run(stretch, false, now), false));
         runEnd = -1;
       }
       fillFrom = stretch == null ? fillTo : stretch.after().size();
-      fillAtMillis = now.millis() + Math.max(LINGER_MILLIS, window.roundTripMillis());
+      fillAtMillis = now.millis() + Math.max(window.batchMillis(), window.roundTripMillis());
     }
     return fillFrom < fillTo ? fillAtMillis : NEVER;
   }

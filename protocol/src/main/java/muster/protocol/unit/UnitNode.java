@@ -49,7 +49,7 @@ public final class UnitNode {
   private final Failover failover;
   private final Patience forAnswer = new Patience(MIN_ANSWER_WAIT_MILLIS);
   private final Patience forSave = new Patience(MIN_SAVE_WAIT_MILLIS);
-  private final Backlog backlog = new Backlog();
+
   private final List<UnitEffect> effects = new ArrayList<>();
 
   /** The hubs that the caller chose, or null for the unit's homes and then all the others. */
@@ -173,9 +173,7 @@ public final class UnitNode {
       ahead = null;
     }
     Session active = failover.active();
-    if (active == null) {
-      backlog.note(log.queued().size(), log.saved(), now.millis());
-    }
+
     long wakeAtMillis = active == null ? SendWindow.NEVER : active.pump(now);
     wakeAtMillis = Math.min(wakeAtMillis, failover.advance(now));
     Progress progress = progress();
@@ -216,10 +214,9 @@ public final class UnitNode {
 
   private Session dial(HubInfo hub, Moment now) {
     SendWindow window = new SendWindow(forAnswer, forSave);
-    Session session =
-        new Session(++links, hub, now.millis(), window, backlog, log, signer, effects::add);
+    Session session = new Session(++links, hub, now.millis(), window, log, signer, effects::add);
     effects.add(new UnitEffect.Dial(session.link, hub));
-    session.send(new Hello(roster().entry(), signer.entry(log.queued())), now);
+    session.send(new Hello(roster().entry(), signer.entry(log.queued())));
     return session;
   }
 
@@ -231,11 +228,7 @@ public final class UnitNode {
       case Welcome welcome -> welcome(session, welcome, now);
       case Accepted answer -> accept(session, answer.entry().size(), now);
       case Receipts receipts -> count(session, receipts, now);
-      case HubMessage.Slow slow -> session.window.bearWith(slow.millis(), now.millis());
-      case HubMessage.Gather gather -> session.window.gather = gather;
-      case HubMessage.Crowded _ -> session.crowdedAtMillis = now.millis();
-      case HubMessage.Pace pace ->
-          backlog.setPace(pace.bytesPerSecond(), session.window.roundTripMillis(), now.millis());
+      case HubMessage.Credit credit -> session.window.credit(credit, now.millis());
       case Fill fill -> fill(session, fill);
       case Refused refused -> {
         refusal = session.hub.name() + " refused: " + refused.text();
@@ -293,7 +286,7 @@ public final class UnitNode {
     if (resumed != null) {
       session.begin(resumed, now);
     }
-    session.startBacklog(now);
+
     if (tip != null) {
       ahead = new Ahead(queued.size(), tip, new ReceiptBook(checks));
       session.sendHead(tip, true, now);
@@ -363,7 +356,7 @@ public final class UnitNode {
       Receipts receipts, Peaks own, ReceiptBook into, Session session, Moment now) {
     List<Integer> bad = new ArrayList<>(0);
     boolean added = into.add(receipts, signer.entry(own), session.standings(), roster(), bad::add);
-    if (session.doubt(bad, now)) {
+    if (session.doubt(bad)) {
       // Receipts that are on their way for later batches will have the same fault.
       Peaks newest = session.sent() > own.size() ? log.peaksAt(session.sent()) : null;
       session.sendHead(newest == null ? own : newest, true, now);

@@ -9,6 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.transport.flow.Batching;
 
 /** From a hub to a unit. The unit believes only what it can check. */
 public sealed interface HubMessage extends Message {
@@ -92,56 +93,35 @@ public sealed interface HubMessage extends Message {
   }
 
   /**
-   * The hub is short of CPU. If most hubs are, a unit would gain nothing for this long by trying
-   * another; otherwise it is 0.
+   * All that a hub says to a unit about load. It holds until the next. Values are kept within
+   * limits.
+   *
+   * @param bytes how much the unit may have sent that is not yet accepted
+   * @param batchMillis how long to leave between batches that are not full
+   * @param patienceMillis for this long, a late answer is no reason to try another hub
+   * @param saveMillis the hub's quote for a save, to compare with other hubs' quotes
    */
-  record Slow(long millis) implements HubMessage {
-    @Override
-    public void write(Encoder out) {
-      out.varint(millis);
-    }
-  }
+  record Credit(long bytes, long batchMillis, long patienceMillis, long saveMillis)
+      implements HubMessage {
+    public static final int MIN_BYTES = 32 << 10;
+    public static final int MAX_BYTES = 2 << 20;
 
-  /**
-   * The hub is not keeping up, and the unit should move if another hub will have it. Before a
-   * welcome, it says that only a unit with no working hub should stay.
-   */
-  record Crowded() implements HubMessage {
-    @Override
-    public void write(Encoder out) {}
-  }
+    private static final long MAX_BATCH_MILLIS = 1_000;
+    private static final long MAX_MILLIS = 60_000;
 
-  /**
-   * Hubs are behind, and fewer batches would help: the unit should leave this long between small
-   * ones, and may make them this large. It holds until the next. Values are kept within limits.
-   */
-  record Gather(long millis, long batchBytes) implements HubMessage {
     /** What a link starts with. */
-    public static final Gather NONE = new Gather(0, 0);
+    public static final Credit FIRST = new Credit(0, 0, 0, 0);
 
-    private static final int MAX_MILLIS = 1_000;
-
-    /** A hub cannot split a batch, and a large one would hold up every link that carries it. */
-    private static final int USUAL_BATCH_BYTES = 12 << 10;
-
-    private static final int MAX_BATCH_BYTES = 64 << 10;
-
-    public Gather {
-      millis = Math.clamp(millis, 0, MAX_MILLIS);
-      batchBytes = Math.clamp(batchBytes, USUAL_BATCH_BYTES, MAX_BATCH_BYTES);
+    public Credit {
+      bytes = Math.clamp(bytes, MIN_BYTES, MAX_BYTES);
+      batchMillis = Math.clamp(batchMillis, Batching.UNIT_MILLIS, MAX_BATCH_MILLIS);
+      patienceMillis = Math.clamp(patienceMillis, 0, MAX_MILLIS);
+      saveMillis = Math.clamp(saveMillis, 0, MAX_MILLIS);
     }
 
     @Override
     public void write(Encoder out) {
-      out.varint(millis).varint(batchBytes);
-    }
-  }
-
-  /** How fast a unit that is flushing should work off its backlog, beside its new records. */
-  record Pace(long bytesPerSecond) implements HubMessage {
-    @Override
-    public void write(Encoder out) {
-      out.varint(bytesPerSecond);
+      out.varint(bytes).varint(batchMillis).varint(patienceMillis).varint(saveMillis);
     }
   }
 

@@ -1,7 +1,13 @@
 package muster.protocol.wire;
 
-/** Two hubs keep two connections, so that catching up never delays live traffic. */
+import muster.transport.circuit.TrafficClass;
+
+/** Whether a pull is a small repair, which goes ahead of live records, or takes what they leave. */
 public enum Lane {
   LIVE,
-  BULK
+  BULK;
+
+  public TrafficClass trafficClass() {
+    return this == LIVE ? TrafficClass.REPAIR : TrafficClass.BULK;
+  }
 }

@@ -2,6 +2,7 @@ package muster.protocol.wire;
 
 import muster.proof.claim.Standing;
 import muster.proof.codec.Encoder;
+import muster.transport.circuit.TrafficClass;
 
 /** Anything that crosses a link. {@link Wire} encodes it. */
 public sealed interface Message
@@ -9,21 +10,22 @@ public sealed interface Message
         UnitMessage,
         HubMessage,
         SampleMessage,
-        LineMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */
   void write(Encoder out);
 
-  /** Whether this may be large. Other messages may overtake it in a send queue. */
+  /** How a hub sends it to another, given its size. Answers to pulls go as the pull asks. */
+  default TrafficClass trafficClass(int bytes) {
+    return TrafficClass.CONTROL;
+  }
+
+  /** Whether this may be large. */
   default boolean carriesRecords() {
     return false;
   }
 
-  /**
-   * Says nothing and gets no answer. It keeps a link alive, and after a burst it lets TCP notice a
-   * lost last packet without waiting for a timer.
-   */
+  /** Says nothing and gets no answer. It keeps a TLS connection alive. */
   record Ping() implements Message {
     @Override
     public void write(Encoder out) {}

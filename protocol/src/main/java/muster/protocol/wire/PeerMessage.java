@@ -40,18 +40,11 @@ public sealed interface PeerMessage extends Message {
   /**
    * What units have just sent to {@code origin}, which wants a receipt for {@link #entries}.
    *
-   * @param forwardTo hubs to which the receiver is to pass it on
    * @param runs new records; each run ends at its head
    * @param asks further entries that need receipts, whose records travel some other way
    * @param heartbeats heads of idle units
    */
-  record Bundle(
-      int origin,
-      long counter,
-      List<Integer> forwardTo,
-      List<Run> runs,
-      List<Entry> asks,
-      List<Head> heartbeats)
+  record Bundle(int origin, long counter, List<Run> runs, List<Entry> asks, List<Head> heartbeats)
       implements PeerMessage {
     /** The most runs, the most asks and the most heartbeats in one bundle. */
     public static final int MAX_ENTRIES = 1_024;
@@ -64,19 +57,15 @@ public sealed interface PeerMessage extends Message {
       return entries;
     }
 
-    public Bundle forwardedTo(List<Integer> hubs) {
-      return new Bundle(origin, counter, hubs, runs, asks, heartbeats);
-    }
-
     /** The same manifest with no records, for a hub that will pull them from a neighbour. */
     public Bundle withoutRecords() {
-      return new Bundle(origin, counter, List.of(), List.of(), entries(), heartbeats);
+      return new Bundle(origin, counter, List.of(), entries(), heartbeats);
     }
 
     @Override
     public void write(Encoder out) {
       out.varint(origin).varint(counter);
-      Wire.writeHubs(forwardTo, out);
+
       out.list(runs, Run::write).list(asks, Entry::write).list(heartbeats, Head::write);
     }
 
@@ -89,7 +78,6 @@ public sealed interface PeerMessage extends Message {
       return new Bundle(
           in.count(Wire.MAX_HUBS),
           in.varint(),
-          Wire.readHubs(in),
           in.list(MAX_ENTRIES, Run::read),
           in.list(MAX_ENTRIES, Entry::read),
           in.list(MAX_ENTRIES, Head::read));

@@ -10,14 +10,21 @@ import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Certificate.Endorsement;
 import muster.protocol.stripe.ReedSolomon;
 import muster.protocol.stripe.Stripe;
+import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
-/** What hubs say about stripes. It goes between neighbours only, on the bulk lane. */
+/** What hubs say about stripes. It goes between neighbours only. */
 public sealed interface SampleMessage extends Message {
   /** Any of these may be dropped from a full queue: every request has a time limit. */
   @Override
   default boolean carriesRecords() {
     return true;
+  }
+
+  /** Someone may be waiting for a sample's few cells. Columns and rebuilds are larger. */
+  @Override
+  default TrafficClass trafficClass(int bytes) {
+    return bytes <= 8 << 10 ? TrafficClass.REPAIR : TrafficClass.BULK;
   }
 
   /** The answer to the request of that id. */

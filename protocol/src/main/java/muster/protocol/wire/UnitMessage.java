@@ -26,32 +26,32 @@ public sealed interface UnitMessage extends Message {
    * @param wantsReceipts whether the hub should gather receipts for the head. It goes on trying
    *     until it has enough or the connection ends. Asking again for the same head, with an empty
    *     run, makes it start afresh. A heartbeat, or an answer to a fill, wants none.
+   * @param behind how many later records wait in the unit's outbox
    */
-  record Append(Run run, boolean wantsReceipts) implements UnitMessage {
+  record Append(Run run, boolean wantsReceipts, long behind) implements UnitMessage {
+    /** With nothing behind it. */
+    public Append(Run run, boolean wantsReceipts) {
+      this(run, wantsReceipts, 0);
+    }
+
     /** A hub must be able to put the run into one bundle or one note, with room to spare. */
     public static final int MAX_BYTES = Wire.MAX_RUN_BYTES + FieldRecord.MAX_BYTES;
 
     static Append read(Decoder in) {
       MalformedException.require(in.remaining() <= MAX_BYTES, "an append is over 2 MiB");
-      return new Append(Run.read(in), in.bool());
+      return new Append(Run.read(in), in.bool(), in.varint());
     }
 
     @Override
     public void write(Encoder out) {
       run.write(out);
-      out.bool(wantsReceipts);
+      out.bool(wantsReceipts).varint(behind);
     }
 
     @Override
     public boolean carriesRecords() {
       return true;
     }
-  }
-
-  /** The unit is working off a backlog, and asks for a {@link HubMessage.Pace}. */
-  record Flushing() implements UnitMessage {
-    @Override
-    public void write(Encoder out) {}
   }
 
   /**

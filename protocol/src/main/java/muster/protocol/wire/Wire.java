@@ -43,10 +43,10 @@ import muster.protocol.wire.UnitMessage.Hello;
 
 /**
  * Encodes a message as a tag byte and its fields. The version is agreed once for each connection.
- * No message has tag 40, with which a compressed frame begins.
+ * No message has tag 40, with which a compressed frame begins, or one from 128 on, as a packet has.
  */
 public final class Wire {
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   /** The most record bytes to put in one message. One more record may pass it. */
   public static final int MAX_RUN_BYTES = 1 << 20;
@@ -110,16 +110,9 @@ public final class Wire {
       case RouteQuery _ -> 18;
       case RouteOffer _ -> 19;
       case Routed _ -> 20;
-      case HubMessage.Slow _ -> 21;
-      case HubMessage.Gather _ -> 22;
-      case UnitMessage.Flushing _ -> 24;
-      case HubMessage.Pace _ -> 25;
-      case HubMessage.Crowded _ -> 26;
-      case LineMessage.Request _ -> 27;
-      case LineMessage.Offer _ -> 28;
-      case LineMessage.Switched _ -> 29;
+      case HubMessage.Credit _ -> 21;
       case UnitMessage.Doubt _ -> 30;
-      case LineMessage.Hold _ -> 31;
+
       case Locate _ -> 32;
       case Located _ -> 33;
       case Propose _ -> 34;
@@ -157,17 +150,11 @@ public final class Wire {
       case 16 -> Pull.read(in);
       case 17 -> new Pulled(in.varint(), in.list(MAX_WANTS, Run::read));
       case 18 -> new RouteQuery(readHubs(in));
-      case 21 -> new HubMessage.Slow(in.varint());
+
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));
-      case 22 -> new HubMessage.Gather(in.varint(), in.varint());
-      case 24 -> new UnitMessage.Flushing();
-      case 25 -> new HubMessage.Pace(in.varint());
-      case 26 -> new HubMessage.Crowded();
-      case 27 -> new LineMessage.Request();
-      case 28 -> new LineMessage.Offer(in.count(LineMessage.MAX_NUMBER));
-      case 29 -> new LineMessage.Switched();
+      case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));
-      case 31 -> new LineMessage.Hold(in.bool());
+
       case 32 -> new Locate(in.varint(), in.i64(), in.varint(), in.varint(), in.bool());
       case 33 -> new Located(in.varint(), Certificate.read(in));
       case 34 -> new Propose(in.varint(), Certificate.read(in), in.bool());

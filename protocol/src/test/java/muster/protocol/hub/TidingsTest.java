@@ -1,9 +1,9 @@
 package muster.protocol.hub;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -11,6 +11,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.protocol.Moment;
 import muster.protocol.link.Greetings;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
@@ -18,6 +19,9 @@ import muster.protocol.node.Turn;
 import muster.protocol.view.Heard;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
 import org.junit.jupiter.api.Test;
 
 class TidingsTest {
@@ -27,14 +31,16 @@ class TidingsTest {
   @Test
   void onlyAPeerThatIsFarBehindIsToldAgainAndOnlyOfUnitsHeardLately() {
     Heard quiet = new Heard(head(1), at(0));
+    LinkMonitor monitor = new LinkMonitor(peers, turn);
     Tidings tidings =
-        new Tidings(peers, () -> Stream.of(quiet, new Heard(head(2), turn.now())), turn);
+        new Tidings(peers, monitor, () -> Stream.of(quiet, new Heard(head(2), turn.now())), turn);
     peers.enrol(List.of(1, 2), List.of(1, 2));
     for (Peer peer : peers.all()) {
       peers.linked(peer.hub(), true);
       new Greetings(peers, turn, _ -> null).greeted(peer, new Greeting(null, false));
     }
-    requireNonNull(peers.get(2)).setFarBehind(true);
+    HubLoad behind = new HubLoad(Feeding.CATCHING_UP, 0, 0, 0, 0);
+    monitor.measured(new LinkState(1e6, LinkState.UNMEASURED.own(), Map.of(2, behind)));
     tidings.tick();
     assertThat(turn.end()).containsExactly(told(1, head(1), head(2)), told(2, head(1), head(2)));
 
@@ -47,8 +53,7 @@ class TidingsTest {
   }
 
   private static Effect told(int hub, Head... heads) {
-    return new Effect.ToPeers(
-        List.of(hub), new Bundle(0, 0, List.of(), List.of(), List.of(), List.of(heads)));
+    return new Effect.ToPeer(hub, new Bundle(0, 0, List.of(), List.of(), List.of(heads)));
   }
 
   private static Head head(long unit) {

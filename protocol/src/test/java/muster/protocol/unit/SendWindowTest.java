@@ -2,57 +2,34 @@ package muster.protocol.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.protocol.wire.HubMessage.Credit;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
   private final SendWindow window = new SendWindow(new Patience(350), new Patience(650));
-  private long nowMillis;
-  private long end;
 
   @Test
-  void lateAnswersShrinkTheWindow() {
-    int grown = grow();
-    roundTrip(2_000);
-    assertThat(window.batchBytes()).isLessThan(grown);
-  }
-
-  @Test
-  void lateAnswersFromAHubThatSaysItIsSlowDoNot() {
-    int grown = grow();
-    window.bearWith(0, nowMillis);
-    roundTrip(2_000);
-    assertThat(window.batchBytes()).isGreaterThanOrEqualTo(grown);
-  }
-
-  @Test
-  void aFullWindowGrowsAgainOnALongerPath() {
-    int grown = grow();
-    for (int i = 0; i < 12; i++) {
-      roundTrip(700);
+  void aUnitSendsNoMoreThanItsCreditUntilItIsAnswered() {
+    window.credit(new Credit(100_000, 0, 0, 0), 0);
+    int batches = 0;
+    while (window.hasRoom()) {
+      window.sent(++batches, window.batchBytes(), 0);
     }
-    assertThat(window.roundTripMillis()).isEqualTo(700);
-    assertThat(window.batchBytes()).isGreaterThanOrEqualTo(grown);
+    assertThat(batches * window.batchBytes()).isEqualTo(100_000);
+
+    window.answered(1, 50);
+    assertThat(window.hasRoom()).isTrue();
   }
 
   @Test
-  void aHubThatSaysItIsSlowIsNoFurtherAway() {
-    grow();
-    for (int i = 0; i < 12; i++) {
-      window.bearWith(0, nowMillis);
-      window.sent(++end, 100, nowMillis);
-      nowMillis += 700;
-      window.answered(end, nowMillis);
-    }
-    assertThat(window.roundTripMillis()).isEqualTo(10);
-  }
+  void aHubThatAsksForPatienceGetsItButNotForEver() {
+    window.sent(1, 100, 0);
+    long unaskedMillis = window.answerDueMillis();
+    window.credit(new Credit(0, 0, 1_000, 0), unaskedMillis);
+    assertThat(window.answerDueMillis()).isEqualTo(unaskedMillis + 1_000);
 
-  @Test
-  void theDelayLeavesOutTheRoundTrip() {
-    roundTrip(300);
-    roundTrip(300);
-    assertThat(window.delayMillis()).isZero();
-    roundTrip(400);
-    assertThat(window.delayMillis()).isBetween(50L, 100L);
+    window.credit(new Credit(0, 0, Long.MAX_VALUE, 0), 60_000);
+    assertThat(window.answerDueMillis()).isEqualTo(unaskedMillis + 15_000);
   }
 
   @Test
@@ -67,20 +44,5 @@ class SendWindowTest {
       attempt.abandon(dueMillis);
     }
     assertThat(dueMillis).isGreaterThan(sendingMillis);
-  }
-
-  private int grow() {
-    roundTrip(10);
-    roundTrip(10);
-    return window.batchBytes();
-  }
-
-  /** Fills the window, and has all of it answered after this long. */
-  private void roundTrip(long millis) {
-    while (window.hasRoom()) {
-      window.sent(++end, window.batchBytes(), nowMillis);
-    }
-    nowMillis += millis;
-    window.answered(end, nowMillis);
   }
 }

@@ -67,32 +67,24 @@ final class Examples {
         new UnitMessage.Hello(ROSTER, ENTRY),
         new UnitMessage.Append(RUN, true),
         new UnitMessage.Doubt(3),
-        new UnitMessage.Flushing(),
-        new HubMessage.Gather(300, 20_000),
-        new HubMessage.Pace(64_000),
-        new HubMessage.Crowded(),
-        new LineMessage.Request(),
-        new LineMessage.Offer(LineMessage.MAX_NUMBER),
-        new LineMessage.Switched(),
-        new LineMessage.Hold(true),
         new HubMessage.RosterUpdate(RUN.withBefore(null)),
         new HubMessage.Welcome(
             List.of(ENTRY), List.of(SEAL), List.of(new HubMessage.Kept(1, ENTRY))),
         new HubMessage.Accepted(ENTRY),
         new HubMessage.Receipts(300, 1, 4, PATH, List.of(RECEIPT, RECEIPT, other)),
         new HubMessage.Fill(3, Long.MAX_VALUE),
-        new HubMessage.Slow(250),
+        new HubMessage.Credit(100_000, 30, 250, 120),
         new HubMessage.Refused(HubMessage.Refused.Cause.DISK_FULL, "déjà plein"));
   }
 
   private static List<Message> ofPeers() {
-    Echo echo = new Echo(9, PATH, -10, 11, 12, 13, 14, 15, true);
+    Echo echo = new Echo(9, PATH, 11, true);
     Want named = new Want(UNIT, 1, 2, hash(17), List.of(ENTRY));
     Want longest = new Want(UNIT, 3, 4, null, List.of());
     return List.of(
         new PeerMessage.Greeting(new Statement(INVENTORY, STANDING), false),
         new PeerMessage.Greeting(null, true),
-        new PeerMessage.Bundle(1, 2, List.of(3, 4), List.of(RUN), List.of(ENTRY), List.of(HEAD)),
+        new PeerMessage.Bundle(1, 2, List.of(RUN), List.of(ENTRY), List.of(HEAD)),
         new PeerMessage.BundleReceipt(2, Hash.ZERO, RECEIPT),
         new PeerMessage.Report(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
         new PeerMessage.Report(INVENTORY, INVENTORY.counter() - 2, BYTES, List.of(), echo),

@@ -1,0 +1,294 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.random.RandomGenerator;
+import jdk.net.ExtendedSocketOptions;
+import muster.proof.codec.MalformedException;
+import muster.protocol.wire.Wire;
+import muster.transport.circuit.Carrier;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.Packet;
+import muster.transport.circuit.Protection;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unit's end of a circuit, on a UDP socket of its own. The TLS connection gives it its keys, says
+ * when the hub has gone, and carries its packets while datagrams do not get through.
+ */
+final class CircuitLink implements Connector.Link {
+
+  /** More than a unit's credit lets it queue, so only fills ever wait. */
+  private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+  private static final int MAX_WAITING_FRAMES = 8;
+  private static final int MAX_TUNNELLED_PACKETS = 1_024;
+  private static final long MAX_SLEEP_MICROS = 60_000_000;
+  private static final byte[] END = new byte[0];
+  private static final RandomGenerator TOKENS = new SecureRandom();
+
+  private interface Job {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Connector.Link tls;
+  private final DatagramSocket socket;
+  private final Endpoint endpoint;
+  private final Circuit circuit;
+  private final Carrier stream = this::tunnel;
+  private final Carrier datagrams = this::transmit;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition room = lock.newCondition();
+  private final Condition sooner = lock.newCondition();
+
+  /** Is held from a packet's arrival until its messages are handed on, which keeps their order. */
+  private final ReentrantLock arriving = new ReentrantLock();
+
+  private final Queue<byte[]> completed = new ArrayDeque<>();
+  private final BlockingQueue<byte[]> received = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
+  private final BlockingQueue<byte[]> tunnelled = new LinkedBlockingQueue<>(MAX_TUNNELLED_PACKETS);
+  private final List<Thread> threads = new ArrayList<>();
+  private long alarmAtMicros = Long.MAX_VALUE;
+  private volatile @Nullable Exception failure;
+
+  private CircuitLink(Connector.Link tls, DatagramSocket socket, Protection protection) {
+    this.tls = tls;
+    this.socket = socket;
+    this.endpoint = Endpoint.forUnit(new Tally(), TOKENS, nowMicros());
+    Circuit.Listener listener =
+        new Circuit.Listener() {
+          @Override
+          public void received(TrafficClass trafficClass, byte[] message) {
+            completed.add(message);
+          }
+
+          @Override
+          public void broken(String reason) {
+            failure = new MalformedException(reason);
+            completed.add(END);
+          }
+        };
+    this.circuit =
+        endpoint.open(
+            new Circuit.Setup(protection, stream, datagrams, false, Wire.MAX_FRAME_BYTES),
+            listener,
+            nowMicros());
+  }
+
+  static Connector.Link over(Connector.Link tls, SocketAddress hub, Protection protection)
+      throws IOException {
+    DatagramSocket socket = new DatagramSocket();
+    try {
+      if (socket.supportedOptions().contains(ExtendedSocketOptions.IP_DONTFRAGMENT)) {
+        socket.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
+      }
+      socket.connect(hub);
+    } catch (IOException e) {
+      socket.close();
+      throw e;
+    }
+    CircuitLink link = new CircuitLink(tls, socket, protection);
+    for (Job job : List.<Job>of(link::readTls, link::writeTls, link::readSocket, link::keepTime)) {
+      link.threads.add(Thread.ofVirtual().name("unit-link").start(() -> link.run(job)));
+    }
+    return link;
+  }
+
+  @Override
+  public void send(List<byte[]> frames) throws IOException {
+    lock.lock();
+    try {
+      for (byte[] frame : frames) {
+        while (circuit.queuedBytes(TrafficClass.CONTROL) > MAX_UNSENT_BYTES && !socket.isClosed()) {
+          poll();
+          room.await();
+        }
+        circuit.send(TrafficClass.CONTROL, frame, true, nowMicros());
+      }
+      poll();
+    } catch (InterruptedException _) {
+      throw interrupted();
+    } finally {
+      lock.unlock();
+    }
+    if (failure != null || socket.isClosed()) {
+      throw new IOException("the link has ended", failure);
+    }
+  }
+
+  @Override
+  public byte[] receive() throws IOException {
+    byte[] frame;
+    try {
+      frame = received.take();
+    } catch (InterruptedException _) {
+      throw interrupted();
+    }
+    if (frame.length > 0) {
+      return frame;
+    }
+    switch (failure) {
+      case MalformedException malformed -> throw malformed;
+      case IOException ended -> throw ended;
+      case null, default -> throw new IOException();
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    threads.forEach(Thread::interrupt);
+    stopSending();
+    while (!received.offer(END)) {
+      received.clear();
+    }
+    tls.close();
+  }
+
+  private void stopSending() {
+    socket.close();
+    lock.lock();
+    try {
+      room.signalAll();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Beside packets, the connection carries only pings and a refusal. */
+  private void readTls() throws IOException, InterruptedException {
+    while (true) {
+      byte[] frame = tls.receive();
+      if (Packet.isPacket(frame)) {
+        take(ByteBuffer.wrap(frame), stream);
+      } else {
+        received.put(frame);
+      }
+    }
+  }
+
+  /** A write fails once the hub has closed, and the reader then finds out why it did. */
+  private void writeTls() throws InterruptedException {
+    while (true) {
+      List<byte[]> packets = new ArrayList<>(List.of(tunnelled.take()));
+      tunnelled.drainTo(packets);
+      try {
+        tls.send(packets);
+      } catch (IOException _) {
+        return;
+      }
+    }
+  }
+
+  private void readSocket() throws InterruptedException {
+    byte[] in = new byte[Packet.MAX_BYTES];
+    while (!socket.isClosed()) {
+      DatagramPacket packet = new DatagramPacket(in, in.length);
+      try {
+        socket.receive(packet);
+      } catch (IOException _) {
+        // Anyone can send a notice of an error. The TLS connection says whether the hub has gone.
+        continue;
+      }
+      take(ByteBuffer.wrap(in, 0, packet.getLength()), datagrams);
+    }
+  }
+
+  private void keepTime() throws InterruptedException {
+    lock.lock();
+    try {
+      while (!socket.isClosed()) {
+        alarmAtMicros = Math.min(poll(), nowMicros() + MAX_SLEEP_MICROS);
+        var _ = sooner.await(alarmAtMicros - nowMicros(), TimeUnit.MICROSECONDS);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void take(ByteBuffer packet, Carrier from) throws InterruptedException {
+    arriving.lockInterruptibly();
+    try {
+      List<byte[]> frames;
+      lock.lock();
+      try {
+        endpoint.receive(packet, from, nowMicros());
+        poll();
+        frames = List.copyOf(completed);
+        completed.clear();
+      } finally {
+        lock.unlock();
+      }
+      for (byte[] frame : frames) {
+        received.put(frame);
+      }
+    } finally {
+      arriving.unlock();
+    }
+  }
+
+  private long poll() {
+    long dueAtMicros = endpoint.poll(nowMicros());
+    if (dueAtMicros < alarmAtMicros) {
+      alarmAtMicros = dueAtMicros;
+      sooner.signal();
+    }
+    if (circuit.queuedBytes(TrafficClass.CONTROL) <= MAX_UNSENT_BYTES) {
+      room.signal();
+    }
+    return dueAtMicros;
+  }
+
+  private void tunnel(ByteBuffer packet) {
+    var _ = tunnelled.offer(Carrier.copyOf(packet));
+  }
+
+  private void transmit(ByteBuffer packet) {
+    try {
+      socket.send(new DatagramPacket(packet.array(), packet.arrayOffset(), packet.limit()));
+    } catch (IOException _) {
+      // No route, like a packet too large for the link, is one more way to lose it.
+    }
+  }
+
+  /** Frames that came before a failure are still received, since one may say why the hub closed. */
+  private void run(Job job) {
+    try {
+      try {
+        job.run();
+      } catch (IOException e) {
+        failure = e;
+        stopSending();
+        received.put(END);
+      }
+    } catch (InterruptedException _) {
+      // The link has been closed.
+    }
+  }
+
+  private static long nowMicros() {
+    return System.nanoTime() / 1_000;
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException();
+  }
+}

@@ -1,0 +1,316 @@
+package muster.hub.net;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
+import muster.protocol.wire.Wire;
+import muster.transport.circuit.Carrier;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.Packet;
+import muster.transport.circuit.Protection;
+import muster.transport.circuit.Tally;
+import muster.transport.flow.LinkState;
+import muster.transport.mesh.Mesh;
+import org.jspecify.annotations.Nullable;
+
+/** A hub's UDP socket, and the thread that runs every circuit on it. */
+public final class Port implements AutoCloseable {
+  private static final Logger LOG = System.getLogger("muster.hub.net");
+
+  /** Enough for a pause of 100 ms at 20,000 records a second. */
+  private static final int WANTED_BUFFER_BYTES = 4 << 20;
+
+  /**
+   * While there is traffic the thread works in rounds, since waking it and those it feeds for each
+   * packet would cost more than the packet does.
+   */
+  private static final long ROUND_NANOS = 1_500_000;
+
+  private static final long MAX_HELD_BYTES = 8 << 20;
+  private static final int MAX_READS_IN_A_ROUND = 512;
+  private static final long MAX_SLEEP_MICROS = 1_000_000;
+
+  private record Waiting(BooleanSupplier ready, Runnable task) {}
+
+  private final DatagramChannel socket;
+  private final Selector selector;
+  private final DatagramHooks hooks;
+  private final Thread thread;
+  private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
+  private final Map<Integer, Line> lines = new HashMap<>();
+  private final Tally tally = new Tally();
+  private final Mesh mesh;
+  private final List<Waiting> conditional = new ArrayList<>();
+
+  /** What a round has brought for other threads. */
+  private final Queue<Runnable> handovers = new ArrayDeque<>();
+
+  /** Each circuit's queues have a bound, and this thread waits for nothing on its way to them. */
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean asleep = new AtomicBoolean();
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong leastWaitMicros = new AtomicLong(Long.MAX_VALUE);
+  private volatile Mesh.Listener broadcasts = (_, _, _) -> {};
+  private volatile LinkState state = LinkState.UNMEASURED;
+  private volatile boolean closed;
+
+  /** Opens the socket. Nothing can be sent or received before {@link #bind}. */
+  public Port(DatagramHooks hooks, Thread.UncaughtExceptionHandler failed) throws IOException {
+    this.hooks = hooks;
+    this.socket = DatagramChannel.open();
+    this.selector = Selector.open();
+    socket.setOption(StandardSocketOptions.SO_RCVBUF, WANTED_BUFFER_BYTES);
+    socket.setOption(StandardSocketOptions.SO_SNDBUF, WANTED_BUFFER_BYTES);
+    // A probe must not pass as fragments (RFC 8899, 4.5).
+    socket.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
+    Mesh.Listener listener =
+        new Mesh.Listener() {
+          @Override
+          public void broadcast(int neighbour, int origin, byte[] message) {
+            broadcasts.broadcast(neighbour, origin, message);
+          }
+
+          @Override
+          public @Nullable ByteBuffer relayed(ByteBuffer payload) {
+            return hooks.relayed(payload);
+          }
+        };
+    this.mesh = new Mesh(Wire.MAX_FRAME_BYTES, tally, new SecureRandom(), listener, nowMicros());
+    socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    this.thread =
+        Thread.ofPlatform()
+            .name("datagrams")
+            .daemon()
+            .uncaughtExceptionHandler(failed)
+            .unstarted(this::work);
+  }
+
+  public void bind(InetSocketAddress address) throws IOException {
+    socket.bind(address);
+    if (socket.getOption(StandardSocketOptions.SO_RCVBUF) < WANTED_BUFFER_BYTES) {
+      LOG.log(
+          Logger.Level.WARNING,
+          "The system gives datagrams a small buffer, so more will be sent twice under heavy load."
+              + " Set the sysctls net.core.rmem_max and net.core.wmem_max to "
+              + WANTED_BUFFER_BYTES);
+    }
+    thread.start();
+  }
+
+  /**
+   * Counts messages that have been received and wait. While too many do, the socket is not read.
+   */
+  public void hold(int bytes) {
+    heldBytes.addAndGet(bytes);
+  }
+
+  public void release(int bytes) {
+    heldBytes.addAndGet(-bytes);
+  }
+
+  /**
+   * For a listener: runs the task once the socket has been read. Work that is given to another
+   * thread then wakes it once in a round, and not for each message.
+   */
+  public void afterReading(Runnable handover) {
+    handovers.add(handover);
+  }
+
+  /** Names who takes broadcast messages, on this thread, each with the hub that it came from. */
+  public void onBroadcast(Mesh.Listener listener) {
+    broadcasts = listener;
+  }
+
+  /**
+   * Starts a circuit. Its listener is called on this thread.
+   *
+   * @param address where the other end should be, if that is known
+   * @param tunnel sends a packet inside the TLS connection
+   */
+  public Line open(
+      Remote remote,
+      @Nullable SocketAddress address,
+      Protection protection,
+      Consumer<byte[]> tunnel,
+      Circuit.Listener listener) {
+    Line line = new Line(this, remote, protection.circuitId(), tunnel);
+    run(() -> {
+      lines.putIfAbsent(line.id, line);
+      line.open(mesh, protection, address, listener);
+    });
+    return line;
+  }
+
+  public void broadcast(int self, List<Integer> hubs, byte[] message) {
+    run(() -> mesh.broadcast(self, hubs, message, nowMicros()));
+  }
+
+  /** It takes effect in the next round, for which the thread is not woken. */
+  public void advise(Mesh.Advice advice) {
+    tasks.add(() -> mesh.advise(advice));
+  }
+
+  /** A broadcast message has waited this long for the node. */
+  public void waited(long micros) {
+    leastWaitMicros.accumulateAndGet(micros, Math::min);
+  }
+
+  public LinkState state() {
+    return state;
+  }
+
+  public Tally tally() {
+    return tally;
+  }
+
+  /** Returns once the port is free. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    selector.wakeup();
+    try {
+      thread.join();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    selector.close();
+    socket.close();
+  }
+
+  static long nowMicros() {
+    return System.nanoTime() / 1_000;
+  }
+
+  Endpoint endpoint() {
+    return mesh.endpoint();
+  }
+
+  void runWhen(BooleanSupplier ready, Runnable task) {
+    run(() -> conditional.add(new Waiting(ready, task)));
+  }
+
+  void run(Runnable task) {
+    tasks.add(task);
+    if (asleep.get() && asleep.getAndSet(false)) {
+      selector.wakeup();
+    }
+  }
+
+  void remove(Line line) {
+    lines.remove(line.id, line);
+  }
+
+  void transmit(Remote remote, ByteBuffer packet, SocketAddress address) {
+    hooks.leaving(
+        remote,
+        packet,
+        passed -> {
+          try {
+            socket.send(passed, address);
+          } catch (IOException _) {
+            // No route, like a packet too large for the link, is one more way to lose it.
+          }
+        });
+  }
+
+  private void work() {
+    try {
+      while (!closed) {
+        round();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void round() throws IOException {
+    // First, so that what is sent to many leaves in the order in which it was given.
+    boolean busy = runAll(tasks);
+    int reads = 0;
+    boolean behind = heldBytes.get() > MAX_HELD_BYTES;
+    while (!behind && reads < MAX_READS_IN_A_ROUND && read()) {
+      reads++;
+    }
+    busy |= runAll(tasks);
+    runAll(handovers);
+    busy |= behind || reads > 0;
+    mesh.waited(leastWaitMicros.getAndSet(Long.MAX_VALUE));
+    long dueAtMicros = mesh.poll(nowMicros());
+    state = mesh.state();
+    conditional.removeIf(Port::runIfReady);
+    if (!busy) {
+      sleep(
+          Math.ceilDiv(Math.min(dueAtMicros, nowMicros() + MAX_SLEEP_MICROS) - nowMicros(), 1_000));
+    } else if (reads < MAX_READS_IN_A_ROUND) {
+      LockSupport.parkNanos(ROUND_NANOS);
+    }
+  }
+
+  private static boolean runIfReady(Waiting waiting) {
+    boolean ready = waiting.ready().getAsBoolean();
+    if (ready) {
+      waiting.task().run();
+    }
+    return ready;
+  }
+
+  /** Says whether there were any. */
+  private static boolean runAll(Queue<Runnable> queue) {
+    boolean any = !queue.isEmpty();
+    for (Runnable next = queue.poll(); next != null; next = queue.poll()) {
+      next.run();
+    }
+    return any;
+  }
+
+  private boolean read() throws IOException {
+    SocketAddress source = socket.receive(in.clear());
+    if (source == null) {
+      return false;
+    }
+    Line line = lines.get(Packet.circuitId(in.flip()));
+    if (line != null) {
+      hooks.arriving(line.remote, in, packet -> arrived(line, packet, line.at(source)));
+    }
+    return true;
+  }
+
+  private void arrived(Line line, ByteBuffer packet, Carrier source) {
+    if (Thread.currentThread().equals(thread)) {
+      line.receive(packet, source);
+    } else {
+      run(() -> line.receive(packet, source));
+    }
+  }
+
+  private void sleep(long millis) throws IOException {
+    asleep.set(true);
+    if (tasks.isEmpty()) {
+      selector.select(_ -> {}, Math.max(1, millis));
+    }
+    asleep.set(false);
+  }
+}

@@ -1,0 +1,127 @@
+package muster.lab.timed;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Packet;
+
+/** A node's UDP socket and the thread that runs its transport, as {@code hub.net.Port} does. */
+final class VirtualPort implements NetworkCard.Socket {
+  /** While there is traffic, a hub works in rounds. */
+  private static final long ROUND_NANOS = 1_500_000;
+
+  private static final int MAX_READS_IN_A_ROUND = 512;
+  private static final int BUFFER_BYTES = 4 << 20;
+  private static final int MAX_HELD_BYTES = 8 << 20;
+
+  /** Whoever has the connections. */
+  interface Owner {
+    boolean admits(Conduit conduit);
+
+    /** Starts the circuit of a connection that is up. */
+    Circuit open(Conduit conduit, Circuit.Setup setup);
+
+    void opened(Conduit conduit);
+
+    void closed(Conduit conduit);
+
+    /** Sends what is due, and returns when more will be, by the node's own clock. */
+    long poll(long nowMicros);
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  private record Waiting(byte[] datagram, long readyNanos) {}
+
+  final Computer computer;
+  final Owner owner;
+  final Map<Integer, Conduit> conduits = new LinkedHashMap<>();
+
+  /** The bytes of messages that have been received, and that the node has yet to take. */
+  long heldBytes;
+
+  private final Processor.Worker thread;
+  private final Alarm alarm;
+  private final ArrayDeque<Waiting> socket = new ArrayDeque<>();
+  private long socketBytes;
+  private long restNanos = Long.MIN_VALUE;
+  private long dueNanos = EventQueue.NEVER;
+  private boolean working;
+
+  VirtualPort(Computer computer, Owner owner) {
+    this.computer = computer;
+    this.owner = owner;
+    this.thread = computer.processor.newWorker();
+    this.alarm = new Alarm(computer, this::startRound);
+    computer.card.bind(this);
+  }
+
+  long micros() {
+    return computer.now().monotonicNanos() / 1_000;
+  }
+
+  @Override
+  public void arriving(Computer from, byte[] datagram, long readyNanos) {
+    if (socketBytes < BUFFER_BYTES || socket.element().readyNanos >= computer.nanos()) {
+      socket.add(new Waiting(datagram, readyNanos));
+      socketBytes += datagram.length;
+      wake(readyNanos);
+    }
+  }
+
+  /** Something has been queued, so the transport is to be polled in the next round. */
+  void stir() {
+    dueNanos = computer.nanos();
+    wake(dueNanos);
+  }
+
+  /** The process has ended, and its kernel resets its connections. */
+  void close() {
+    computer.card.bind(null);
+    List.copyOf(conduits.values()).forEach(Conduit::close);
+  }
+
+  private void wake(long nanos) {
+    if (!working) {
+      alarm.setBy(Math.max(nanos, restNanos));
+    }
+  }
+
+  private void startRound() {
+    working = true;
+    thread.run(this::round);
+  }
+
+  private void round() {
+    int reads = 0;
+    while (reads < MAX_READS_IN_A_ROUND
+        && heldBytes <= MAX_HELD_BYTES
+        && !socket.isEmpty()
+        && socket.element().readyNanos <= computer.nanos()) {
+      ByteBuffer packet = ByteBuffer.wrap(socket.remove().datagram);
+      socketBytes -= packet.limit();
+      reads++;
+      Conduit conduit = conduits.get(Packet.circuitId(packet));
+      if (conduit != null) {
+        conduit.receive(packet);
+      }
+    }
+    computer.processor.charge(Cost.PACKET_IN, reads);
+    long nowMicros = micros();
+    long waitMicros = Math.min(owner.poll(nowMicros), nowMicros + 60_000_000) - nowMicros;
+    dueNanos = computer.nanos() + 1_000 * Math.max(100, waitMicros);
+    boolean rests = computer.id.isHub() && reads < MAX_READS_IN_A_ROUND;
+    thread.run(() -> endRound(rests ? ROUND_NANOS : 0));
+  }
+
+  private void endRound(long pauseNanos) {
+    working = false;
+    restNanos = computer.nanos() + pauseNanos;
+    wake(
+        Math.max(
+            computer.nanos(),
+            socket.isEmpty() ? dueNanos : Math.min(dueNanos, socket.element().readyNanos)));
+  }
+}

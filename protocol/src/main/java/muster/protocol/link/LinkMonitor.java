@@ -1,0 +1,137 @@
+package muster.protocol.link;
+
+import java.util.HashSet;
+import java.util.Set;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.transport.flow.Batching;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.FeedingChoice;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
+import muster.transport.flow.RateMeter;
+import muster.transport.mesh.Mesh;
+import org.jspecify.annotations.Nullable;
+
+/** What a hub knows of the load on itself and on its peers. */
+public final class LinkMonitor {
+  private static final long RATE_MEMORY_MILLIS = 700;
+
+  /** The lag that sets batching is slow to move, since it is the batching that keeps it short. */
+  private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
+
+  /** One long pause counts for no more than this. */
+  private static final long MAX_LATE_MILLIS = 250;
+
+  /** A full buffer of unsynced writes counts as this much lag. */
+  private static final int FULL_DISK_MILLIS = 600;
+
+  private final Peers peers;
+  private final Turn turn;
+  private final RateMeter records;
+  private final RateMeter bytes;
+  private final FeedingChoice feeding;
+  private LinkState links = LinkState.UNMEASURED;
+  private Mesh.@Nullable Advice advised;
+  private long roundTripMillis;
+  private double lateMillis;
+  private double usualLagMillis;
+  private long tickedAtMillis;
+
+  public LinkMonitor(Peers peers, Turn turn) {
+    this.peers = peers;
+    this.turn = turn;
+    this.records = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
+    this.bytes = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
+    this.feeding = new FeedingChoice(turn.millis());
+    this.tickedAtMillis = turn.millis();
+  }
+
+  public void measured(LinkState state) {
+    links = state;
+  }
+
+  /** A timer has fired this much after it was due. */
+  public void late(long millis) {
+    lateMillis += (Math.clamp(millis, 0, MAX_LATE_MILLIS) - lateMillis) / 8;
+  }
+
+  /**
+   * Takes the totals of what the hub has been pushed, and tells the transport how it is doing.
+   *
+   * @param diskPressure from 0 for an idle disk to 1 for one that must turn records away
+   */
+  public void tick(
+      long liveRecords, long liveBytes, long behindRecords, double diskPressure, int liars) {
+    long now = turn.millis();
+    records.follow(liveRecords, now);
+    bytes.follow(liveBytes, now);
+    long[] roundTrips =
+        peers.all().stream()
+            .filter(Peer::direct)
+            .mapToLong(Peer::roundTripMillis)
+            .filter(millis -> millis >= 0)
+            .sorted()
+            .toArray();
+    roundTripMillis =
+        roundTrips.length == 0 ? roundTripMillis : roundTrips[(roundTrips.length - 1) / 2];
+    long elapsedMillis = now - tickedAtMillis;
+    tickedAtMillis = now;
+    usualLagMillis +=
+        (links.median(HubLoad::lagMillis) - usualLagMillis)
+            * elapsedMillis
+            / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
+    feeding.review(links, liars, behindRecords, now);
+    Set<Integer> suspects = new HashSet<>();
+    for (Peer peer : peers.all()) {
+      if (peer.suspicion(now) != null || peer.seemsToWithhold(now)) {
+        suspects.add(peer.hub());
+      }
+    }
+    int lagMillis =
+        (int)
+            Math.max(
+                lateMillis, diskPressure < 1 ? FULL_DISK_MILLIS * diskPressure : FULL_DISK_MILLIS);
+    Mesh.Advice advice = new Mesh.Advice(feeding.feeding(), lagMillis, suspects);
+    if (!advice.equals(advised)) {
+      advised = advice;
+      turn.emit(new Effect.Advise(advice));
+    }
+  }
+
+  public LinkState links() {
+    return links;
+  }
+
+  /** Null if the peer is not linked, or not answering. */
+  public @Nullable HubLoad loadOf(Peer peer) {
+    return links.peers().get(peer.hub());
+  }
+
+  public boolean takesPushes() {
+    return feeding.feeding() == Feeding.PUSHED;
+  }
+
+  /** To the median peer. */
+  public long roundTripMillis() {
+    return roundTripMillis;
+  }
+
+  /** How much longer than distance explains a record takes to reach most hubs. */
+  public long queueMillis() {
+    return links.median(HubLoad::intakeMillis) + (long) links.median(HubLoad::sendWaitMillis);
+  }
+
+  public double clusterBytesPerSecond() {
+    return bytes.perSecond(turn.millis());
+  }
+
+  public Batching batching() {
+    return new Batching(
+        peers.all().size(),
+        roundTripMillis,
+        (long) usualLagMillis,
+        records.perSecond(turn.millis()),
+        links.uplinkBytesPerSecond());
+  }
+}

@@ -1,0 +1,103 @@
+package muster.protocol.save;
+
+import java.util.function.Consumer;
+import muster.proof.log.Run;
+import muster.protocol.wire.HubMessage.Credit;
+import muster.protocol.wire.UnitMessage.Append;
+import muster.transport.flow.RateMeter;
+import org.jspecify.annotations.Nullable;
+
+/** One unit's part of a hub's intake: what it has had lately, and the credit that it was given. */
+final class UnitShare {
+  private static final long RATE_MEMORY_MILLIS = 300;
+
+  /** A unit may have this long's worth of its own rate unanswered, which covers a round trip. */
+  private static final long CREDIT_MILLIS = 800;
+
+  /** A unit that is behind may send this many live records for each that it makes, so it gains. */
+  private static final int EARNED_BY_EACH_RECORD = 2;
+
+  /** Records that come in a greater rush than this are a backlog. */
+  private static final long MAX_EARNED_BYTES = 256 << 10;
+
+  /** While a unit is asked for patience, that is said again this often. */
+  private static final long RENEW_MILLIS = 250;
+
+  private static final long HELD_PATIENCE_MILLIS = 1_000;
+
+  /** Less than this is within the patience that a unit has unasked. */
+  private static final long NEGLIGIBLE_MILLIS = 100;
+
+  private final RateMeter taken;
+  private long madeRecords = Long.MAX_VALUE;
+  private long earnedBytes;
+  private @Nullable Credit given;
+  private long givenAtMillis;
+
+  UnitShare(long nowMillis) {
+    this.taken = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
+  }
+
+  /** The unit had made this many records when it said hello. They are all old. */
+  void began(long records) {
+    madeRecords = records;
+  }
+
+  /** Learns from a batch that has just come how many records the unit has made since the last. */
+  void saw(Append append) {
+    Run run = append.run();
+    if (append.wantsReceipts() && !run.records().isEmpty()) {
+      long records = run.end() + append.behind();
+      long freshBytes =
+          Math.clamp(records - madeRecords, 0, MAX_EARNED_BYTES)
+              * run.byteSize()
+              / run.records().size();
+      earnedBytes = Math.min(MAX_EARNED_BYTES, earnedBytes + EARNED_BY_EACH_RECORD * freshBytes);
+      madeRecords = records;
+    }
+  }
+
+  boolean isBacklog(Append append) {
+    return append.behind() > 0 && earnedBytes <= 0;
+  }
+
+  void took(int bytes, boolean backlog, long nowMillis) {
+    taken.add(bytes, nowMillis);
+    if (!backlog) {
+      earnedBytes = Math.max(-MAX_EARNED_BYTES, earnedBytes - bytes);
+    }
+  }
+
+  double bytesPerSecond(long nowMillis) {
+    return taken.perSecond(nowMillis);
+  }
+
+  /** Sends the unit its credit, if what it was last told is well off. */
+  void renew(Credit shared, boolean held, long nowMillis, Consumer<Credit> send) {
+    long patienceMillis = Math.max(shared.patienceMillis(), held ? HELD_PATIENCE_MILLIS : 0);
+    Credit next =
+        new Credit(
+            (long) (bytesPerSecond(nowMillis) * CREDIT_MILLIS / 1000) + Credit.MIN_BYTES,
+            shared.batchMillis(),
+            patienceMillis < NEGLIGIBLE_MILLIS ? 0 : patienceMillis,
+            shared.saveMillis());
+    Credit last = given;
+    boolean due =
+        last == null
+            || next.bytes() > 1.5 * last.bytes()
+            || (nowMillis - givenAtMillis >= RENEW_MILLIS
+                && (next.patienceMillis() > 0
+                    || last.bytes() > 2 * next.bytes()
+                    || differ(last.batchMillis(), next.batchMillis())
+                    || differ(last.saveMillis(), next.saveMillis())));
+    if (due) {
+      given = next;
+      givenAtMillis = nowMillis;
+      send.accept(next);
+    }
+  }
+
+  private static boolean differ(long one, long other) {
+    return 5 * Math.abs(one - other) > Math.max(one, other);
+  }
+}

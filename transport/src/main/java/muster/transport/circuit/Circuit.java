@@ -1,0 +1,140 @@
+package muster.transport.circuit;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection between two nodes. Every message that starts to leave arrives once. Its
+ * {@link Endpoint} says when it may send.
+ */
+public final class Circuit {
+  /** Whoever a circuit reports to. */
+  public interface Listener {
+    /**
+     * A whole message has come.
+     *
+     * @throws MalformedException to break the circuit
+     */
+    void received(TrafficClass trafficClass, byte[] message);
+
+    /** The other end has broken a rule, and the circuit is closed. */
+    void broken(String reason);
+  }
+
+  /**
+   * What a circuit is opened with.
+   *
+   * @param stream the TLS connection, which carries packets while datagrams do not get through
+   * @param datagrams where the other end should be, or null if only its own packets can show that
+   * @param betweenHubs whether it carries statuses, and every class of traffic
+   * @param maxMessageBytes the largest message to accept
+   */
+  public record Setup(
+      Protection protection,
+      Carrier stream,
+      @Nullable Carrier datagrams,
+      boolean betweenHubs,
+      int maxMessageBytes) {}
+
+  final Sender sender;
+  final Receiver receiver;
+  private final Endpoint endpoint;
+  private final Listener listener;
+  private final int id;
+
+  /** Its places in the endpoint's queues. */
+  boolean stirred;
+
+  int scheduledClasses;
+  long alarmAtMicros = Long.MAX_VALUE;
+  private boolean closed;
+
+  Circuit(Endpoint endpoint, Setup setup, Listener listener, long nowMicros) {
+    this.endpoint = endpoint;
+    this.listener = listener;
+    this.id = setup.protection().circuitId();
+    this.sender = new Sender(endpoint, setup, nowMicros);
+    this.receiver = new Receiver(endpoint, setup, sender, listener, nowMicros);
+  }
+
+  /**
+   * Queues a message, which must not be empty. Many circuits may share its bytes.
+   *
+   * @param guarded whether it is worth parity, which mends a loss with no round trip
+   */
+  public Outgoing send(TrafficClass trafficClass, byte[] bytes, boolean guarded, long nowMicros) {
+    Outgoing message = new Outgoing(trafficClass, bytes, guarded, nowMicros);
+    if (!closed && !sender.offer(message, nowMicros)) {
+      fail("it is not reading what it is sent");
+    }
+    endpoint.stir(this);
+    return message;
+  }
+
+  public void close() {
+    closed = true;
+    endpoint.remove(id, this);
+  }
+
+  public boolean isClosed() {
+    return closed;
+  }
+
+  /** Bytes of that class that wait to be sent. */
+  public int queuedBytes(TrafficClass trafficClass) {
+    return sender.queue(trafficClass).bytes();
+  }
+
+  /** Whether the path, and not the uplink, is what holds messages back. */
+  public boolean isBlocked() {
+    return sender.isWindowFull();
+  }
+
+  /** How many probe timeouts in a row have passed with no acknowledgment. */
+  public int timeouts() {
+    return sender.timeouts();
+  }
+
+  public long roundTripMicros() {
+    return sender.rtt.smoothedMicros();
+  }
+
+  /** When the last packet came, or the circuit was opened. */
+  public long heardAtMicros() {
+    return receiver.heardAtMicros();
+  }
+
+  /** The last word that the other end gave to {@link Endpoint#setStatus}, or 0. */
+  public long status() {
+    return receiver.status();
+  }
+
+  /** Whether packets go inside the TLS connection, since datagrams do not get through. */
+  public boolean isTunnelled() {
+    return sender.path.isTunnelled();
+  }
+
+  public int packetBytes() {
+    return sender.path.packetBytes();
+  }
+
+  void receive(ByteBuffer packet, Carrier from, long nowMicros) {
+    try {
+      receiver.receive(packet, from, nowMicros);
+    } catch (BufferUnderflowException _) {
+      fail("a packet is cut short");
+    } catch (MalformedException e) {
+      fail(Objects.requireNonNullElse(e.getMessage(), "a packet is malformed"));
+    }
+  }
+
+  private void fail(String reason) {
+    if (!closed) {
+      close();
+      listener.broken(reason);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package muster.transport.circuit;
+
+/**
+ * How long packets wait on their way in: in the link, or for this node to read them. A full link
+ * delivers at its one rate. So a delay that stays level while much less arrives is no queue, but a
+ * longer path.
+ */
+final class DownlinkQueue {
+  /** An older measure says nothing of the link now. */
+  private static final long MEMORY_MICROS = 600_000;
+
+  /** Above what jitter leaves in the lower quartile of paths. */
+  private static final int QUEUE_MILLIS = 25;
+
+  /** Rates are compared over spells of this length, which hold several bundles of each peer. */
+  private static final long SPELL_MICROS = 300_000;
+
+  private static final double MUCH_LESS = 0.7;
+
+  /** Fewer cannot tell this link's queue from their own. */
+  private static final int MIN_PATHS = 3;
+
+  private final Runnable lengthened;
+  private final SharedQueue queue = new SharedQueue();
+  private int millis;
+  private long measuredAtMicros;
+
+  /** The delay that has stood since the spells began, and the most that one of them brought. */
+  private int levelMillis;
+
+  private double levelBytesPerMicro;
+  private long spellSinceMicros;
+  private long spellBytes;
+
+  /**
+   * @param lengthened is told that the paths have grown longer
+   */
+  DownlinkQueue(Runnable lengthened, long nowMicros) {
+    this.lengthened = lengthened;
+    this.measuredAtMicros = nowMicros;
+    this.spellSinceMicros = nowMicros;
+  }
+
+  int millis(long nowMicros) {
+    return nowMicros - measuredAtMicros > MEMORY_MICROS ? 0 : millis;
+  }
+
+  void received(int bytes) {
+    spellBytes += bytes;
+  }
+
+  /** Takes the queue that a packet from a hub has met. */
+  void sample(SharedQueue.Slot slot, int pathQueueMillis, long nowMicros) {
+    queue.sample(slot, pathQueueMillis, nowMicros);
+    if (!queue.isTelling(MIN_PATHS, nowMicros)) {
+      return;
+    }
+    millis = queue.endRound();
+    measuredAtMicros = nowMicros;
+    if (millis <= QUEUE_MILLIS || 8 * Math.abs(millis - levelMillis) > levelMillis) {
+      levelMillis = millis;
+      levelBytesPerMicro = 0;
+      beginSpell(nowMicros);
+    } else if (nowMicros - spellSinceMicros >= SPELL_MICROS) {
+      double bytesPerMicro = (double) spellBytes / (nowMicros - spellSinceMicros);
+      if (bytesPerMicro < MUCH_LESS * levelBytesPerMicro) {
+        lengthened.run();
+        millis = 0;
+      }
+      levelBytesPerMicro = Math.max(levelBytesPerMicro, bytesPerMicro);
+      beginSpell(nowMicros);
+    }
+  }
+
+  private void beginSpell(long nowMicros) {
+    spellSinceMicros = nowMicros;
+    spellBytes = 0;
+  }
+}

@@ -1,0 +1,26 @@
+package muster.transport.circuit;
+
+/** A message on one circuit, from when it is queued until all of it is acknowledged. */
+public final class Outgoing {
+  final TrafficClass trafficClass;
+  final byte[] bytes;
+  final boolean guarded;
+  final long queuedAtMicros;
+
+  /** It is given as the message starts to leave, so one that is dropped leaves no hole. */
+  int serial;
+
+  int sentBytes;
+  int acknowledgedBytes;
+
+  Outgoing(TrafficClass trafficClass, byte[] bytes, boolean guarded, long queuedAtMicros) {
+    this.trafficClass = trafficClass;
+    this.bytes = bytes;
+    this.guarded = guarded;
+    this.queuedAtMicros = queuedAtMicros;
+  }
+
+  public boolean hasArrived() {
+    return acknowledgedBytes == bytes.length;
+  }
+}

@@ -1,0 +1,120 @@
+package muster.transport.circuit;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.codec.MalformedException;
+
+/** Reads a circuit's packets. */
+final class Receiver {
+  final QueueDelay inward = new QueueDelay();
+  private final Endpoint endpoint;
+  private final Protection protection;
+  private final Arrivals arrivals;
+  private final Sender sender;
+  private final List<Inbox> inboxes = new ArrayList<>();
+  private final ParityGroup parity = new ParityGroup();
+  private final SharedQueue.Slot slot = new SharedQueue.Slot();
+  private long heardAtMicros;
+  private long status;
+
+  Receiver(
+      Endpoint endpoint,
+      Circuit.Setup setup,
+      Sender sender,
+      Circuit.Listener listener,
+      long nowMicros) {
+    this.endpoint = endpoint;
+    this.protection = setup.protection();
+    this.arrivals = sender.arrivals;
+    this.sender = sender;
+    this.heardAtMicros = nowMicros;
+    for (TrafficClass each :
+        setup.betweenHubs() ? TrafficClass.ALL : List.of(TrafficClass.CONTROL)) {
+      inboxes.add(
+          new Inbox(
+              each == TrafficClass.CONTROL,
+              setup.maxMessageBytes(),
+              message -> listener.received(each, message)));
+    }
+  }
+
+  long heardAtMicros() {
+    return heardAtMicros;
+  }
+
+  long status() {
+    return status;
+  }
+
+  /** Takes a packet, and overwrites it. One that is forged or repeated is ignored. */
+  void receive(ByteBuffer in, Carrier from, long nowMicros) {
+    long number = Packet.expand(in.getInt(Integer.BYTES), arrivals.newest());
+    int bytes = in.limit();
+    if (number <= 0 || !protection.open(in, number)) {
+      return;
+    }
+    int stamp = in.position(Packet.HEADER_BYTES).getInt();
+    int flags = stamp >>> Packet.CLOCK_BITS;
+    int delayMillis = Packet.wrap(nowMicros / 1000 - stamp);
+    if (!arrivals.admit(number, bytes, delayMillis, nowMicros)) {
+      return;
+    }
+    heardAtMicros = nowMicros;
+    endpoint.received(bytes);
+    int queueMillis = inward.sample(delayMillis, nowMicros);
+    if (sender.setup.betweenHubs()) {
+      endpoint.downlink.sample(slot, queueMillis, nowMicros);
+    }
+    boolean newest = number == arrivals.newest();
+    if (newest) {
+      sender.path.cameBy(from, nowMicros);
+    }
+    if ((flags & Packet.ACK) != 0) {
+      sender.acknowledged(in, flags, delayMillis, nowMicros);
+    }
+    if ((flags & Packet.STATUS) != 0) {
+      long told = in.getLong();
+      status = newest ? told : status;
+    }
+    if ((flags & Packet.PROBE_REPLY) != 0) {
+      sender.path.echoed(in.getLong(), nowMicros);
+    }
+    if ((flags & (Packet.URGENT | Packet.PROBE)) != 0) {
+      arrivals.reportBy(nowMicros);
+    }
+    readBody(in, flags, number, nowMicros);
+    if (arrivals.isFull()) {
+      sender.sendAck(nowMicros);
+    }
+  }
+
+  private void readBody(ByteBuffer in, int flags, long number, long nowMicros) {
+    if ((flags & Packet.PROBE) != 0) {
+      sender.echo(in.getLong());
+    } else if ((flags & Packet.PARITY) != 0) {
+      ParityGroup.Mended mended = parity.mend(in, number);
+      if (mended != null && arrivals.fill(mended.number())) {
+        endpoint.tally.mended.increment();
+        readPieces(mended.pieces(), nowMicros);
+      }
+    } else {
+      if ((flags & Packet.GUARDED) != 0) {
+        parity.add(number, in, in.position(), in.limit());
+      }
+      readPieces(in, nowMicros);
+    }
+  }
+
+  private void readPieces(ByteBuffer in, long nowMicros) {
+    while (in.hasRemaining()) {
+      Piece.Label label = Piece.Label.read(in);
+      int index = label.trafficClass().rank;
+      MalformedException.require(index < inboxes.size(), "that class is only for hubs");
+      if (!inboxes.get(index).take(label, in)) {
+        endpoint.tally.repeatedBytes.add(label.length());
+      }
+      arrivals.reportBy(nowMicros + sender.rtt.ackDelayMicros());
+    }
+  }
+}

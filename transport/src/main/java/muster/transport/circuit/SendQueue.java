@@ -1,0 +1,74 @@
+package muster.transport.circuit;
+
+import java.util.ArrayDeque;
+
+/** One class of a circuit's messages that wait to be sent, as a series of pieces. */
+final class SendQueue {
+  private final ArrayDeque<Outgoing> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Piece> lost = new ArrayDeque<>(0);
+  private int bytes;
+  private int nextSerial;
+
+  void add(Outgoing message) {
+    waiting.add(message);
+    bytes += message.bytes.length;
+  }
+
+  /** A lost piece goes again before any new one. */
+  void putBack(Piece piece) {
+    lost.add(piece);
+    bytes += piece.length();
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  boolean hasLost() {
+    return !lost.isEmpty();
+  }
+
+  /** Takes the next piece, of at most that many bytes. The queue must not be empty. */
+  Piece take(int maxBytes) {
+    Piece piece = hasLost() ? takeLost(maxBytes) : takeNew(maxBytes);
+    bytes -= piece.length();
+    return piece;
+  }
+
+  /** Drops the messages that were queued before that time and have not started, and counts them. */
+  int dropBefore(long micros) {
+    Outgoing started =
+        waiting.isEmpty() || waiting.getFirst().sentBytes == 0 ? null : waiting.remove();
+    int dropped = 0;
+    for (; !waiting.isEmpty() && waiting.getFirst().queuedAtMicros < micros; dropped++) {
+      bytes -= waiting.remove().bytes.length;
+    }
+    if (started != null) {
+      waiting.addFirst(started);
+    }
+    return dropped;
+  }
+
+  private Piece takeLost(int maxBytes) {
+    Piece piece = lost.remove();
+    if (piece.length() <= maxBytes) {
+      return piece;
+    }
+    lost.addFirst(new Piece(piece.message(), piece.offset() + maxBytes, piece.length() - maxBytes));
+    return new Piece(piece.message(), piece.offset(), maxBytes);
+  }
+
+  private Piece takeNew(int maxBytes) {
+    Outgoing message = waiting.getFirst();
+    if (message.sentBytes == 0) {
+      message.serial = nextSerial++;
+    }
+    int length = Math.min(maxBytes, message.bytes.length - message.sentBytes);
+    Piece piece = new Piece(message, message.sentBytes, length);
+    message.sentBytes += length;
+    if (message.sentBytes == message.bytes.length) {
+      waiting.remove();
+    }
+    return piece;
+  }
+}

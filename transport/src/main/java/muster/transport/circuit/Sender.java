@@ -1,0 +1,279 @@
+package muster.transport.circuit;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a circuit's packets, and sends again what is lost. */
+final class Sender {
+  /** Parity then costs a tenth of a long message, and doubles a short one. */
+  private static final int PACKETS_FOR_EACH_PARITY = 10;
+
+  /** A smaller piece is not worth its label. */
+  private static final int MIN_PIECE_BYTES = 32;
+
+  /** By then the peer is pulling those records from elsewhere. */
+  private static final long STALE_MICROS = 3_000_000;
+
+  /** For each class. It takes messages while it holds less, so the largest fits too. */
+  private static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  private static final long STATUS_EVERY_MICROS = 20_000;
+
+  final RttEstimator rtt = new RttEstimator();
+  final QueueDelay outward = new QueueDelay();
+  final Arrivals arrivals = new Arrivals();
+  final PathFinder path;
+  private final Endpoint endpoint;
+  final Circuit.Setup setup;
+  private final List<SendQueue> queues =
+      TrafficClass.ALL.stream().map(_ -> new SendQueue()).toList();
+  private final Flight flight = new Flight(rtt, this::settled);
+  private final CongestionWindow window;
+  private final ParityGroup parity = new ParityGroup();
+  private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
+  private long lastNumber;
+  private long statusAtMicros;
+  private @Nullable Long owedEcho;
+
+  Sender(Endpoint endpoint, Circuit.Setup setup, long nowMicros) {
+    this.endpoint = endpoint;
+    this.setup = setup;
+    this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
+    this.window = new CongestionWindow(nowMicros);
+    this.statusAtMicros = nowMicros;
+  }
+
+  SendQueue queue(TrafficClass trafficClass) {
+    return queues.get(trafficClass.rank);
+  }
+
+  int timeouts() {
+    return flight.timeouts();
+  }
+
+  boolean isWindowFull() {
+    return flight.bytes() >= window.bytes();
+  }
+
+  /** False if there is no room for a control message, which cannot be dropped. */
+  boolean offer(Outgoing message, long nowMicros) {
+    SendQueue queue = queue(message.trafficClass);
+    if (message.trafficClass == TrafficClass.LIVE && isWindowFull()) {
+      endpoint.tally.dropped.add(queue.dropBefore(nowMicros - STALE_MICROS));
+    }
+    if (queue.bytes() < MAX_QUEUED_BYTES) {
+      queue.add(message);
+      return true;
+    }
+    endpoint.tally.dropped.increment();
+    return message.trafficClass != TrafficClass.CONTROL;
+  }
+
+  /** Whether it would use a turn of that class. Lost records go in the turn of control. */
+  boolean wants(TrafficClass turn) {
+    if (turn != TrafficClass.CONTROL) {
+      return queue(turn).bytes() > 0 && !isWindowFull();
+    }
+    // Control has room beyond the window, so that records never hold it up.
+    return flight.bytes() < 2 * window.bytes()
+        && (queue(turn).bytes() > 0
+            || mayResend(TrafficClass.REPAIR)
+            || mayResend(TrafficClass.LIVE));
+  }
+
+  /** Sends one packet. Unless bulk has the turn, all the other classes fill it up. */
+  void sendPacket(TrafficClass turn, int flags, long nowMicros) {
+    ByteBuffer out = begin(flags, nowMicros);
+    int from = out.position();
+    List<Piece> pieces = new ArrayList<>(2);
+    boolean guarded = false;
+    for (TrafficClass each : TrafficClass.ALL) {
+      SendQueue queue = queue(each);
+      while (takesPart(each, turn, flags == Packet.URGENT) && room(out) >= MIN_PIECE_BYTES) {
+        boolean again = queue.hasLost();
+        Piece piece = queue.take(room(out));
+        piece.write(out);
+        pieces.add(piece);
+        (again ? endpoint.tally.resentBytes : endpoint.tally.of(each)).add(piece.length());
+        // A second loss would cost every proof at the other hub one more round trip.
+        guarded |= piece.message().guarded || (again && each != TrafficClass.BULK);
+      }
+    }
+    // A group is of consecutive packets, so one that has begun takes this one whatever it holds.
+    if (parity.packets() > 0 || (guarded && endpoint.hasRoomForParity() && !window.isLossHeavy())) {
+      addFlags(out, Packet.GUARDED);
+      parity.add(lastNumber + 1, out, from, out.position());
+    }
+    int bytes = finish(out, turn, true);
+    flight.add(new Flight.Sent(lastNumber, nowMicros, bytes, pieces));
+    if (!guarded
+        || parity.packets() == PACKETS_FOR_EACH_PARITY
+        || !continues(pieces.getLast().message())) {
+      sendParity(nowMicros);
+    }
+  }
+
+  /** Does what is due, whatever the pacer says. */
+  void poll(long nowMicros) {
+    if (flight.expire(nowMicros)) {
+      path.timedOut(flight.timeouts(), nowMicros);
+      sendPacket(TrafficClass.CONTROL, Packet.URGENT, nowMicros);
+    }
+    if (nowMicros >= path.dueAtMicros()) {
+      probe(nowMicros);
+    }
+  }
+
+  long dueAtMicros() {
+    return Math.min(flight.dueAtMicros(), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+  }
+
+  /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */
+  void sendAck(long nowMicros) {
+    if (nowMicros >= arrivals.dueAtMicros()) {
+      sendParity(nowMicros);
+      finish(begin(0, nowMicros), TrafficClass.CONTROL, false);
+    }
+  }
+
+  void echo(long token) {
+    owedEcho = token;
+  }
+
+  void acknowledged(ByteBuffer in, int flags, int inwardMillis, long nowMicros) {
+    Ack ack = Ack.read(in, flags, lastNumber);
+    if (flight.acknowledged(ack)) {
+      long roundTripMicros =
+          1000L * Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
+      int queueMillis = outward.sample(ack.delayMillis(), nowMicros);
+      rtt.sample(roundTripMicros);
+      window.review(Math.max(0, roundTripMicros - 1000L * queueMillis), nowMicros);
+      long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
+      if (setup.betweenHubs() || endpoint.isUnit) {
+        // A unit has no other paths against which to tell jitter from a queue.
+        int jitterMillis = outward.jitterMillis() * (endpoint.isUnit ? 3 : 1) / 2;
+        endpoint.uplink.sample(
+            uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
+      }
+    }
+  }
+
+  private boolean mayResend(TrafficClass trafficClass) {
+    return queue(trafficClass).hasLost() && !(isWindowFull() && window.isLossHeavy());
+  }
+
+  private boolean takesPart(TrafficClass trafficClass, TrafficClass turn, boolean timedOut) {
+    SendQueue queue = queue(trafficClass);
+    if (queue.bytes() == 0 || (timedOut && queue.hasLost())) {
+      return queue.bytes() > 0;
+    }
+    return switch (trafficClass) {
+      case CONTROL -> true;
+      case REPAIR, LIVE ->
+          turn != TrafficClass.BULK && (!isWindowFull() || mayResend(trafficClass));
+      case BULK -> turn == TrafficClass.BULK;
+    };
+  }
+
+  /** Whether the next packet will be guarded too, and so can join the same group. */
+  private boolean continues(Outgoing last) {
+    return (last.guarded && last.sentBytes < last.bytes.length)
+        || queue(last.trafficClass).hasLost();
+  }
+
+  /** A packet's parity must fit a packet too. */
+  private int room(ByteBuffer out) {
+    return path.packetBytes()
+        - Packet.TAG_BYTES
+        - ParityGroup.LABEL_BYTES
+        - Piece.MAX_LABEL_BYTES
+        - out.position();
+  }
+
+  /** Ends the group, if one has begun. */
+  private void sendParity(long nowMicros) {
+    // The path may have shrunk since then.
+    if (parity.packets() == 0 || Packet.MIN_BYTES + parity.bytes() > path.packetBytes()) {
+      parity.clear();
+      return;
+    }
+    endpoint.tally.resentBytes.add(parity.bytes());
+    ByteBuffer out = beginBare(Packet.PARITY, nowMicros);
+    parity.write(out);
+    finish(out, TrafficClass.CONTROL, false);
+  }
+
+  /** It is not charged to the pacer: most are too large to leave the machine. */
+  private void probe(long nowMicros) {
+    PathFinder.Probe probe = path.next(rtt.probeTimeoutMicros(), nowMicros);
+    if (probe != null) {
+      sendParity(nowMicros);
+      ByteBuffer out = beginBare(Packet.PROBE, nowMicros).putLong(probe.token());
+      int end = probe.bytes() - Packet.TAG_BYTES;
+      seal(out.put(new byte[end - out.position()]));
+      probe.carrier().carry(out);
+    }
+  }
+
+  private void settled(Flight.Sent sent, Flight.Fate fate) {
+    if (fate == Flight.Fate.ARRIVED) {
+      window.arrived(sent.bytes());
+      endpoint.uplink.delivered(sent.bytes() + Packet.WIRE_HEADER_BYTES);
+      sent.pieces().forEach(piece -> piece.message().acknowledgedBytes += piece.length());
+    } else {
+      sent.pieces().forEach(piece -> queue(piece.message().trafficClass).putBack(piece));
+    }
+    if (fate == Flight.Fate.LOST) {
+      window.lost(sent.bytes());
+      endpoint.uplink.lost(sent.bytes());
+      endpoint.tally.lost.increment();
+    }
+    if (fate != Flight.Fate.UNKNOWN) {
+      path.settled(sent.bytes(), fate == Flight.Fate.ARRIVED, endpoint.nowMicros());
+    }
+  }
+
+  private ByteBuffer beginBare(int flags, long nowMicros) {
+    int clock = (int) (nowMicros / 1000) & ((1 << Packet.CLOCK_BITS) - 1);
+    return endpoint
+        .buffer()
+        .position(Packet.HEADER_BYTES)
+        .putInt(flags << Packet.CLOCK_BITS | clock);
+  }
+
+  private ByteBuffer begin(int flags, long nowMicros) {
+    ByteBuffer out = beginBare(flags, nowMicros);
+    Ack ack = arrivals.report();
+    if (ack != null) {
+      addFlags(out, ack.write(out));
+    }
+    if (setup.betweenHubs() && nowMicros >= statusAtMicros) {
+      statusAtMicros = nowMicros + STATUS_EVERY_MICROS;
+      addFlags(out.putLong(endpoint.status()), Packet.STATUS);
+    }
+    if (owedEcho != null) {
+      addFlags(out.putLong(owedEcho), Packet.PROBE_REPLY);
+      owedEcho = null;
+    }
+    return out;
+  }
+
+  private static void addFlags(ByteBuffer out, int flags) {
+    out.put(Packet.HEADER_BYTES, (byte) (out.get(Packet.HEADER_BYTES) | flags));
+  }
+
+  private int finish(ByteBuffer out, TrafficClass turn, boolean watched) {
+    int bytes = seal(out);
+    endpoint.sent(bytes, turn, watched);
+    path.carrier().carry(out);
+    return bytes;
+  }
+
+  private int seal(ByteBuffer out) {
+    out.flip().putInt(0, setup.protection().circuitId()).putInt(Integer.BYTES, (int) ++lastNumber);
+    setup.protection().seal(out, lastNumber);
+    return out.limit();
+  }
+}

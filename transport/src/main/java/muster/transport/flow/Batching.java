@@ -1,0 +1,76 @@
+package muster.transport.flow;
+
+/**
+ * How long a hub and its units gather before they send. Each batch, bundle and inventory costs a
+ * signature and a packet at every hub, so the waits grow with distance, with a lack of CPU and on a
+ * thin uplink.
+ *
+ * @param roundTripMillis to the median peer
+ * @param lagMillis how far the median hub's processor has lately been behind
+ * @param recordsPerSecond of the whole cluster
+ */
+public record Batching(
+    int peers,
+    long roundTripMillis,
+    long lagMillis,
+    double recordsPerSecond,
+    double uplinkBytesPerSecond) {
+  /** What a unit leaves between batches unless it is told more. */
+  public static final long UNIT_MILLIS = 20;
+
+  private static final long MAX_UNIT_MILLIS = 600;
+
+  /** Timers fire this late on a healthy machine. */
+  private static final long USUAL_LAG_MILLIS = 4;
+
+  /** A unit's wait for each millisecond of lag beyond that. */
+  private static final int UNIT_MILLIS_FOR_LAG = 12;
+
+  /** Neither inventories nor units' receipts take more of the uplink than this. */
+  private static final double CONTROL_SHARE = 0.2;
+
+  /** From this rate on, bundles wait twice as long, and so share more heads. */
+  private static final double BUSY_RECORDS_PER_SECOND = 12_000;
+
+  private static final long MAX_STRAIN_MILLIS = 60;
+  private static final long MIN_INVENTORY_MILLIS = 8;
+  private static final double MIN_REPORTS_PER_SECOND = 400;
+  private static final double MAX_REPORTS_PER_SECOND = 1_100;
+
+  /** After one bundle, until the next. */
+  public long bundleMillis() {
+    long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 4);
+    return (long) (usual * (1 + Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND)))
+        + strainMillis();
+  }
+
+  /**
+   * How long a unit gathers records into one batch.
+   *
+   * @param receiptBytes what it takes to answer one batch of every busy unit
+   */
+  public long unitMillis(long receiptBytes) {
+    long strained = UNIT_MILLIS_FOR_LAG * (lagMillis - USUAL_LAG_MILLIS);
+    return Math.clamp(Math.max(strained, toFit(receiptBytes)), UNIT_MILLIS, MAX_UNIT_MILLIS);
+  }
+
+  /**
+   * Inventories much closer together than a round trip would cost more than they gain.
+   *
+   * @param roundBytes what one inventory takes to report to every peer
+   */
+  public long inventoryMillis(long roundBytes) {
+    long useful = Math.max(MIN_INVENTORY_MILLIS, roundTripMillis / 2) + strainMillis();
+    double reportsPerSecond =
+        Math.clamp(recordsPerSecond, MIN_REPORTS_PER_SECOND, MAX_REPORTS_PER_SECOND);
+    return Math.max(useful, Math.max((long) (1000 * peers / reportsPerSecond), toFit(roundBytes)));
+  }
+
+  private long strainMillis() {
+    return Math.clamp(2 * (lagMillis - USUAL_LAG_MILLIS), 0, MAX_STRAIN_MILLIS);
+  }
+
+  private long toFit(long bytes) {
+    return (long) (1000 * bytes / (CONTROL_SHARE * uplinkBytesPerSecond));
+  }
+}

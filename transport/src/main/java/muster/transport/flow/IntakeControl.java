@@ -1,0 +1,94 @@
+package muster.transport.flow;
+
+/**
+ * The one owner of what a hub takes from its units. Live records go by the pace of most hubs.
+ * Backlogs get only what that leaves at every hub that keeps up. Neither outruns the hub's own
+ * uplink.
+ */
+public final class IntakeControl {
+  /** The queue that live records keep while the cluster cannot carry them all. */
+  private static final int LIVE_QUEUE_MILLIS = 60;
+
+  /** Shorter, so that backlogs give way first. It is above what jitter leaves in the measures. */
+  private static final int BACKLOG_QUEUE_MILLIS = 30;
+
+  /** Records wait no longer than this for the hub's own uplink. */
+  private static final long UPLINK_WAIT_MILLIS = 200;
+
+  /** Added to two round trips, for the news of a queue to be measured and told. */
+  private static final long ROUND_MILLIS = 100;
+
+  /** A hub may always take this share of its even part of the cluster's records as live ones. */
+  private static final double LEAST_LIVE_SHARE = 0.3;
+
+  private static final double LEAST_BACKLOG_SHARE = 0.03;
+  private static final double MIN_BYTES_PER_SECOND = 4e3;
+  private static final double UNLIMITED_BYTES_PER_SECOND = 1e10;
+
+  private final IntakeRate live;
+  private final IntakeRate backlog;
+  private double clusterBytesPerSecond;
+  private double uplinkRoomBytes = UNLIMITED_BYTES_PER_SECOND;
+
+  public IntakeControl(long nowMillis) {
+    this.live = new IntakeRate(LIVE_QUEUE_MILLIS, UNLIMITED_BYTES_PER_SECOND, nowMillis);
+    this.backlog = new IntakeRate(BACKLOG_QUEUE_MILLIS, MIN_BYTES_PER_SECOND, nowMillis);
+  }
+
+  public boolean hasUplinkRoom() {
+    return uplinkRoomBytes > 0;
+  }
+
+  /**
+   * A unit that has had less than an even share of the whole cluster never waits for the others.
+   */
+  public boolean allowsLive(double unitBytesPerSecond, int enrolledUnits, long nowMillis) {
+    return hasUplinkRoom()
+        && (unitBytesPerSecond * enrolledUnits < clusterBytesPerSecond || live.allows(nowMillis));
+  }
+
+  public boolean allowsBacklog(long nowMillis) {
+    return hasUplinkRoom() && backlog.allows(nowMillis);
+  }
+
+  public void took(int bytes, boolean isBacklog, long nowMillis) {
+    (isBacklog ? backlog : live).took(bytes, nowMillis);
+    uplinkRoomBytes -= bytes;
+  }
+
+  /**
+   * Sets the rates from the latest news of the links.
+   *
+   * @param clusterBytesPerSecond of records from every source
+   * @param unsentBytes what has been taken, and not yet given to the transport
+   */
+  public void review(
+      LinkState links,
+      int liars,
+      long roundTripMillis,
+      double clusterBytesPerSecond,
+      long unsentBytes,
+      long nowMillis) {
+    uplinkRoomBytes =
+        links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - links.own().sendWaitMillis()) / 1000
+            - unsentBytes;
+    this.clusterBytesPerSecond = clusterBytesPerSecond;
+    long roundMillis = ROUND_MILLIS + 2 * roundTripMillis;
+    int hubs = links.peers().size() + 1;
+    double even = clusterBytesPerSecond / hubs;
+    live.review(
+        links.paceQueueMillis(liars),
+        roundMillis,
+        MIN_BYTES_PER_SECOND + LEAST_LIVE_SHARE * even,
+        UNLIMITED_BYTES_PER_SECOND,
+        nowMillis);
+    // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
+    double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
+    backlog.review(
+        links.tightestQueueMillis(liars),
+        roundMillis,
+        MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
+        usualRoom / hubs / 2,
+        nowMillis);
+  }
+}

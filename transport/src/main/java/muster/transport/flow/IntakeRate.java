@@ -1,0 +1,107 @@
+package muster.transport.flow;
+
+/**
+ * How fast a hub takes one kind of records from its units, set from the queue that they cause
+ * somewhere on their way to every hub. All hubs see about the same queue, and cut by about the same
+ * share. So the queue stays short, and what does not fit waits in the units' outboxes.
+ */
+public final class IntakeRate {
+  /** What a quiet spell may save up. */
+  private static final long BURST_MILLIS = 100;
+
+  /** A queue is drained over this many rounds. Fewer would overshoot, as its news comes late. */
+  private static final double ROUNDS_TO_DRAIN = 2;
+
+  /** A queue that stands still takes this much off the steady rate in each round. */
+  private static final double STANDING_CUT = 0.04;
+
+  private static final double MAX_CUT = 0.5;
+  private static final double FIRST_GROWTH = 0.02;
+  private static final double MAX_GROWTH = 0.7;
+
+  /** What takes over half of the rate may have been a stall, so the new rate is tested at once. */
+  private static final double GROWTH_AFTER_A_DEEP_CUT = 0.2;
+
+  private static final long USE_MEMORY_MILLIS = 300;
+
+  private final int targetMillis;
+  private final TokenBucket bucket;
+  private final RateMeter use;
+
+  /** The rate, but for any cut that is only to drain a queue. */
+  private double steadyBytesPerSecond;
+
+  /** What was being taken when the last queue appeared. */
+  private double uncutBytesPerSecond;
+
+  private double growth = MAX_GROWTH;
+  private boolean limited;
+  private int lastQueueMillis;
+  private long roundSinceMillis;
+
+  /**
+   * @param targetMillis the queue to keep while there is more to take than the cluster can carry
+   */
+  public IntakeRate(int targetMillis, double firstBytesPerSecond, long nowMillis) {
+    this.targetMillis = targetMillis;
+    this.steadyBytesPerSecond = firstBytesPerSecond;
+    this.bucket = new TokenBucket(firstBytesPerSecond, BURST_MILLIS, nowMillis);
+    this.use = new RateMeter(USE_MEMORY_MILLIS, nowMillis);
+    this.roundSinceMillis = nowMillis;
+  }
+
+  /** Whether more may be taken now. Ask only when there is more. */
+  public boolean allows(long nowMillis) {
+    boolean allowed = bucket.balance(nowMillis) >= 0;
+    limited |= !allowed;
+    return allowed;
+  }
+
+  public void took(int bytes, long nowMillis) {
+    bucket.spend(bytes, nowMillis);
+    use.add(bytes, nowMillis);
+  }
+
+  /**
+   * Sets the rate, if a round has ended.
+   *
+   * @param roundMillis how long a change of rate takes to show in the queue
+   * @param least no queue cuts the rate below this. Growth adds a share of it, which evens out the
+   *     rates of hubs.
+   * @param idle the rate to start from after a calm spell
+   */
+  public void review(int queueMillis, long roundMillis, double least, double idle, long nowMillis) {
+    boolean onset = queueMillis > targetMillis && lastQueueMillis <= targetMillis;
+    if (nowMillis - roundSinceMillis < (onset ? roundMillis / 3 : roundMillis)) {
+      return;
+    }
+    double rate = steadyBytesPerSecond;
+    double drain = 0;
+    if (queueMillis > targetMillis) {
+      // A queue that grows by a tenth of the time shows a tenth too much load. Half of that is cut
+      // now, since the next round will still show the same growth.
+      double excess = (double) (queueMillis - lastQueueMillis) / roundMillis;
+      rate = onset ? Math.min(rate, use.perSecond(nowMillis)) : rate;
+      rate *= 1 - Math.clamp(STANDING_CUT + excess / 2, 0, MAX_CUT);
+      drain = Math.min(MAX_CUT, (queueMillis - targetMillis) / (ROUNDS_TO_DRAIN * roundMillis));
+      growth = FIRST_GROWTH;
+      uncutBytesPerSecond =
+          onset ? Math.min(steadyBytesPerSecond, use.perSecond(nowMillis)) : uncutBytesPerSecond;
+    } else {
+      if (lastQueueMillis > targetMillis && rate < uncutBytesPerSecond / 2) {
+        growth = GROWTH_AFTER_A_DEEP_CUT;
+      }
+      if (limited) {
+        rate += growth * (rate + least);
+      } else if (growth == MAX_GROWTH) {
+        rate = Math.max(idle, Math.min(rate, 2 * use.perSecond(nowMillis)));
+      }
+      growth = 2 * queueMillis > targetMillis ? growth : Math.min(MAX_GROWTH, 1.5 * growth);
+    }
+    steadyBytesPerSecond = Math.max(least, rate);
+    bucket.setPerSecond(steadyBytesPerSecond * (1 - drain));
+    limited = false;
+    lastQueueMillis = queueMillis;
+    roundSinceMillis = nowMillis;
+  }
+}

@@ -1,0 +1,85 @@
+package muster.transport.flow;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+
+/**
+ * What a hub's transport has measured.
+ *
+ * @param uplinkBytesPerSecond what its uplink is thought to carry
+ * @param peers by id, the hubs that are linked and answering
+ */
+public record LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
+  /** Before anything is measured, nothing is known to be short. */
+  public static final LinkState UNMEASURED =
+      new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
+
+  /**
+   * A measure of the hub at that rank from the worst, among this one and those that take pushes.
+   * With fewer hubs than that it is the best one's.
+   */
+  public int worst(int rank, ToIntFunction<HubLoad> measure) {
+    int[] values = new int[peers.size() + 1];
+    int count = 0;
+    values[count++] = own.takesPushes() ? measure.applyAsInt(own) : 0;
+    for (HubLoad peer : peers.values()) {
+      if (peer.takesPushes()) {
+        values[count++] = measure.applyAsInt(peer);
+      }
+    }
+    Arrays.sort(values, 0, count);
+    return values[Math.max(0, count - 1 - rank)];
+  }
+
+  public int median(ToIntFunction<HubLoad> measure) {
+    return worst((keepingUp() + 1) / 2, measure);
+  }
+
+  /**
+   * The queue by which live records are let in. The slowest three tenths of the hubs do not set the
+   * pace, and nor do the liars. Hubs that have already been outrun are among those three tenths, so
+   * that leaving some behind does not go on to leave the next.
+   */
+  public int paceQueueMillis(int liars) {
+    int rank = Math.max(liars, mayBeOutrun());
+    return Math.max(worst(rank, HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
+  }
+
+  /** How many more hubs may be left to pull at their own pace. */
+  int mayBeOutrun() {
+    long outrun = peers.values().stream().filter(peer -> peer.feeding() == Feeding.OUTRUN).count();
+    return (int) (3 * (peers.size() + 1L) / 10 - outrun);
+  }
+
+  /** The queue by which backlogs are let in. Every hub that keeps up with live records counts. */
+  public int tightestQueueMillis(int liars) {
+    return Math.max(worst(liars, HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
+  }
+
+  /** The room of a relay that is drawn by its room, on average. It is at least 1. */
+  public double relaysRoomBytesPerSecond() {
+    double sum = 1;
+    double squares = 1;
+    for (HubLoad peer : peers.values()) {
+      double room = peer.takesPushes() ? peer.roomBytesPerSecond() : 0;
+      sum += room;
+      squares += room * room;
+    }
+    return squares / sum;
+  }
+
+  /** How many peers take pushes. */
+  public int keepingUp() {
+    return (int) peers.values().stream().filter(HubLoad::takesPushes).count();
+  }
+
+  /** How many peers take pushes, and have over twice the room that this hub has. */
+  public int roomierPeers() {
+    return (int)
+        peers.values().stream()
+            .filter(peer ->
+                peer.takesPushes() && peer.roomBytesPerSecond() > 2 * own.roomBytesPerSecond())
+            .count();
+  }
+}

@@ -1,0 +1,254 @@
+package muster.transport.mesh;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
+import muster.transport.flow.RateMeter;
+import org.jspecify.annotations.Nullable;
+
+/** A hub's transport: its {@link Endpoint}, and what its circuits to other hubs do together. */
+public final class Mesh {
+  static final long USE_MEMORY_MILLIS = 300;
+
+  /** 32 Mbit/s. A wider link is found as the load grows, and a thinner one by its first queue. */
+  private static final double FIRST_BYTES_PER_SECOND = 4e6;
+
+  private static final long TICK_MICROS = 20_000;
+
+  /** A wait of this long halves what a hub offers. */
+  private static final double HALVING_WAIT_MILLIS = 30;
+
+  /** A full uplink still offers this share, so that full relays share work by their sizes. */
+  private static final double LEAST_ROOM = 0.05;
+
+  /** Past this wait, an origin that takes over half of the uplink is not relayed for. */
+  private static final int GREEDY_WAIT_MILLIS = 500;
+
+  /** Whoever takes live records. */
+  public interface Listener {
+    /**
+     * A broadcast message has come. Any hub may have altered it, so nobody is to be blamed for it.
+     *
+     * @param neighbour the hub that gave its last chunk
+     * @param origin the hub that its chunks name as their first sender
+     */
+    void broadcast(int neighbour, int origin, byte[] message);
+
+    /** What to pass on in place of a chunk's bytes; null for nothing. */
+    default @Nullable ByteBuffer relayed(ByteBuffer payload) {
+      return payload;
+    }
+  }
+
+  /**
+   * What the protocol tells the transport.
+   *
+   * @param lagMillis how far the processor or the disk is behind
+   * @param suspects hubs that are not to relay
+   */
+  public record Advice(Feeding feeding, int lagMillis, Set<Integer> suspects) {}
+
+  private final Endpoint endpoint;
+  private final Listener listener;
+  private final Broadcaster broadcaster;
+  private final Reassembly reassembly;
+  private final RateMeter use;
+  private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
+  private final Set<Neighbour> confirming = new LinkedHashSet<>();
+  private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of());
+  private LinkState state = LinkState.UNMEASURED;
+  private long tickAtMicros;
+  private long leastWaitMicros = Long.MAX_VALUE;
+  private long usualWaitMicros;
+
+  public Mesh(
+      int maxMessageBytes, Tally tally, RandomGenerator random, Listener listener, long nowMicros) {
+    this.endpoint = Endpoint.forHub(FIRST_BYTES_PER_SECOND, tally, random, nowMicros);
+    this.listener = listener;
+    this.broadcaster =
+        new Broadcaster(FIRST_BYTES_PER_SECOND, new SplittableRandom(random.nextLong()), nowMicros);
+    this.reassembly = new Reassembly(maxMessageBytes);
+    this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
+    this.tickAtMicros = nowMicros;
+  }
+
+  /** For packets that arrive, and for the circuits of units. */
+  public Endpoint endpoint() {
+    return endpoint;
+  }
+
+  /**
+   * Starts the circuit to a hub, in place of any earlier one. Its listener gets no live message,
+   * and no other that begins with two bytes of ones.
+   */
+  public Circuit open(int hub, Circuit.Setup setup, Circuit.Listener others, long nowMicros) {
+    Circuit.Listener sorter =
+        new Circuit.Listener() {
+          @Override
+          public void received(TrafficClass trafficClass, byte[] message) {
+            if (trafficClass == TrafficClass.LIVE) {
+              take(hub, Chunk.read(message), endpoint.nowMicros());
+            } else if (trafficClass == TrafficClass.CONTROL && Confirmations.isOne(message)) {
+              Neighbour from = neighbours.get(hub);
+              Confirmations.read(
+                  message, id -> broadcaster.confirmed(id, Objects.requireNonNull(from)));
+            } else {
+              others.received(trafficClass, message);
+            }
+          }
+
+          @Override
+          public void broken(String reason) {
+            others.broken(reason);
+          }
+        };
+    Circuit circuit = endpoint.open(setup, sorter, nowMicros);
+    Neighbour replaced = neighbours.put(hub, new Neighbour(hub, circuit, nowMicros));
+    if (replaced != null) {
+      replaced.circuit.close();
+    }
+    return circuit;
+  }
+
+  /** Sends live records to those of these hubs that are linked and take pushes. */
+  public void broadcast(int self, List<Integer> hubs, byte[] message, long nowMicros) {
+    List<Neighbour> targets = linked(hubs);
+    targets.removeIf(target -> !target.load().takesPushes());
+    broadcaster.send(self, message, targets, nowMicros);
+  }
+
+  public void advise(Advice next) {
+    advice = next;
+    broadcaster.setSuspects(next.suspects());
+  }
+
+  /** A broadcast message has waited this long between its arrival and the protocol. */
+  public void waited(long micros) {
+    leastWaitMicros = Math.min(leastWaitMicros, micros);
+  }
+
+  /** It is replaced some fifty times a second while there is traffic. */
+  public LinkState state() {
+    return state;
+  }
+
+  /** Sends what is due, and returns when to call again. Call it after anything else. */
+  public long poll(long nowMicros) {
+    if (nowMicros >= tickAtMicros) {
+      tickAtMicros = nowMicros + TICK_MICROS;
+      tick(nowMicros);
+    }
+    long dueAtMicros = Long.MAX_VALUE;
+    for (var each = confirming.iterator(); each.hasNext(); ) {
+      Neighbour origin = each.next();
+      long atMicros = origin.confirmations.send(origin.circuit, nowMicros);
+      dueAtMicros = Math.min(dueAtMicros, atMicros);
+      if (atMicros == Long.MAX_VALUE) {
+        each.remove();
+      }
+    }
+    return Math.min(dueAtMicros, endpoint.poll(nowMicros));
+  }
+
+  /** From 1 for no wait, toward 0 for a long one. */
+  static double discount(long waitMillis) {
+    double halvings = Math.max(0, waitMillis) / HALVING_WAIT_MILLIS;
+    return 1 / (1 + halvings * halvings);
+  }
+
+  private void take(int hub, Chunk chunk, long nowMicros) {
+    Neighbour origin = neighbours.get(chunk.origin());
+    if (origin != null && origin.hub != hub) {
+      origin.confirmations.add(chunk.id(), nowMicros);
+      confirming.add(origin);
+    } else if (origin != null && !chunk.forwardTo().isEmpty()) {
+      relay(origin, chunk, nowMicros);
+    }
+    byte[] message = reassembly.add(chunk, hub, nowMicros);
+    if (message != null) {
+      listener.broadcast(hub, chunk.origin(), message);
+    }
+  }
+
+  private void relay(Neighbour origin, Chunk chunk, long nowMicros) {
+    long nowMillis = nowMicros / 1000;
+    if (state.own().sendWaitMillis() > GREEDY_WAIT_MILLIS
+        && 2 * origin.relayedForIt.perSecond(nowMillis) > state.uplinkBytesPerSecond()) {
+      return;
+    }
+    List<Neighbour> targets = linked(chunk.forwardTo().stream().distinct().toList());
+    origin.relayedForIt.add((long) chunk.payloadBytes() * targets.size(), nowMillis);
+    ByteBuffer payload = listener.relayed(chunk.payload());
+    if (payload != null) {
+      Broadcaster.sendPlain(
+          new Chunk(
+              chunk.origin(), chunk.serial(), chunk.index(), chunk.count(), List.of(), payload),
+          targets,
+          nowMicros);
+    }
+  }
+
+  private List<Neighbour> linked(List<Integer> hubs) {
+    List<Neighbour> linked = new ArrayList<>(hubs.size());
+    for (int hub : hubs) {
+      Neighbour neighbour = neighbours.get(hub);
+      if (neighbour != null && !neighbour.circuit.isClosed()) {
+        linked.add(neighbour);
+      }
+    }
+    return linked;
+  }
+
+  private void tick(long nowMicros) {
+    neighbours.values().removeIf(neighbour -> neighbour.circuit.isClosed());
+    Map<Integer, HubLoad> peers = HashMap.newHashMap(neighbours.size());
+    long[] roundTrips = new long[neighbours.size()];
+    long queuedBytes = 0;
+    for (Neighbour each : neighbours.values()) {
+      if (each.isAnswering(nowMicros)) {
+        roundTrips[peers.size()] = each.circuit.roundTripMicros();
+        peers.put(each.hub, each.load());
+      }
+      if (!each.circuit.isBlocked()) {
+        queuedBytes += each.circuit.queuedBytes(TrafficClass.CONTROL);
+        queuedBytes += each.circuit.queuedBytes(TrafficClass.REPAIR);
+        queuedBytes += each.circuit.queuedBytes(TrafficClass.LIVE);
+      }
+    }
+    Arrays.sort(roundTrips, 0, peers.size());
+    double uplink = endpoint.uplinkBytesPerSecond();
+    HubLoad own = ownLoad(uplink, (int) (1000 * queuedBytes / uplink), nowMicros);
+    endpoint.setStatus(own.pack());
+    state = new LinkState(uplink, own, peers);
+    broadcaster.tick(state, peers.isEmpty() ? 0 : roundTrips[peers.size() / 2], nowMicros);
+  }
+
+  private HubLoad ownLoad(double uplink, int sendWaitMillis, long nowMicros) {
+    use.follow(endpoint.urgentBytes(), nowMicros / 1000);
+    int downlinkMillis = endpoint.downlinkQueueMillis();
+    double spare = Math.max(uplink - use.perSecond(nowMicros / 1000), LEAST_ROOM * uplink);
+    usualWaitMicros +=
+        ((leastWaitMicros == Long.MAX_VALUE ? 0 : leastWaitMicros) - usualWaitMicros) / 4;
+    leastWaitMicros = Long.MAX_VALUE;
+    int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
+    double room = spare * discount(sendWaitMillis + Math.max(downlinkMillis, lagMillis) / 2);
+    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
+  }
+}

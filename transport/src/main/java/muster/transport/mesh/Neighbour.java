@@ -1,0 +1,76 @@
+package muster.transport.mesh;
+
+import muster.transport.circuit.Circuit;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.RateMeter;
+
+/** A hub with which there is a circuit. */
+final class Neighbour {
+  /** Under load hubs speak many times a second, and with none at least every other second. */
+  private static final long SILENT_MICROS = 2_500_000;
+
+  /**
+   * A relay that has failed is left out for this long, and for longer each time that it fails
+   * again.
+   */
+  private static final long MIN_SHUN_MICROS = 1_000_000;
+
+  private static final long MAX_SHUN_MICROS = 64_000_000;
+
+  /** A relay that claims a longer wait than this is not waited for. */
+  private static final long MAX_FORWARDING_MICROS = 1_000_000;
+
+  final int hub;
+  final Circuit circuit;
+
+  /** What it has lately had this hub relay. */
+  final RateMeter relayedForIt;
+
+  final Confirmations confirmations = new Confirmations();
+  private long shunnedUntilMicros = Long.MIN_VALUE / 2;
+  private long shunMicros;
+  private long word;
+  private HubLoad load = HubLoad.unpack(0);
+
+  Neighbour(int hub, Circuit circuit, long nowMicros) {
+    this.hub = hub;
+    this.circuit = circuit;
+    this.relayedForIt = new RateMeter(Mesh.USE_MEMORY_MILLIS, nowMicros / 1000);
+  }
+
+  HubLoad load() {
+    if (circuit.status() != word) {
+      word = circuit.status();
+      load = HubLoad.unpack(word);
+    }
+    return load;
+  }
+
+  /** How long it says that a chunk would wait there. */
+  long forwardingMicros() {
+    return Math.min(MAX_FORWARDING_MICROS, 2_000L * load().sendWaitMillis());
+  }
+
+  /** It has not passed on a chunk. */
+  void failed(long nowMicros) {
+    if (nowMicros >= shunnedUntilMicros) {
+      boolean again = nowMicros - shunnedUntilMicros < 2 * MIN_SHUN_MICROS + shunMicros / 4;
+      shunMicros = again ? Math.min(MAX_SHUN_MICROS, 4 * shunMicros) : MIN_SHUN_MICROS;
+      shunnedUntilMicros = nowMicros + shunMicros;
+    }
+  }
+
+  boolean mayRelay(long nowMicros) {
+    return nowMicros >= shunnedUntilMicros
+        && isAnswering(nowMicros)
+        && circuit.timeouts() == 0
+        && !circuit.isBlocked();
+  }
+
+  /** One probe timeout is a lost packet or two. A second is a hub or a link that has stopped. */
+  boolean isAnswering(long nowMicros) {
+    return !circuit.isClosed()
+        && circuit.timeouts() < 2
+        && nowMicros - circuit.heardAtMicros() < SILENT_MICROS;
+  }
+}

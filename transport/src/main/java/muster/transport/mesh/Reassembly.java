@@ -1,0 +1,87 @@
+package muster.transport.mesh;
+
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the chunks of broadcast messages. Each neighbour's unfinished ones have a bound. */
+final class Reassembly {
+  /** By then the records have been pulled. */
+  private static final long EXPIRE_MICROS = 5_000_000;
+
+  private static final int MAX_BYTES_FROM_A_NEIGHBOUR = 4 << 20;
+
+  /** About what an unfinished message takes beyond its chunks. */
+  private static final int OVERHEAD_BYTES = 256;
+
+  private record Key(int origin, int serial, int count) {}
+
+  private record Part(int neighbour, ByteBuffer payload) {
+    int heldBytes() {
+      return payload.arrayOffset() + payload.capacity() + OVERHEAD_BYTES;
+    }
+  }
+
+  private record Unfinished(long sinceMicros, NavigableMap<Integer, Part> parts) {}
+
+  private final int maxMessageBytes;
+  private final SequencedMap<Key, Unfinished> unfinished = new LinkedHashMap<>();
+  private final Map<Integer, Integer> heldBytes = new HashMap<>();
+
+  Reassembly(int maxMessageBytes) {
+    this.maxMessageBytes = maxMessageBytes;
+  }
+
+  /** Returns the message, if this chunk completes it. */
+  byte @Nullable [] add(Chunk chunk, int neighbour, long nowMicros) {
+    Part part = new Part(neighbour, chunk.payload());
+    if (chunk.count() == 1) {
+      return join(List.of(part));
+    }
+    while (!unfinished.isEmpty()
+        && nowMicros - unfinished.firstEntry().getValue().sinceMicros() > EXPIRE_MICROS) {
+      release(unfinished.pollFirstEntry().getValue());
+    }
+    if (heldBytes.getOrDefault(neighbour, 0) > MAX_BYTES_FROM_A_NEIGHBOUR) {
+      return null;
+    }
+    Key key = new Key(chunk.origin(), chunk.serial(), chunk.count());
+    Unfinished message =
+        unfinished.computeIfAbsent(key, _ -> new Unfinished(nowMicros, new TreeMap<>()));
+    if (message.parts().putIfAbsent(chunk.index(), part) == null) {
+      heldBytes.merge(neighbour, part.heldBytes(), Integer::sum);
+    }
+    if (message.parts().size() < chunk.count()) {
+      return null;
+    }
+    unfinished.remove(key);
+    release(message);
+    return join(message.parts().values());
+  }
+
+  private byte @Nullable [] join(Collection<Part> parts) {
+    long bytes = 0;
+    for (Part part : parts) {
+      bytes += part.payload().limit();
+    }
+    if (bytes > maxMessageBytes) {
+      return null;
+    }
+    ByteBuffer joined = ByteBuffer.allocate((int) bytes);
+    parts.forEach(part -> joined.put(part.payload().duplicate()));
+    return joined.array();
+  }
+
+  private void release(Unfinished message) {
+    for (Part part : message.parts().values()) {
+      heldBytes.merge(part.neighbour(), -part.heldBytes(), Integer::sum);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package muster.transport.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.Feeding;
+import org.junit.jupiter.api.Test;
+
+/** A thin hub's records reach eleven others, of which three have wide uplinks. */
+class BroadcastTest {
+  private static final int WIDE_HUBS = 3;
+  private static final int MESSAGE_BYTES = 12_000;
+
+  private final Cluster cluster = new Cluster(12);
+  private final Cluster.Hub origin = cluster.hub(11);
+  private final Map<ByteBuffer, Long> sentAtMicros = new HashMap<>();
+
+  BroadcastTest() {
+    cluster.hubs.forEach(hub -> hub.upBytesPerSecond = hub.id < WIDE_HUBS ? 6e6 : 600e3);
+    write(8_000);
+    cluster.run(1_000);
+    cluster.hubs.forEach(hub -> hub.arrivals.clear());
+    sentAtMicros.clear();
+  }
+
+  @Test
+  void theOriginSendsEachByteAboutOnceAndTheWideHubsDoMostOfTheRest() {
+    long[] before =
+        cluster.hubs.stream().mapToLong(hub -> hub.tally.bytesSent(TrafficClass.LIVE)).toArray();
+    write(4_000);
+    cluster.run(1_000);
+
+    double[] copies = new double[before.length];
+    Arrays.setAll(
+        copies,
+        id ->
+            (double) (cluster.hub(id).tally.bytesSent(TrafficClass.LIVE) - before[id])
+                / MESSAGE_BYTES
+                / sentAtMicros.size());
+    assertThat(copies[origin.id]).isBetween(1.0, 1.3);
+    assertThat(Arrays.stream(copies, 0, WIDE_HUBS).sum()).isGreaterThan(7);
+    assertThat(Arrays.stream(copies).sum()).isBetween(11.0, 11.3);
+    assertThat(lateShare(400_000)).isLessThan(0.02);
+  }
+
+  @Test
+  void aRelayThatWithholdsIsSoonLeftOutAndWhatItKeptIsSentAgain() {
+    cluster.hub(0).withholds = true;
+    write(12_000);
+    cluster.run(2_000);
+
+    assertThat(lateShare(2_000_000)).isZero();
+    assertThat(lateShare(400_000)).isLessThan(0.15);
+  }
+
+  @Test
+  void whatAFrozenRelayWasGivenGoesToAnother() {
+    cluster.hub(0).frozen = true;
+    write(3_000);
+    cluster.run(2_000);
+
+    assertThat(lateShare(1_500_000)).isZero();
+  }
+
+  @Test
+  void aHubThatPullsIsPushedNothing() {
+    cluster.hub(5).mesh.advise(new Mesh.Advice(Feeding.CATCHING_UP, 0, Set.of()));
+    cluster.run(500, 50, this::chatter);
+    write(2_000);
+
+    assertThat(cluster.hub(5).arrivals)
+        .noneMatch(arrival -> arrival.trafficClass() == TrafficClass.LIVE);
+    assertThat(cluster.hub(6).arrivals)
+        .anyMatch(arrival -> arrival.trafficClass() == TrafficClass.LIVE);
+  }
+
+  private void write(long millis) {
+    cluster.run(
+        millis,
+        50,
+        () -> {
+          byte[] message = cluster.bytes(MESSAGE_BYTES);
+          sentAtMicros.put(ByteBuffer.wrap(message), cluster.nowMicros);
+          origin.broadcast(message);
+          chatter();
+        });
+  }
+
+  /** Stands for inventories. */
+  private void chatter() {
+    for (Cluster.Hub hub : cluster.hubs) {
+      if (!hub.frozen) {
+        hub.circuits
+            .keySet()
+            .forEach(other -> hub.send(other, TrafficClass.CONTROL, new byte[100], false));
+      }
+    }
+  }
+
+  /** Of all messages at all working hubs, those that came later than this or never. */
+  private double lateShare(long micros) {
+    List<Cluster.Hub> working =
+        cluster.hubs.stream().filter(hub -> !hub.frozen && hub.id != origin.id).toList();
+    long prompt = 0;
+    for (Cluster.Hub hub : working) {
+      prompt +=
+          hub.arrivals.stream()
+              .filter(arrival -> arrival.trafficClass() == TrafficClass.LIVE)
+              .filter(arrival -> arrival.atMicros() - sentAtMicros.get(arrival.message()) <= micros)
+              .map(Cluster.Arrival::message)
+              .distinct()
+              .count();
+    }
+    return 1 - (double) prompt / (working.size() * sentAtMicros.size());
+  }
+}

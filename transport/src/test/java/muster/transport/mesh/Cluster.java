@@ -1,0 +1,207 @@
+package muster.transport.mesh;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import muster.transport.circuit.Carrier;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.GcmProtection;
+import muster.transport.circuit.Packet;
+import muster.transport.circuit.Protection;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
+
+/** Meshes on links with a cap each way, a queue, delay and loss, in virtual time. */
+final class Cluster {
+  static final int MAX_MESSAGE_BYTES = 1 << 20;
+
+  private static final long MAX_QUEUE_MICROS = 250_000;
+  private static final long ROUND_MICROS = 1_000;
+
+  /** What has come to a hub. */
+  record Arrival(TrafficClass trafficClass, ByteBuffer message, long atMicros) {}
+
+  private record Due(long atMicros, long order, Runnable task) {}
+
+  /** One hub and its link. */
+  final class Hub implements Mesh.Listener {
+    final int id = hubs.size();
+    final Tally tally = new Tally();
+    final Map<Integer, Circuit> circuits = new TreeMap<>();
+    final List<Arrival> arrivals = new ArrayList<>();
+    final List<String> breaks = new ArrayList<>();
+    final long clockMicros = random.nextLong(-(1L << 50), 1L << 50);
+    final Mesh mesh = new Mesh(MAX_MESSAGE_BYTES, tally, random.split(), this, now());
+    double upBytesPerSecond = 1e9;
+    double downBytesPerSecond = 1e9;
+    long delayMicros = 40_000;
+    long jitterMicros;
+    double loss;
+    int mostDatagramBytes = 1_472;
+    boolean withholds;
+    boolean frozen;
+
+    /** The address that its datagrams come from. Those sent to an earlier one are lost. */
+    int address;
+
+    long bytesToOldAddresses;
+    long upQueueMicros;
+    private long upFreeAtMicros;
+    private long downFreeAtMicros;
+
+    long now() {
+      return nowMicros + clockMicros;
+    }
+
+    void send(int hub, TrafficClass trafficClass, byte[] message, boolean guarded) {
+      circuits.get(hub).send(trafficClass, message, guarded, now());
+    }
+
+    void broadcast(byte[] message) {
+      mesh.broadcast(id, List.copyOf(circuits.keySet()), message, now());
+    }
+
+    @Override
+    public void broadcast(int neighbour, int origin, byte[] message) {
+      arrivals.add(new Arrival(TrafficClass.LIVE, ByteBuffer.wrap(message), nowMicros));
+    }
+
+    @Override
+    public @Nullable ByteBuffer relayed(ByteBuffer payload) {
+      return withholds ? null : payload;
+    }
+  }
+
+  /** The stream has no address, and loses nothing at random. */
+  private record Way(Cluster cluster, Hub from, Hub to, int address) implements Carrier {
+    static final int STREAM = -1;
+
+    @Override
+    public void carry(ByteBuffer packet) {
+      cluster.carry(this, Carrier.copyOf(packet));
+    }
+  }
+
+  final List<Hub> hubs = new ArrayList<>();
+  final SplittableRandom random = new SplittableRandom(1);
+  long nowMicros;
+
+  /** Gives the packets that arrive in place of each. */
+  Function<byte[], List<byte[]>> tamper = List::of;
+
+  private final Queue<Due> agenda =
+      new PriorityQueue<>(Comparator.comparingLong(Due::atMicros).thenComparingLong(Due::order));
+  private long order;
+
+  Cluster(int size) {
+    while (hubs.size() < size) {
+      Hub added = new Hub();
+      for (Hub other : hubs) {
+        byte[] material = bytes(GcmProtection.MATERIAL_BYTES);
+        open(added, other, new GcmProtection(material, true));
+        open(other, added, new GcmProtection(material, false));
+      }
+      hubs.add(added);
+    }
+  }
+
+  Hub hub(int id) {
+    return hubs.get(id);
+  }
+
+  /** Random, but never taken for the transport's own message. */
+  byte[] bytes(int count) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    bytes[0] &= 0x7f;
+    return bytes;
+  }
+
+  void run(long millis) {
+    run(millis, millis, () -> {});
+  }
+
+  /** Runs for that long, and calls the load at the start of each period. */
+  void run(long millis, long periodMillis, Runnable load) {
+    for (long passed = 0; passed < millis; passed++) {
+      if (passed % periodMillis == 0) {
+        load.run();
+      }
+      nowMicros += ROUND_MICROS;
+      while (!agenda.isEmpty() && agenda.element().atMicros() <= nowMicros) {
+        agenda.remove().task().run();
+      }
+      hubs.stream().filter(hub -> !hub.frozen).forEach(hub -> hub.mesh.poll(hub.now()));
+    }
+  }
+
+  private void open(Hub from, Hub to, Protection protection) {
+    Circuit.Listener listener =
+        new Circuit.Listener() {
+          @Override
+          public void received(TrafficClass trafficClass, byte[] message) {
+            from.arrivals.add(new Arrival(trafficClass, ByteBuffer.wrap(message), nowMicros));
+          }
+
+          @Override
+          public void broken(String reason) {
+            from.breaks.add(reason);
+          }
+        };
+    Circuit.Setup setup =
+        new Circuit.Setup(
+            protection,
+            new Way(this, from, to, Way.STREAM),
+            new Way(this, from, to, 0),
+            true,
+            MAX_MESSAGE_BYTES);
+    from.circuits.put(to.id, from.mesh.open(to.id, setup, listener, from.now()));
+  }
+
+  private void carry(Way way, byte[] packet) {
+    Hub from = way.from();
+    Hub to = way.to();
+    boolean datagram = way.address() != Way.STREAM;
+    from.upQueueMicros = Math.max(0, from.upFreeAtMicros - nowMicros);
+    if ((datagram && packet.length > from.mostDatagramBytes)
+        || from.upQueueMicros > MAX_QUEUE_MICROS) {
+      return;
+    }
+    from.upFreeAtMicros = nowMicros + from.upQueueMicros + microsFor(packet, from.upBytesPerSecond);
+    if (datagram && way.address() != to.address) {
+      to.bytesToOldAddresses += packet.length;
+    } else if (!datagram || random.nextDouble() >= from.loss) {
+      Way back = new Way(this, to, from, datagram ? from.address : Way.STREAM);
+      long atMicros =
+          from.upFreeAtMicros + from.delayMicros + random.nextLong(from.jitterMicros + 1);
+      tamper.apply(packet).forEach(each -> at(atMicros, () -> arrive(back, each)));
+    }
+  }
+
+  private void arrive(Way back, byte[] packet) {
+    Hub to = back.from();
+    if (!to.frozen && to.downFreeAtMicros - nowMicros <= MAX_QUEUE_MICROS) {
+      to.downFreeAtMicros =
+          Math.max(nowMicros, to.downFreeAtMicros) + microsFor(packet, to.downBytesPerSecond);
+      at(
+          to.downFreeAtMicros,
+          () -> to.mesh.endpoint().receive(ByteBuffer.wrap(packet), back, to.now()));
+    }
+  }
+
+  private static long microsFor(byte[] packet, double bytesPerSecond) {
+    return (long) ((packet.length + Packet.WIRE_HEADER_BYTES) * 1e6 / bytesPerSecond);
+  }
+
+  private void at(long micros, Runnable task) {
+    agenda.add(new Due(micros, order++, task));
+  }
+}
