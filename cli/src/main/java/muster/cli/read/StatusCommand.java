@@ -58,6 +58,9 @@ public final class StatusCommand implements Callable<Integer> {
             ? hub.hub() + ": copy complete, checked " + Words.ago(hub.ageMillis())
             : hub.hub() + ": PROVISIONAL, the copy may lack saved records");
     hub.reasons().forEach(output::line);
+    if (hub.declaredLoss() != null) {
+      output.line(hub.declaredLoss());
+    }
     output.line("");
     fact("Records", "%,d held, %,d behind other hubs", hub.records(), hub.behindRecords());
     HubStatus.CatchUp catchUp = hub.catchUp();

@@ -181,6 +181,7 @@ class RosterCommandsTest {
     assertThat(site.total("h1")).isEqualTo(4);
     assertThat(muster("query", site.dir("h1"), "--kind", "supply", "--fresh", "60s").out())
         .contains("copy complete", Words.DECLARED_LOSS);
+    assertThat(muster("status", site.dir("h1")).out()).contains(Words.DECLARED_LOSS);
   }
 
   @Test

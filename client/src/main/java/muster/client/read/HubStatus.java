@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a hub says about itself, its peers and the units. None of it is signed.
  *
  * @param status the label that an ordinary read would get now
+ * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param records how many records the hub's frontier holds
  * @param behindRecords how many more records its peers list
  * @param catchUp null unless it has been far behind them for some seconds
@@ -30,6 +31,7 @@ public record HubStatus(
     String root,
     @JsonProperty("age_ms") @Nullable Long ageMillis,
     List<String> reasons,
+    @Nullable String declaredLoss,
     long records,
     long behindRecords,
     @Nullable CatchUp catchUp,
@@ -57,6 +59,7 @@ public record HubStatus(
         root,
         ageMillis,
         reasons,
+        declaredLoss,
         records,
         behindRecords,
         catchUp,

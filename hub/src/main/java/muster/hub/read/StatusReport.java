@@ -49,7 +49,7 @@ final class StatusReport {
       HubStatus.Counters counters,
       boolean withUnits) {
     Holdings holdings = view.holdings();
-    List<HubStatus.Peer> peers = view.sync().peers().stream().map(this::peer).toList();
+    List<HubStatus.Peer> peers = view.sync().peers().stream().filter(peer -> roster.quorum().contains(peer.hub())).map(this::peer).toList();
     String objection = objectionToStopping();
     return new HubStatus(
         names.hub(view.hub()),
@@ -60,6 +60,7 @@ final class StatusReport {
         holdings.frontier().root().hex(),
         label.ageMillis(),
         label.advice(),
+        Words.declaredLoss(roster),
         IntStream.range(1, holdings.count()).mapToLong(holdings::sizeAt).sum(),
         view.sync().behindRecords(),
         catchUp(),
