@@ -49,7 +49,11 @@ final class StatusReport {
       HubStatus.Counters counters,
       boolean withUnits) {
     Holdings holdings = view.holdings();
-    List<HubStatus.Peer> peers = view.sync().peers().stream().filter(peer -> roster.quorum().contains(peer.hub())).map(this::peer).toList();
+    List<HubStatus.Peer> peers =
+        view.sync().peers().stream()
+            .filter(peer -> roster.quorum().contains(peer.hub()))
+            .map(this::peer)
+            .toList();
     String objection = objectionToStopping();
     return new HubStatus(
         names.hub(view.hub()),

@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +28,7 @@ final class Calm {
   void finish() {
     settle();
     Roster roster = world.authority.roster();
-    List<SimHub> retired = new ArrayList<>(world.hubs);
-    retired.removeAll(world.serving());
-    retired.removeIf(world::isDestroyed);
+    List<SimHub> retired = world.retired();
     if (roster.lastForcedEpoch() > 0) {
       // A forced change does not wait for the old hubs, which go on saving until they are told.
       retired.forEach(hub -> world.authority.submit(roster, hub));

@@ -47,6 +47,9 @@ final class RosterFaults {
     if (random.nextBoolean()) {
       authority.edit();
     }
+    if (random.nextBoolean()) {
+      stopRetiredHubsEarly(authority.roster().quorum());
+    }
   }
 
   /** Revokes a unit, or moves its cut-off either way, to any record of any branch. */
@@ -118,6 +121,24 @@ final class RosterFaults {
       List<Integer> retired = someOf(old, old.hubs().size() - random.nextInt(2));
       authority.changeHubs(
           new ChangeHubs(authority.newHubs(count), retired, old.crashes(), old.liars(), false));
+    }
+  }
+
+  /** Stops them in the midst of the faults, as soon as {@code submit} would allow it. */
+  private void stopRetiredHubsEarly(Quorum quorum) {
+    Roster roster = authority.roster();
+    if (authority.isForked() || !roster.quorum().equals(quorum) || roster.lastForcedEpoch() > 0) {
+      return;
+    }
+    long settled =
+        world.serving().stream()
+            .map(SimHub::view)
+            .filter(view -> view != null && view.standing().countsIn(roster, quorum.epoch()))
+            .count();
+    if (settled < Math.max(quorum.receipts(), quorum.witnesses())) {
+      world.agenda.after(100, () -> stopRetiredHubsEarly(quorum));
+    } else {
+      world.retired().forEach(world::switchOff);
     }
   }
 

@@ -104,6 +104,12 @@ final class World {
     return hubsOf(authority.roster().quorum());
   }
 
+  /** The other hubs that may still run. */
+  List<SimHub> retired() {
+    List<SimHub> serving = serving();
+    return hubs.stream().filter(hub -> !serving.contains(hub) && !isDestroyed(hub)).toList();
+  }
+
   SimHub anyHub() {
     List<SimHub> on = hubs.stream().filter(hub -> !switchedOff.contains(hub)).toList();
     return on.get(random.nextInt(on.size()));
