@@ -21,11 +21,12 @@ seconds. Without them, amounts survive a spreadsheet and free text does not, so 
 We imported three real CSV files, and then tried 187 rewritings of them with other delimiters, spellings and edits.
 84 were the same import, 73 were refused as versions, and 30 as bad input. None would have counted again.
 
-## What cannot be told
+## What the unit cannot tell
 
 - A renamed file in which no row is alike is, row for row, what the next day's file would be.
 - Two units that import one file. Request ids count within a log, and a unit imports with no hub in reach. Making them
-  count across logs would let any unit cancel another's records by writing their ids first.
+  count across logs would let any unit cancel another's records by writing their ids first. So both count, and
+  [readers are told](doubts.md).
 
 ## Found on the way
 

@@ -2,8 +2,10 @@ package muster.client;
 
 import java.io.IOException;
 import muster.client.disk.Disk;
+import muster.client.disk.DiskFile;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Run;
 
 /** {@code roster}: a version byte, then the roster log as one run from its first record. */
@@ -25,6 +27,14 @@ public final class RosterFile {
           in.version(VERSION, "a stored roster");
           return Run.read(in);
         });
+  }
+
+  /** Reads the copy on a node's disk, which must be there. */
+  public static Run read(Disk disk) throws IOException {
+    try (DiskFile file = disk.open(NAME)) {
+      MalformedException.require(file.size() <= MAX_BYTES, "the roster's file is too long");
+      return decode(file.read(0, (int) file.size()));
+    }
   }
 
   /** Durably replaces the file. */

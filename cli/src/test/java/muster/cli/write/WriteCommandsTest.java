@@ -18,6 +18,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -275,6 +276,12 @@ class WriteCommandsTest {
     assertThat(muster("append", unit, file("\n".repeat(10_000_001))).exitedWith(2).err())
         .contains("10,000,000 lines");
     assertThat(muster("append", unit, "/dev/zero").exitedWith(2).err()).contains("at most 1 MiB");
+    Files.move(
+        huge,
+        Files.createDirectories(unit.resolve("data")).resolve("roster"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThat(muster("carry", unit, cluster.folder.unit(1)).exitedWith(2).err())
+        .contains("no revocation");
   }
 
   @Test

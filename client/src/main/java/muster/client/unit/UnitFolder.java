@@ -34,7 +34,7 @@ public record UnitFolder(Path path, SigningKey key, UnitInfo self, Roster roster
     RosterFollower follower = new RosterFollower(enrolled, checks);
     if (disk.list().contains(RosterFile.NAME)) {
       try {
-        follower.offer(RosterFile.decode(disk.readAll(RosterFile.NAME)));
+        follower.offer(RosterFile.read(disk));
         self = find(follower.roster(), folder);
       } catch (MalformedException damaged) {
         // The first hub that the unit reaches sends the changes again.
