@@ -37,10 +37,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Replays two views of a real hub to a read service, under a clock that the test moves. */
 class SharingProofsTest {
   private static final Question WATER = Question.ofKey("supply", "water");
+  private static final ReadOptions FRESH = ReadOptions.RECENT.withFresh(PATIENCE);
+  private static final Hash NONCE = Hash.of(new byte[1]);
 
   @TempDir static Path temp;
   private static RunningCluster cluster;
@@ -52,7 +56,7 @@ class SharingProofsTest {
   /** Later than {@link #before}. */
   private static Moment between;
 
-  /** Current as of {@link #between}, with a record from each of two units. */
+  /** Current as of {@link #between}, with a record from each of two units and {@link #NONCE}. */
   private static HubView after;
 
   private volatile Moment now = between;
@@ -68,6 +72,7 @@ class SharingProofsTest {
     cluster.save(0, "{'kind':'supply','key':'water','op':'add','value':5}");
     cluster.save(1, "{'kind':'supply','key':'water','op':'add','value':2}");
     between = new Moment(System.nanoTime(), System.currentTimeMillis());
+    assertThat(cluster.client(0).prove(FRESH.withChallenge(NONCE)).complete()).isTrue();
     after = eventually(cluster.hub(0)::view, view -> Prover.currentSince(view, between));
   }
 
@@ -138,15 +143,23 @@ class SharingProofsTest {
     eventually(() -> read(ReadOptions.RECENT), reading -> !reading.results().isEmpty());
   }
 
-  @Test
-  void anOrdinaryReadIsNoOlderThanAFreshAnswerBeforeIt() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void anOrdinaryReadIsNoOlderThanAFreshOneBeforeIt(boolean proofAlone, boolean challenged)
+      throws Exception {
+    ReadOptions options = challenged ? FRESH.withChallenge(NONCE) : FRESH;
     read(ReadOptions.RECENT);
-    FutureTask<Reading> fresh = waitingFor(() -> read(ReadOptions.RECENT.withFresh(PATIENCE)));
+    FutureTask<Reading> fresh = waitingFor(() -> proofAlone ? reads.prove(options) : read(options));
     pass(1, 1);
     publish(after);
+    assertThat(fresh.get().root()).isEqualTo(after.holdings().frontier().root().hex());
 
-    assertThat(fresh.get().results()).hasSize(1);
-    assertThat(read(ReadOptions.RECENT).root()).isEqualTo(fresh.get().root());
+    Reading ordinary = read(ReadOptions.RECENT);
+    assertThat(ordinary.root()).isEqualTo(fresh.get().root());
+    assertThat(ordinary.results()).hasSize(1);
+    assertThat(ordinary.evidence().proofHash().equals(fresh.get().evidence().proofHash()))
+        .as("shares the proof, unless that carries another reader's nonce")
+        .isEqualTo(!challenged);
   }
 
   @Test

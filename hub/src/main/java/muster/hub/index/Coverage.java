@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 
@@ -23,26 +24,30 @@ record Coverage(Holdings holdings, Map<Long, IndexedLog> logs) {
     return backlog;
   }
 
-  /** The held roster, with every record that is both held and indexed. */
-  Frontier frontier() {
-    List<Entry> entries = new ArrayList<>(holdings.entriesAt(0));
-    for (int ordinal = 1; ordinal < holdings.count(); ordinal++) {
-      entries.addAll(entriesOf(holdings.unitAt(ordinal), holdings.branchesAt(ordinal)));
-    }
+  /** A frontier's roster, with each of its records that is both held and indexed. */
+  Frontier within(Frontier limit) {
+    List<Entry> entries = new ArrayList<>(limit.entriesOf(UnitId.ROSTER));
+    limit.entries().stream()
+        .mapToLong(Entry::unit)
+        .distinct()
+        .filter(unit -> unit != UnitId.ROSTER)
+        .forEach(unit -> entries.addAll(indexedOf(unit, limit.entriesOf(unit))));
     return Frontier.of(entries);
   }
 
-  private List<Entry> entriesOf(long unit, List<Branch> branches) {
+  private List<Entry> indexedOf(long unit, List<Entry> limits) {
     IndexedLog log = logs.get(unit);
-    if (log == null || branches.isEmpty()) {
-      return List.of(Entry.empty(unit));
-    }
     Map<Entry, Branch> indexed = new LinkedHashMap<>();
-    for (Branch branch : branches) {
-      long size = log.indexedSizeOf(branch);
-      indexed.put(new Entry(unit, size, branch.rootAt(size)), branch);
+    for (Entry limit : limits) {
+      Branch branch = holdings.branchWith(limit);
+      if (log != null && branch != null) {
+        long size = Math.min(limit.size(), log.indexedSizeOf(branch));
+        indexed.put(new Entry(unit, size, branch.rootAt(size)), branch);
+      }
     }
-    return indexed.keySet().stream().filter(entry -> !isExtended(entry, indexed)).toList();
+    return indexed.isEmpty()
+        ? List.of(Entry.empty(unit))
+        : indexed.keySet().stream().filter(entry -> !isExtended(entry, indexed)).toList();
   }
 
   private static boolean isExtended(Entry entry, Map<Entry, Branch> others) {

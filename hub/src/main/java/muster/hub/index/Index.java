@@ -102,9 +102,9 @@ public final class Index implements AutoCloseable {
     return coverage(holdings).backlogRecords();
   }
 
-  /** The highest frontier that is both held and reflected. It has the held roster. */
-  public Frontier reflected(Holdings holdings) {
-    return coverage(holdings).frontier();
+  /** As much of a frontier as is both held and reflected. It keeps that frontier's roster. */
+  public Frontier reflected(Holdings holdings, Frontier limit) {
+    return coverage(holdings).within(limit);
   }
 
   /** Why new entries are being kept in memory instead of on disk, or null if they are not. */

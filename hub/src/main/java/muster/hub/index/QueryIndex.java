@@ -139,11 +139,11 @@ public final class QueryIndex implements AutoCloseable {
   }
 
   /**
-   * The highest frontier within the holdings at which {@link #answer} need not wait. It has the
-   * held roster, and size 0 for a unit of which nothing is indexed.
+   * The highest frontier within a held one at which {@link #answer} need not wait. It has the same
+   * roster, and size 0 for a unit of which nothing is indexed.
    */
-  public Frontier reflected(Holdings held) {
-    return index.reflected(held);
+  public Frontier reflected(Holdings held, Frontier limit) {
+    return index.reflected(held, limit);
   }
 
   /** About how many of the held records are not yet indexed. */

@@ -42,7 +42,7 @@ final class CommonProof implements AutoCloseable {
     return usable;
   }
 
-  /** Moves on to this proof, unless it is older, so that answers never go back in time. */
+  /** Must be told of every current proof that a reader gets, so that no later one gets less. */
   synchronized void adopt(SharedProof next) {
     if (proof == null || next.isNewerThan(proof)) {
       proof = next;

@@ -38,9 +38,6 @@ public final class ProofBuilder {
   private volatile @Nullable Published published;
   private volatile @Nullable SharedProof latest;
 
-  /** Unlike {@link #latest}, it may have been for one reader's challenge. */
-  private @Nullable SharedProof lastBuilt;
-
   /**
    * @param bell asks for a {@link #turn}, once the last one's rest is over
    * @param built is told of each proof, as the last step of its build
@@ -91,10 +88,11 @@ public final class ProofBuilder {
     return waiter.proof;
   }
 
-  /** Whether the proof has been withdrawn, or was complete and no longer is. */
+  /** Whether the proof was for one reader, has been withdrawn, or was complete and no longer is. */
   boolean isSpent(SharedProof proof, Moment now) {
     Published state = Objects.requireNonNull(published);
-    return proof.era() != state.era()
+    return proof.choice() == SharedProof.Choice.CHALLENGED
+        || proof.era() != state.era()
         || (proof.claim().asOf() != null
             && !proof.claim().completeAt(now, Long.MAX_VALUE, state.view()));
   }
@@ -184,19 +182,17 @@ public final class ProofBuilder {
         challenge == null
             ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
             : Prover.prove(view, start, maxAgeMillis, challenge);
-    SharedProof proof = new SharedProof(claim, state.era(), start, SharedProof.Choice.NEWEST);
+    var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
+    SharedProof proof = new SharedProof(claim, state.era(), start, choice);
     built.accept(claim.proof());
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
-    lastBuilt = proof;
-    if (challenge == null) {
-      latest = proof;
-    }
+    latest = proof;
     return proof;
   }
 
   /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
   private long[] floor(HubView view, Moment now) {
-    SharedProof last = lastBuilt;
+    SharedProof last = latest;
     List<Need> needs = waiters.stream().map(Waiter::need).toList();
     return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)
         ? view.holdings().sizes()

@@ -3,8 +3,8 @@ package muster.hub.read;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
@@ -35,6 +35,9 @@ final class ProofPicker {
     }
   }
 
+  /** The part of a wanted proof that the index had reached. */
+  private record Substitute(SharedProof.Name wanted, SharedProof proof) {}
+
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
 
@@ -58,7 +61,7 @@ final class ProofPicker {
   /** One past proof is built at a time. It also guards {@link #lastIndexed}. */
   private final Semaphore pastBuilds = new Semaphore(1, true);
 
-  private @Nullable SharedProof lastIndexed;
+  private @Nullable Substitute lastIndexed;
 
   ProofPicker(
       ProofDesk desk, CommonProof common, Supplier<Moment> clock, Consumer<Hash> challenges) {
@@ -82,10 +85,12 @@ final class ProofPicker {
     if (options.at() != null) {
       return new Basis(past(options.at(), state), maxAgeMillis, null);
     }
-    if (options.fresh() != null) {
-      return fresh(need(options, asked, state.view()), options.fresh(), maxAgeMillis);
-    }
-    return recent(state.view(), asked, maxAgeMillis);
+    Basis current =
+        options.fresh() != null
+            ? fresh(need(options, asked, state.view()), options.fresh(), maxAgeMillis)
+            : recent(state.view(), asked, maxAgeMillis);
+    common.adopt(current.proof());
+    return current;
   }
 
   Basis recent(HubView view, Moment asked, long maxAgeMillis) throws InterruptedException {
@@ -104,19 +109,26 @@ final class ProofPicker {
     return new Basis(proof, maxAgeMillis, null);
   }
 
-  /** Stands in for a basis that the index has not reached. It is never complete. */
-  Basis indexed(Basis wanted, Function<Holdings, Frontier> reflected, Published state)
+  /**
+   * Stands in for a basis that the index has not reached. It is never complete, and has nothing that
+   * the basis lacks, since the next read may be answered at that.
+   */
+  Basis indexed(Basis wanted, BiFunction<Holdings, Frontier, Frontier> reflected, Published state)
       throws InterruptedException {
     pastBuilds.acquire();
     try {
       Moment now = clock.get();
-      SharedProof proof = unlessWithdrawn(lastIndexed, state);
+      SharedProof proof =
+          lastIndexed != null && lastIndexed.wanted().equals(wanted.proof().name())
+              ? unlessWithdrawn(lastIndexed.proof(), state)
+              : null;
       if (proof == null || now.millisSince(proof.builtAt()) >= BuildPace.MAX_MILLIS) {
-        Claim bare = Prover.proveAt(state.view(), reflected.apply(state.view().holdings()), now);
+        Frontier reached = reflected.apply(state.view().holdings(), wanted.proof().frontier());
+        Claim bare = Prover.proveAt(state.view(), reached, now);
         Reasons reasons = wanted.proof().claim().reasons();
         Claim claim = new Claim(bare.proof(), bare.roster(), null, reasons, bare.mark());
         proof = new SharedProof(claim, state.era(), now, SharedProof.Choice.INDEXED);
-        lastIndexed = proof;
+        lastIndexed = new Substitute(wanted.proof().name(), proof);
       }
       return new Basis(proof, wanted.maxAgeMillis(), wanted.unmet());
     } finally {

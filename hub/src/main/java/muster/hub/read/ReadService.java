@@ -144,7 +144,7 @@ public final class ReadService implements Reads, AutoCloseable {
     try {
       Basis basis = picker.pick(options, cursor, state());
       boolean fixed = cursor != null || options.at() != null || options.proof() != null;
-      return fixed ? read.at(basis) : orOlder(basis, options, read);
+      return fixed ? read.at(basis) : orOlder(basis, read);
     } catch (IndexBehindException e) {
       throw new ApiException(
           503, "No answer yet: " + e.getMessage() + ". Try again soon, or ask another hub.");
@@ -152,14 +152,10 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   /** While the index is rebuilt or a catch-up outruns it, an older answer is better than none. */
-  private <T> T orOlder(Basis basis, ReadOptions options, ReadAt<T> read)
+  private <T> T orOlder(Basis basis, ReadAt<T> read)
       throws ApiException, InterruptedException {
     try {
-      T result = read.at(basis);
-      if (options.challenge() == null) {
-        common.adopt(basis.proof());
-      }
-      return result;
+      return read.at(basis);
     } catch (IndexBehindException _) {
       return read.at(picker.indexed(basis, index::reflected, state()));
     }

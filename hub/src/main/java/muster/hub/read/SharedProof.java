@@ -15,6 +15,8 @@ public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) 
   public enum Choice {
     /** It was the hub's newest. */
     NEWEST,
+    /** The same, but it carries one reader's nonce, so other readers do not share it. */
+    CHALLENGED,
     /** A caller named it. */
     NAMED,
     /** It is as far as the index has got, which is well short of the newest. */

@@ -101,7 +101,7 @@ class IndexTest {
   }
 
   @Test
-  void namesTheHighestHeldFrontierThatItReflects() {
+  void namesAsMuchOfAFrontierAsItReflectsAndNothingBeyondIt() {
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = new RandomLogs(seed);
       Index index = logs.index(new MemoryHome());
@@ -109,7 +109,7 @@ class IndexTest {
       for (Cut indexed : deliveries) {
         index.step(logs.holdings(indexed));
         Cut held = logs.pick(deliveries);
-        Frontier frontier = index.reflected(logs.holdings(held));
+        Frontier frontier = index.reflected(logs.holdings(logs.all()), held.frontier());
         Cut reflected = logs.at(frontier);
         assertThat(unitEntries(frontier)).isEqualTo(unitEntries(reflected.frontier()));
         assertThat(held.includes(reflected)).isTrue();
@@ -117,7 +117,7 @@ class IndexTest {
 
         catchUp(index, logs.holdings(indexed));
         Cut lower = indexed.includes(held) ? held : indexed;
-        assertThat(unitEntries(index.reflected(logs.holdings(held))))
+        assertThat(unitEntries(index.reflected(logs.holdings(logs.all()), held.frontier())))
             .isEqualTo(unitEntries(lower.frontier()));
       }
     }
@@ -147,7 +147,7 @@ class IndexTest {
       index.step(holdings);
     }
 
-    List<Entry> indexed = unitEntries(index.reflected(holdings));
+    List<Entry> indexed = unitEntries(index.reflected(holdings, holdings.frontier()));
     assertThat(indexed.get(0).size()).isBetween(9_000L, 11_000L);
     assertThat(indexed.get(1).size()).isBetween(1_500L, 2_200L);
     catchUp(index, holdings);
