@@ -31,6 +31,7 @@ import muster.proof.log.Frontier;
 import muster.protocol.Moment;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
+import muster.protocol.view.SyncStatus.Reach;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -50,7 +51,7 @@ class SharingProofsTest {
   private static RunningCluster cluster;
   private static NodeFolder folder;
 
-  /** Complete, with no record. */
+  /** Complete and linked, with no record. */
   private static HubView before;
 
   /** Later than {@link #before}. */
@@ -68,7 +69,7 @@ class SharingProofsTest {
     cluster = new RunningCluster(temp);
     folder = NodeFolder.open(cluster.folder.hub(0));
     cluster.awaitCurrent(0);
-    before = cluster.hub(0).view();
+    before = eventually(cluster.hub(0)::view, SharingProofsTest::isLinkedToBoth);
     cluster.save(0, "{'kind':'supply','key':'water','op':'add','value':5}");
     cluster.save(1, "{'kind':'supply','key':'water','op':'add','value':2}");
     between = new Moment(System.nanoTime(), System.currentTimeMillis());
@@ -183,7 +184,7 @@ class SharingProofsTest {
       Reading aged = read(ReadOptions.RECENT.withProof());
       assertThat(aged.provisional()).isTrue();
       assertThat(aged.reasons())
-          .anyMatch(reason -> reason.startsWith("1 more hub needed; not heard from h1, h2."));
+          .anyMatch(reason -> reason.matches("1 more hub needed; linked, but .*: h1, h2\\. .*"));
       assertThat(check(aged)).isInstanceOf(Verdict.Valid.class);
     }
   }
@@ -323,6 +324,10 @@ class SharingProofsTest {
     assertThat(reading.root()).isEqualTo(before.holdings().frontier().root().hex());
     assertThat(reading.results()).isEmpty();
     assertThat(check(reading)).isInstanceOf(Verdict.Valid.class);
+  }
+
+  private static boolean isLinkedToBoth(HubView view) {
+    return view.sync().peers().stream().filter(peer -> peer.reach() != Reach.NONE).count() == 2;
   }
 
   private static FutureTask<Reading> waitingFor(Callable<Reading> read) throws Exception {

@@ -110,8 +110,8 @@ final class ProofPicker {
   }
 
   /**
-   * Stands in for a basis that the index has not reached. It is never complete, and has nothing that
-   * the basis lacks, since the next read may be answered at that.
+   * Stands in for a basis that the index has not reached. It is never complete, and has nothing
+   * that the basis lacks, since the next read may be answered at that.
    */
   Basis indexed(Basis wanted, BiFunction<Holdings, Frontier, Frontier> reflected, Published state)
       throws InterruptedException {

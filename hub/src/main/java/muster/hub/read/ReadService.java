@@ -152,8 +152,7 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   /** While the index is rebuilt or a catch-up outruns it, an older answer is better than none. */
-  private <T> T orOlder(Basis basis, ReadAt<T> read)
-      throws ApiException, InterruptedException {
+  private <T> T orOlder(Basis basis, ReadAt<T> read) throws ApiException, InterruptedException {
     try {
       return read.at(basis);
     } catch (IndexBehindException _) {
