@@ -31,7 +31,7 @@ Writers still refuse what they can see, since that is the cheapest time to mend 
 
 | Keys | Before | First version | Second version |
 |---|---|---|---|
-| Lower case | 4.08, 4.56, 3.76 µs; 40 bytes | 4.01, 4.70, 4.30 µs; 40 bytes | 4.14, 4.46 µs; 40 bytes |
+| Lower case | 4.08, 4.56, 3.76 µs; 40 bytes | 4.01, 4.70, 4.30 µs; 40 bytes | 4.14, 4.46 µs; 40 and 45 bytes |
 | With a capital | 3.85, 3.71, 3.87 µs; 40 bytes | 6.39, 6.20, 5.00 µs; 55 to 59 bytes | 4.82, 5.64 µs; 47 bytes |
 | Lower case, each with an id | 14.95, 14.62 µs; 72 to 74 bytes | 16.40, 16.71 µs; 80 bytes | Not run again |
 
