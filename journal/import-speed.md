@@ -34,3 +34,9 @@ We had shied from mapping because resident memory then follows the file: the pea
 
 The load average was 37 to 89. The hubs also got faster between "before" and "after", and we did not
 separate the two. Five of the six runs meet the target of 20 s.
+
+## What the later checks cost
+
+With [the checks for totals and look-alike keys](doubts.md), a million rows to add take 15.5 to 16.3 s of CPU until they are queued, against 11.0 to 12.0 s before
+(run side by side, on a busy machine). A profile gives 17% to the search for totals, 9% to look-alike keys and 6% to telling imported ids from others.
+Remembering which keys are labels gained nothing in one run, and was dropped. The time until they are saved has not been measured again.
