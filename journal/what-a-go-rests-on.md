@@ -44,6 +44,18 @@ already finds each branch's latest record and then drops the superseded ones, so
 A full audit for each decision would stream the store once for each. Their frontiers are prefixes of one another wherever a log is neither
 forked nor revoked, so one stream feeds all their merges, and each prefix's root is checked on the way. Other logs are streamed once for each entry.
 
+I guessed that the stream was the cost, and it was not: each merge hashed every record again to know its id. `RecordBatch` now hashes a batch once
+and sorts it by key, and a merge looks only at its own keys and at records with an id or a `supersedes`. On a store of 30 million records, with 20
+decisions of six answers each on the hottest sum and the hottest road, in single runs on a crowded machine:
+
+| Full audit | CPU of `verify` |
+|---|---|
+| One sum, no decision | 65 s |
+| 20 decisions, each merge hashing for itself | Stopped after 9 minutes |
+| 20 decisions, sharing batches | 222 s |
+
+What is left is the merging of those two keys, twenty times over. Making one such decision took about 0.1 s of CPU at the hub and as much at the unit.
+
 ## Taking stock
 
 Hubs hold no locks, so two units can take the same stock, and the manual says so. Within one unit a file lock orders the takes, and

@@ -54,7 +54,7 @@ public final class ResolveCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
-    Resolver.Resolution resolution = Hubs.use(hub, client -> resolver.resolve(client, fresh));
+    Resolver.Resolution resolution = Hubs.use(hub, client -> resolver.resolve(unit, client, fresh));
     output.progress(
         "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
     int saving = delivery.deliver(unit, resolution.records(), output).print(output);

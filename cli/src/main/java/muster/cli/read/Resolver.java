@@ -1,17 +1,22 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.decision.OwnKnowledge;
 import muster.client.input.CanonicalJson;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -51,7 +56,8 @@ public final class Resolver {
     }
   }
 
-  public Resolution resolve(HubClient hub, Duration fresh) throws IOException {
+  public Resolution resolve(Path unit, HubClient hub, Duration fresh) throws IOException {
+    OwnKnowledge known = OwnKnowledge.of(UnitFolder.read(unit, UnitOptions.defaults()));
     Reading reading =
         hub.query(
             Question.ofKey(keys.kind(), keys.text()).canonicalOnly(),
@@ -62,11 +68,29 @@ public final class Resolver {
             Question.of(new Question.DoubtsOn(keys.kind(), keys.text()))
                 .withLimit(Page.MAX_LIMIT)
                 .canonicalOnly(),
-            ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())));
+            ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())).withProof());
+    if (reading.complete()) {
+      requireCurrent(List.of(signed, evidenceIn(doubts)), known);
+    }
     Answer values = answerIn(signed);
     requireSeen(values);
     Settlement settlement = new Settlement(keys, values, answerIn(evidenceIn(doubts)));
     return new Resolution(reading, settlement.superseded(), records(reading, settlement));
+  }
+
+  /** A correction that is worked out from an old total would leave a wrong one. */
+  private static void requireCurrent(List<Evidence> answers, OwnKnowledge known) {
+    try {
+      Checker checker = new Checker(known.folder().roster().cluster());
+      String lack = known.objection(checker.check(Evidence.toFile(answers)).orThrow());
+      if (lack != null) {
+        throw new MalformedException(lack);
+      }
+    } catch (MalformedException e) {
+      throw CommandFailure.failed(
+          "The hub's proof will not do: " + e.getMessage() + ". Nothing was written.",
+          "Ask a hub that is in service.");
+    }
   }
 
   private void requireSeen(Answer values) {

@@ -40,12 +40,14 @@ final class DispatchRoutes {
     Sent await(long from, long to);
   }
 
+  private final Path folder;
   private final Unit unit;
   private final @Nullable Path hub;
   private final Dispatcher dispatcher;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
   DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
+    this.folder = folder;
     this.unit = unit;
     this.hub = hub;
     this.dispatcher = new Dispatcher(folder, unit);
@@ -78,7 +80,7 @@ final class DispatchRoutes {
     Resolver.Resolution resolution =
         new Resolver(
                 fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
-            .resolve(openHub(), fresh);
+            .resolve(folder, openHub(), fresh);
     Outbox.Span span = unit.append(resolution.records().iterator(), null);
     Sent sent = saving.await(span.from(), span.to());
     ObjectNode json =

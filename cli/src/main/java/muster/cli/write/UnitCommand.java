@@ -10,6 +10,8 @@ import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.read.Hubs;
+import muster.client.NodeFolder;
 import muster.client.read.ApiJson;
 import muster.client.unit.UnitFolder;
 import muster.hub.api.PrivateJson;
@@ -58,9 +60,9 @@ public final class UnitCommand implements Callable<Integer> {
     if (port < 0 || port > 65535) {
       throw CommandFailure.badInput(port + " is not a port.", "Give one from 1 to 65535.");
     }
-    if (hub != null && !Files.exists(hub)) {
-      throw CommandFailure.badInput(
-          hub + " does not exist.", "Give --hub a hub's folder or its api.json.");
+    if (hub != null && !NodeFolder.hasKey(hub)) {
+      // A misnamed hub is refused now. One that has not started yet is read when it has.
+      Hubs.use(hub, client -> client);
     }
     try (Courier courier = new Courier(folder, via, output::progress)) {
       if (!(courier.outlet() instanceof Outlet.Local outlet)) {

@@ -45,6 +45,27 @@ class StaleProofTest {
   }
 
   @Test
+  void oldImagesSettleNothingForAUnitThatHasSeenMoreSaved() throws IOException {
+    takeImages();
+    site.add("u0", "60s", 1).exitedWith(0);
+    runImages();
+
+    Ran ran =
+        muster(
+            "resolve",
+            site.dir("u0"),
+            "--hub",
+            site.dir("old0"),
+            "--kind=road",
+            "--key=R12",
+            "--value=1",
+            "--fresh=60s",
+            "--wait=0");
+
+    assertThat(ran.exitedWith(1).err()).contains("lacks record 1 of u0", "Nothing was written");
+  }
+
+  @Test
   void anOldRosterIsRefusedByAUnitAndByAnAuditorWhoKnowALaterOne() throws IOException {
     takeImages();
     site.sign("set", "u0", "--region", "north").exitedWith(0);

@@ -86,7 +86,8 @@ public final class Dispatcher {
 
   private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
     UnitFolder folder = UnitFolder.read(path, options);
-    Decider decider = new Decider(terms, OwnKnowledge.of(folder, terms), checker);
+    Decider decider =
+        new Decider(terms, OwnKnowledge.of(folder, !terms.takes().isEmpty()), checker);
     Ruling ruling;
     try {
       ruling = decider.decide(hub.open(), fresh);

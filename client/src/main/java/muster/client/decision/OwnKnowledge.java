@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
  * What the dispatcher's unit knew before it asked, and so what a complete proof must have: its
  * roster, and the first {@code size} records of its log.
  */
-record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
+public record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
+  public static OwnKnowledge of(UnitFolder folder) throws IOException {
+    return of(folder, false);
+  }
+
   /** Stock that this unit has taken must count against the next take, saved or not. */
-  static OwnKnowledge of(UnitFolder folder, Terms terms) throws IOException {
+  static OwnKnowledge of(UnitFolder folder, boolean taking) throws IOException {
     Outbox.Sizes log = Outbox.peek(folder.disk(), folder.self().id());
-    return new OwnKnowledge(folder, log, terms.takes().isEmpty() ? log.saved() : log.queued());
+    return new OwnKnowledge(folder, log, taking ? log.queued() : log.saved());
   }
 
   /** Has the hub wait for the records that a complete read need not hold. */
@@ -29,7 +33,7 @@ record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
   }
 
   /** What the proof lacks; null if nothing. */
-  @Nullable String objection(Verdict.Valid proof) {
+  public @Nullable String objection(Verdict.Valid proof) {
     String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
     if (stale != null
         || proof.frontier().entriesOf(folder.self().id()).stream().anyMatch(this::isFarEnough)) {
