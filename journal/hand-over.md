@@ -73,6 +73,21 @@ of the authority, a cut-off under a slow hand-over, or rot in the roster, and en
 resolved as 0.1 did it. On the code of 5585499, **42 of seeds 1 to 200 fail**: 35 stall, 3 lose a saved record, and in 4 a hub of an
 abandoned branch signs a proof that no checker takes, or throws.
 
+What each fix gains by itself: its flaw was put back alone, and seeds 1 to 198 were run.
+
+| Flaw | Seeds that fail |
+|---|---|
+| Only hubs of the last epoch are followed | 24 |
+| Rot in the roster is a loss | 14 |
+| An abandoned roster means epoch 0 | 2 |
+| An undone change is ignored | 2 |
+| A reused id keeps its old counter | 1 |
+| Revoked logs are skipped | 0, then 1 |
+
+The last was hidden by another fix: links with retired hubs now last 10 s longer, which was enough to fetch the rest. So half of the
+rounds now stop the retired hubs in the midst of the faults, as soon as `submit` would allow it. The thin rows rest on `HandOverTest`,
+whose cases each fail with their flaw put back.
+
 It found one fault that has nothing to do with the roster (seeds 1526 and 2292). A hub with an empty disk never fetched one log. We first
 suspected the two roster branches, which were equally long. In truth a donor had declined that log once, and the refusal expired by a
 timer that began at 0, on a monotonic clock that was below zero.
