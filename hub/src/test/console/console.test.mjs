@@ -232,6 +232,17 @@ describe('with all hubs up', { concurrency: 3 }, () => {
   });
 });
 
+test('a declared loss shows on the page and with each result', async (t) => {
+  const page = await search(t, { kind: 'bridge' });
+  assert.equal(await textOf(page, '#declared-loss'), '');
+  const change = `${cluster.path}/forced`;
+  await muster('roster', 'set', `${cluster.path}/authority`, '--force', '--hub', cluster.hub, '-o', change);
+  await muster('roster', 'submit', cluster.hub, change, '--wait', '2m');
+  await shows(page, '#declared-loss', /lost|loss/);
+  await shows(page, '#search-cautions', await textOf(page, '#declared-loss'));
+  await shows(page, '#search-label', 'Copy complete but for a declared loss');
+});
+
 test('a hub that is cut off, and then dies', async (t) => {
   const page = await search(t, { kind: 'bridge' });
   cluster.signal('SIGKILL', 'h1', 'h2');
