@@ -43,6 +43,7 @@ before(async () => {
   await cluster.save('u0',
     set('road', 'R12', { state: 'open' }),
     set('bridge', 'B1', { state: 'open' }),
+    set('bridge', 'B2', { state: 'open' }),
     set('arabic', 'a', { note: 'الطريق R12 مغلق' }),
     set('arabic', 'b', { note: 'R12 مغلق بسبب الفيضان' }),
     set('arabic', 'c', { note: 'Road to حلب is closed' }),
@@ -59,7 +60,7 @@ before(async () => {
 });
 after(() => cluster.stop());
 
-describe('with all hubs up', { concurrency: 3 }, () => {
+describe('with all hubs up', { concurrency: 4 }, () => {
   test('a result follows the road as it closes, and every search is fresh', async (t) => {
     const page = await search(t, { kind: 'road', key: 'R12' });
     await shows(page, '#results', 'open');
@@ -138,6 +139,14 @@ describe('with all hubs up', { concurrency: 3 }, () => {
     }
   });
 
+  test('contested keys can be listed alone, and a history has each report', async (t) => {
+    const page = await search(t, { kind: 'bridge', show: 'contested' });
+    assert.deepEqual(await page.locator('#results strong').allTextContents(), ['B1']);
+    await page.selectOption('#view', 'history');
+    await page.press('#key', 'Enter');
+    await shows(page, '#results', /^B1statedownfrom u1.*stateopenfrom u0.*B2/);
+  });
+
   test('a value is fields with a date and its attachment, and a fold stays open over a refresh', async (t) => {
     const page = await search(t, { kind: 'casualty' });
     assert.deepEqual(await page.locator('#results dt').allTextContents(), ['history', 'name', 'where', 'lat']);
@@ -165,7 +174,7 @@ describe('with all hubs up', { concurrency: 3 }, () => {
     await page.fill('#key', '');
     await page.press('#key', 'Enter');
     await shows(page, '#search-count', 'Open a key before you dispatch on it');
-    await page.getByRole('link', { name: 's10', exact: true }).click();
+    await page.click('#results a[href$="key=s10"]');
     await shows(page, '#search-doubts', '"shelter:S10"');
     await shows(page, '#search-label', 'IN DOUBT');
   });
@@ -202,6 +211,8 @@ describe('with all hubs up', { concurrency: 3 }, () => {
     const page = await open(t, { token, kind: 'casualty' });
     await shows(page, '#search-label', 'Your token does not allow this.');
     await page.fill('#kind', 'road');
+    await page.locator('#kinds option').waitFor({ state: 'attached' });
+    assert.equal(await page.locator('#kinds').innerHTML(), '<option value="road"></option>');
     await page.press('#kind', 'Enter');
     await shows(page, '#results', 'R12');
     await muster('token', 'revoke', cluster.hub, '--name', 'trucks');

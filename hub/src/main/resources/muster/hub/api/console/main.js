@@ -25,7 +25,7 @@ function showSignIn(needed) {
 }
 
 function openLink() {
-  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.has("history"));
+  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.get("show") ?? "values");
   if (link?.has("sample")) sampleUnit(link.get("sample"));
   link = null;
 }

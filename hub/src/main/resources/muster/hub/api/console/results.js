@@ -35,7 +35,7 @@ function report(item, lead = "from ") {
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
-  const value = item.omitted ? element("i", "quiet", "Too large to show with the others. Tick History to see it.") : valueView(item.value);
+  const value = item.omitted ? element("i", "quiet", "Too large to show with the others. It is in the history.") : valueView(item.value);
   return element("div", marks.length ? "report void" : "report", value, source);
 }
 

@@ -1,7 +1,7 @@
 // Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
 import { keepPainting, now, repaint, sleep } from "./clock.js";
-import { exactNumbers, getText } from "./hub.js";
+import { exactNumbers, getJson, getText } from "./hub.js";
 import { answerLabel } from "./label.js";
 import { showResults } from "./results.js";
 import { byId, count, say, setText, showLines, some } from "./text.js";
@@ -95,19 +95,25 @@ export function clearSearch() {
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
 
-export function searchFor(kind, key, history) {
+export function searchFor(kind, key, view) {
   byId("kind").value = kind;
   byId("key").value = key;
-  byId("history").checked = history;
+  byId("view").value = view === "history" || view === "contested" ? view : "values";
   byId("search").requestSubmit();
 }
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const [kind, key, withHistory] = [byId("kind").value.trim(), byId("key").value, byId("history").checked];
-  history.replaceState(null, "", `#${new URLSearchParams({ kind, key, ...(withHistory && { history: true }) })}`);
+  const [kind, key, view] = [byId("kind").value.trim(), byId("key").value, byId("view").value];
+  history.replaceState(null, "", `#${new URLSearchParams({ kind, key, ...(view !== "values" && { show: view }) })}`);
   clearSearch();
-  shown = { question: { kind, prefix: key, history: withHistory }, answer: null, problem: null };
+  shown = { question: { kind, prefix: key, history: view === "history", contested: view === "contested" }, answer: null, problem: null };
   repaint();
   follow(shown);
+});
+
+// Only suggestions: if the hub cannot list its kinds, a search will say what is wrong.
+byId("kind").addEventListener("focus", async () => {
+  const { results } = await getJson("kinds", {}, PATIENCE_MILLIS).catch(() => ({ results: [] }));
+  byId("kinds").replaceChildren(...results.map(({ kind }) => new Option("", kind)));
 });
