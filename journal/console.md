@@ -27,7 +27,7 @@ Rows that have not changed are left in the page. Redrawing them would close ever
 
 ## Doubts
 
-The hub looks for look-alike keys and hidden reports only for one whole key, and the console searches by prefix. So it also asks, at the same proof, for the typed key and for each of up to ten results. Doing so for a list of thousands would be thousands of queries at each refresh; such a list says to open the key instead.
+The hub finds all look-alike keys and hidden reports only for one whole key, and the console searches by prefix. So it also asks, at the same proof, for the typed key and for each of up to ten results. Doing so for a list of thousands would be thousands of queries at each refresh; such a list says to open the key instead.
 
 ## Direction of text
 

@@ -51,8 +51,9 @@ before(async () => {
     set('casualty', 'c1', { name: 'Amal', history: `${'long '.repeat(200)}END`, where: { lat: -1.5 } },
       { blob: Buffer.alloc(34_000).toString('base64'), time: '2024-03-05T09:14:00Z' }),
     '{"kind": "supply", "key": "water", "op": "add", "value": 9007199254740993}',
-    set('shelter', 'S10', { beds: 0 }),
-    ...numbered(2949, (index) => set('shelter', `s${index}`, { beds: index })),
+    set('camp', 'S10', 'closed'),
+    ...numbered(12, (index) => set('camp', `s${index}`, 'open')),
+    ...numbered(2950, (index) => set('shelter', `s${index}`, { beds: index })),
     ...numbered(1200, (index) => ({ kind: 'radio', key: 'net', op: 'log', value: `call ${2 * index}`, time: 1.7e12 + 2000 * index })));
   await cluster.save('u1',
     set('bridge', 'B1', { state: 'down' }),
@@ -168,14 +169,14 @@ describe('with all hubs up', { concurrency: 4 }, () => {
   });
 
   test('a look-alike key puts a result in doubt, also when nothing is found or the key is opened from a list', async (t) => {
-    const page = await open(t, { kind: 'shelter', key: 'S7 ' });
-    await shows(page, '#search-doubts', /"shelter:s7", looks like "shelter:S7 "/);
+    const page = await open(t, { kind: 'camp', key: 'S7 ' });
+    await shows(page, '#search-doubts', /"camp:s7", looks like "camp:S7 "/);
     await shows(page, '#search-count', 'Nothing found');
-    await page.fill('#key', '');
+    await page.fill('#key', 's');
     await page.press('#key', 'Enter');
     await shows(page, '#search-count', 'Open a key before you dispatch on it');
     await page.click('#results a[href$="key=s10"]');
-    await shows(page, '#search-doubts', '"shelter:S10"');
+    await shows(page, '#search-doubts', '"camp:S10"');
     await shows(page, '#search-label', 'IN DOUBT');
   });
 
@@ -249,9 +250,9 @@ test('a declared loss shows on the page and with each result', async (t) => {
   const change = `${cluster.path}/forced`;
   await muster('roster', 'set', `${cluster.path}/authority`, '--force', '--hub', cluster.hub, '-o', change);
   await muster('roster', 'submit', cluster.hub, change, '--wait', '2m');
-  await shows(page, '#declared-loss', /lost|loss/);
+  await shows(page, '#declared-loss', 'may be missing');
   await shows(page, '#search-cautions', await textOf(page, '#declared-loss'));
-  await shows(page, '#search-label', 'Copy complete but for a declared loss');
+  await shows(page, '#search-label', 'Copy complete, but for a declared loss');
 });
 
 test('a hub that is cut off, and then dies', async (t) => {

@@ -16,6 +16,8 @@ export function hubFailed(problem) {
   hub = { ...hub, problem };
 }
 
+const exception = () => (hub.status.declared_loss ? ", but for a declared loss" : "");
+
 export function hubLabel() {
   const { problem, status, asked } = hub;
   if (problem) {
@@ -27,7 +29,7 @@ export function hubLabel() {
   }
   const ageMillis = status && status.age_ms + millisSince(asked);
   if (status?.status === "complete" && millisSince(asked) <= STATUS_LIFE_MILLIS && ageMillis <= status.budget.max_age_ms) {
-    const meaning = `It holds every record that was saved anywhere up to ${ago(ageMillis)}.`;
+    const meaning = `It holds every record that was saved anywhere up to ${ago(ageMillis)}${exception()}.`;
     return { tone: "good", headline: "Copy complete", meaning, reasons: [] };
   }
   return { tone: "wait", headline: "Checking…", meaning: "Do not dispatch until the hub has answered.", reasons: [] };
@@ -46,6 +48,5 @@ export function answerLabel({ complete, reasons, asked, doubts }, problem) {
   if (hub.status?.status === "provisional") return provisional(hub.status.reasons);
   if (hubLabel().tone !== "good" || millisSince(asked) > hub.status.budget.max_age_ms) return outOfDate("wait", []);
   if (doubts.length) return { tone: "bad", text: `IN DOUBT, though the copy is complete. Read the warnings. Checked ${read}.`, reasons: [] };
-  const loss = hub.status.declared_loss ? " but for a declared loss" : "";
-  return { tone: "good", text: `Copy complete${loss}, checked ${read}.`, reasons: [] };
+  return { tone: "good", text: `Copy complete${exception()}, checked ${read}.`, reasons: [] };
 }

@@ -20,7 +20,7 @@ let shown = null;
 
 const query = async (parameters) => JSON.parse(await getText("query", parameters, PATIENCE_MILLIS), exactNumbers);
 
-/** The hub looks for look-alike keys and hidden reports only when it is asked for one whole key. */
+/** The hub finds all look-alike keys and hidden reports only when it is asked for one whole key. */
 async function readDoubts({ kind, prefix }, pages) {
   const found = new Set(pages.flatMap((page) => page.results).map((result) => result.key));
   const allChecked = found.size <= MAX_CHECKED_KEYS;
