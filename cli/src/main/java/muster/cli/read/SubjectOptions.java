@@ -37,7 +37,9 @@ final class SubjectOptions {
   @Option(names = "--from", paramLabel = "SEQ", description = "With --unit: the first position.")
   private @Nullable Long from;
 
-  @Option(names = "--contested", description = "List only contested keys, of one kind or of all.")
+  @Option(
+      names = "--contested",
+      description = "List contested keys, of one kind or all, each with two reports that disagree.")
   private boolean contested;
 
   @Nullable String kind() {

@@ -227,6 +227,7 @@ class DashboardTest {
         set.formatted("road", "R1", 1),
         set.formatted("road", "R2", 2),
         set.formatted("ward", "W", 2));
+    cluster.save(2, set.formatted("ward", "W", 3));
     Path roads = temp.resolve("roads.json");
     Path proof = temp.resolve("contested.proof");
     muster("token", "add", hub, "--name", "roads", "--kind", "road", "-o", roads).exitedWith(0);
@@ -236,6 +237,7 @@ class DashboardTest {
             .exitedWith(0)
             .json();
     assertThat(all.path("results").findValuesAsText("key")).containsExactly("R2", "W");
+    assertThat(all.at("/results/1/candidates").findValuesAsText("value")).containsExactly("2", "3");
     muster("verify", proof, "--trust", cluster.folder.trust(), "--audit", hub, "--full")
         .exitedWith(0);
     assertThat(

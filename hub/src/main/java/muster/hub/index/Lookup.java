@@ -117,7 +117,7 @@ final class Lookup {
     Result.Latest latest =
         value.latest(
             series,
-            query.page(),
+            query,
             id ->
                 query instanceof Query.Overruled
                     ? source.marks().overruled(id)

@@ -14,8 +14,8 @@ import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Content;
 import muster.proof.merge.Mention;
-import muster.proof.merge.Page;
 import muster.proof.merge.Part;
+import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.merge.SetRow;
@@ -55,7 +55,7 @@ final class ValueReader {
   }
 
   /** The row of the wanted ones among the branches' latest records; null if no record counts. */
-  Result.@Nullable Latest latest(Series named, Page page, Predicate<RecordId> wanted) {
+  Result.@Nullable Latest latest(Series named, Query query, Predicate<RecordId> wanted) {
     Map<Mention, Tip> tips = new HashMap<>();
     long lastUnit = UnitId.ROSTER;
     for (int strand : strandsInUnitOrder()) {
@@ -80,11 +80,11 @@ final class ValueReader {
     List<Mention> standing = new ArrayList<>(tips.keySet());
     standing.sort(Comparator.comparing(Mention::id));
     standing.removeIf(mention -> !wanted.test(mention.id()));
-    return SetRow.of(
+    return SetRow.answering(
+        query,
         named,
         standing,
-        mention -> contentOf(Objects.requireNonNull(tips.get(mention)), page.blobs()),
-        page);
+        mention -> contentOf(Objects.requireNonNull(tips.get(mention)), query.page().blobs()));
   }
 
   private int[] strandsInUnitOrder() {

@@ -54,7 +54,10 @@ public sealed interface Query {
     }
   }
 
-  /** The contested {@code set} values. Each of the others takes up a row, and is left out. */
+  /**
+   * The contested {@code set} values, each with only its winner and the highest-ranked candidate
+   * that differs. Each other value takes up a row, and is left out.
+   */
   record Contested(Keys keys, Page page) implements Query {
     @Override
     public Contested with(Page other) {

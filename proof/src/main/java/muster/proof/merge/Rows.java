@@ -149,10 +149,7 @@ final class Rows {
                     : !superseded.contains(mention.id()))
             .sorted(Comparator.comparing(Mention::id))
             .toList();
-    return SetRow.of(
-        tips.series(),
-        standing,
-        mention -> Objects.requireNonNull(contents.get(mention)),
-        query.page());
+    return SetRow.answering(
+        query, tips.series(), standing, mention -> Objects.requireNonNull(contents.get(mention)));
   }
 }

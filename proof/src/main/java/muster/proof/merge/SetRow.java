@@ -2,7 +2,9 @@ package muster.proof.merge;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.Function;
 
 /** Makes the row of a {@code set} value, and loads no more contents than the page will carry. */
@@ -10,12 +12,39 @@ public final class SetRow {
   private SetRow() {}
 
   /**
-   * The whole row, or else an abridged one, which has the content of the winner and of the first
-   * candidate that differs from it.
+   * The row as a query wants it.
    *
    * @param mentions every candidate, in id order
    */
-  public static Result.Latest of(
+  public static Result.Latest answering(
+      Query query, Series series, List<Mention> mentions, Function<Mention, Content> contentOf) {
+    return query instanceof Query.Contested
+        ? conflict(series, mentions, contentOf)
+        : of(series, mentions, contentOf, query.page());
+  }
+
+  /** The winner and, if any candidate differs from it, the highest-ranked that does. */
+  private static Result.Latest conflict(
+      Series series, List<Mention> mentions, Function<Mention, Content> contentOf) {
+    List<Candidate> sides = new ArrayList<>(2);
+    PriorityQueue<Mention> ranked = new PriorityQueue<>(Mention.RANK.reversed());
+    ranked.addAll(mentions);
+    while (sides.size() < 2 && !ranked.isEmpty()) {
+      Mention next = ranked.remove();
+      Content content = contentOf.apply(next);
+      if (sides.isEmpty() || !content.equals(sides.getFirst().content())) {
+        sides.add(new Candidate(next.id(), next.timeMillis(), content));
+      }
+    }
+    sides.sort(Comparator.comparing(Candidate::id));
+    return new Result.Latest(series, sides);
+  }
+
+  /**
+   * The whole row, or else an abridged one, which has the content of the winner and of the first
+   * candidate that differs from it.
+   */
+  static Result.Latest of(
       Series series, List<Mention> mentions, Function<Mention, Content> contentOf, Page page) {
     List<Candidate> whole = new ArrayList<>(mentions.size());
     long bytes = 0;

@@ -11,6 +11,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SetRowTest {
@@ -37,6 +38,20 @@ class SetRowTest {
     assertThat(abridged.mentions()).isEqualTo(MENTIONS);
     Answer answer = new Answer(List.of(abridged), null);
     assertThat(Answer.decode(answer.encode())).isEqualTo(answer);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 99", "1, 1 99", "49, 49 99", "99, 49 99", "100, 99 100"})
+  void aListOfContestedKeysHasTheWinnerAndTheHighestThatDiffers(long oddUnit, String units) {
+    var query = new Query.Contested(Keys.all("k"), Page.FIRST);
+
+    Result.Latest row =
+        SetRow.answering(query, SERIES, MENTIONS, one -> one.id().unit() == oddUnit ? ODD : USUAL);
+
+    assertThat(row.candidates())
+        .extracting(one -> Long.toString(one.id().unit()))
+        .containsExactly(units.split(" "));
+    assertThat(row.contested()).isEqualTo(oddUnit != 0);
   }
 
   @Test
