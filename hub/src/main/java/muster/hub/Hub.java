@@ -15,7 +15,6 @@ import java.util.concurrent.TimeUnit;
 import muster.client.NodeFolder;
 import muster.client.address.AddressBook;
 import muster.client.read.ApiAccess;
-import muster.client.read.HubStatus;
 import muster.hub.api.ApiServer;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
@@ -45,7 +44,6 @@ import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;
-import muster.transport.circuit.Tally;
 import org.jspecify.annotations.Nullable;
 
 /** One running hub. It opens its parts in the order of their needs, and closes them in reverse. */
@@ -254,17 +252,11 @@ public final class Hub implements AutoCloseable {
       freeBytes = 0;
     }
     Traffic traffic = network.hubTraffic();
-    Tally packets = network.packets();
     return new HubGauges(
         traffic.messagesSent(),
         traffic.messagesReceived(),
-        packets.bytesSent(),
-        packets.bytesReceived(),
-        new HubStatus.Datagrams(
-            packets.packetsSent(),
-            packets.packetsLost(),
-            packets.packetsMended(),
-            packets.messagesDropped()),
+        network.packets(),
+        network.state(),
         store.status().diskBytes(),
         freeBytes);
   }

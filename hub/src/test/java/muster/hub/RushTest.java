@@ -35,6 +35,6 @@ class RushTest {
   }
 
   private boolean isOn(long pulled, long millis) {
-    return rush.isOn(new SyncStatus(List.of(), MISSING - pulled, null, pulled, 0, 0), millis);
+    return rush.isOn(new SyncStatus(List.of(), MISSING - pulled, null, pulled, 0, 0, 0), millis);
   }
 }

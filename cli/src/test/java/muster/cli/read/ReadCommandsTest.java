@@ -231,6 +231,7 @@ class ReadCommandsTest {
     assertMatches(spec, "Status", get("/v1/status?units=true"));
     assertMatches(spec, "Error", get("/v1/query"));
     assertThat(get("/metrics"))
+        .contains("muster_message_sent_bytes_total{class=\"live\"}", "muster_takes_pushes 1")
         .contains("\nmuster_complete 1.0\n", "muster_peer_in_reach{peer=\"h1\"}");
   }
 

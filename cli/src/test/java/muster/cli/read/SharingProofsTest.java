@@ -14,7 +14,6 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import muster.client.NodeFolder;
 import muster.client.read.Evidence;
-import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -32,6 +31,8 @@ import muster.protocol.Moment;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus.Reach;
+import muster.transport.circuit.Tally;
+import muster.transport.flow.LinkState;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,7 +92,7 @@ class SharingProofsTest {
             () -> now,
             index,
             _ -> {},
-            () -> new HubGauges(0, 0, 0, 0, new HubStatus.Datagrams(0, 0, 0, 0), 0, 0));
+            () -> new HubGauges(0, 0, new Tally(), LinkState.UNMEASURED, 0, 0));
     publish(before);
   }
 

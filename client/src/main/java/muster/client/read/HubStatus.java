@@ -2,6 +2,7 @@ package muster.client.read;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,6 +183,30 @@ public record HubStatus(
    */
   public record Datagrams(long sent, long lost, long mended, long bundlesDropped) {}
 
+  /**
+   * Where a hub's bytes have gone since its process started, and what waits now.
+   *
+   * @param sentBytes of messages, by class: control, repair, live and bulk
+   * @param resentBytes what was sent again after a loss, and parity
+   * @param repeatedBytes parts of messages that came twice
+   * @param repeatedRecordBytes records that came although the hub had them
+   * @param uplinkBytesPerSecond what the uplink is thought to carry
+   * @param sendWaitMillis how long new records wait for the uplink
+   * @param downlinkWaitMillis the queue on the downlink
+   * @param lagMillis how far the processor or the disk is behind
+   * @param takesPushes false while the hub fetches records at its own pace
+   */
+  public record LinkUse(
+      Map<String, Long> sentBytes,
+      long resentBytes,
+      long repeatedBytes,
+      long repeatedRecordBytes,
+      @JsonProperty("uplink_bytes_per_s") long uplinkBytesPerSecond,
+      @JsonProperty("send_wait_ms") long sendWaitMillis,
+      @JsonProperty("downlink_wait_ms") long downlinkWaitMillis,
+      @JsonProperty("lag_ms") long lagMillis,
+      boolean takesPushes) {}
+
   /** Totals since the process started. Messages and bytes are those between hubs. */
   public record Counters(
       long hubMessagesSent,
@@ -189,6 +214,7 @@ public record HubStatus(
       long hubBytesSent,
       long hubBytesReceived,
       Datagrams datagrams,
+      LinkUse links,
       long reads,
       long proofsBuilt,
       @JsonProperty("cpu_ms") long cpuMillis,

@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import muster.client.read.Availability;
@@ -29,6 +30,7 @@ final class Metrics {
 
   private static MetricSnapshots snapshots(HubStatus hub) {
     HubStatus.Counters totals = hub.counters();
+    HubStatus.LinkUse links = totals.links();
     double age = hub.ageMillis() == null ? Double.NaN : hub.ageMillis() / 1e3;
     HubStatus.Sampling coding = Objects.requireNonNullElse(hub.sampling(), HubStatus.Sampling.NONE);
     return MetricSnapshots.of(
@@ -75,6 +77,24 @@ final class Metrics {
         counter("muster_datagrams_lost", "Of those sent", totals.datagrams().lost()),
         counter("muster_datagrams_mended", "Worked out from parity", totals.datagrams().mended()),
         counter("muster_bundles_dropped", "For slow peers", totals.datagrams().bundlesDropped()),
+        perClass("muster_message_sent_bytes", "Each message once, by class", links.sentBytes()),
+        counter("muster_resent_bytes", "After a loss, or as parity", links.resentBytes()),
+        counter(
+            "muster_repeated_bytes", "Parts of messages that came twice", links.repeatedBytes()),
+        counter(
+            "muster_repeated_record_bytes",
+            "Records that came though held",
+            links.repeatedRecordBytes()),
+        gauge("muster_uplink_bytes_per_second", "Its measured size", links.uplinkBytesPerSecond()),
+        gauge(
+            "muster_send_wait_seconds", "New records' wait to leave", links.sendWaitMillis() / 1e3),
+        gauge(
+            "muster_downlink_wait_seconds",
+            "The queue on the way in",
+            links.downlinkWaitMillis() / 1e3),
+        gauge(
+            "muster_lag_seconds", "How far the CPU or the disk is behind", links.lagMillis() / 1e3),
+        flag("muster_takes_pushes", "New records are pushed to the hub", links.takesPushes()),
         counter("muster_reads", "Queries and proofs answered", totals.reads()),
         counter("muster_proofs_built", "Current proofs built", totals.proofsBuilt()),
         counter("process_cpu_seconds", "Processor time", totals.cpuMillis() / 1e3),
@@ -93,6 +113,17 @@ final class Metrics {
   private static MetricSnapshot counter(String name, String help, Number value) {
     var point = CounterDataPointSnapshot.builder().value(value.doubleValue()).build();
     return CounterSnapshot.builder().name(name).help(help).dataPoint(point).build();
+  }
+
+  private static MetricSnapshot perClass(String name, String help, Map<String, Long> totals) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    totals.forEach((label, total) ->
+        counter.dataPoint(
+            CounterDataPointSnapshot.builder()
+                .labels(Labels.of("class", label))
+                .value(total.doubleValue())
+                .build()));
+    return counter.build();
   }
 
   private static MetricSnapshot perPeer(

@@ -1,16 +1,45 @@
 package muster.hub.read;
 
-import muster.client.read.HubStatus.Datagrams;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import muster.client.read.HubStatus;
+import muster.transport.circuit.Tally;
+import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.LinkState;
 
-/**
- * What the hub's sockets and disk have counted. Messages and bytes are those between hubs, since
- * the process started.
- */
+/** What the hub's sockets and disk have counted since the process started. */
 public record HubGauges(
     long messagesSent,
     long messagesReceived,
-    long bytesSent,
-    long bytesReceived,
-    Datagrams datagrams,
+    Tally packets,
+    LinkState links,
     long diskUsedBytes,
-    long diskFreeBytes) {}
+    long diskFreeBytes) {
+  HubStatus.Datagrams datagrams() {
+    return new HubStatus.Datagrams(
+        packets.packetsSent(),
+        packets.packetsLost(),
+        packets.packetsMended(),
+        packets.messagesDropped());
+  }
+
+  /** As a hub's status and its metrics give it. */
+  public static HubStatus.LinkUse linkUse(
+      Tally packets, LinkState links, long repeatedRecordBytes) {
+    Map<String, Long> sentBytes = new LinkedHashMap<>();
+    for (TrafficClass each : TrafficClass.values()) {
+      sentBytes.put(each.name().toLowerCase(Locale.ROOT), packets.bytesSent(each));
+    }
+    return new HubStatus.LinkUse(
+        sentBytes,
+        packets.bytesResent(),
+        packets.bytesReceivedTwice(),
+        repeatedRecordBytes,
+        (long) links.uplinkBytesPerSecond(),
+        links.own().sendWaitMillis(),
+        links.own().downlinkMillis(),
+        links.own().lagMillis(),
+        links.own().takesPushes());
+  }
+}

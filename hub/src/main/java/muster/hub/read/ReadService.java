@@ -112,7 +112,7 @@ public final class ReadService implements Reads, AutoCloseable {
             Labelling.of(basis, state, now),
             measured,
             index.backlogRecords(),
-            counters(measured, now),
+            counters(measured, state.view(), now),
             withUnits);
   }
 
@@ -178,14 +178,15 @@ public final class ReadService implements Reads, AutoCloseable {
     return attester.attest(basis, page, includeProof, state(), clock.get());
   }
 
-  private HubStatus.Counters counters(HubGauges measured, Moment now) {
+  private HubStatus.Counters counters(HubGauges measured, HubView view, Moment now) {
     ProcessUsage usage = ProcessUsage.now();
     return new HubStatus.Counters(
         measured.messagesSent(),
         measured.messagesReceived(),
-        measured.bytesSent(),
-        measured.bytesReceived(),
+        measured.packets().bytesSent(),
+        measured.packets().bytesReceived(),
         measured.datagrams(),
+        HubGauges.linkUse(measured.packets(), measured.links(), view.sync().repeatedBytes()),
         reads.sum(),
         desk.proofsBuilt(),
         usage.cpuMillis(),

@@ -73,7 +73,7 @@ class FloorTest {
 
   private HubView holding(long... sizes) {
     var held = new Holdings(roster, List.of(roster), false, List.of(), sizes, List.of(), 0);
-    var sync = new SyncStatus(List.of(), 0, null, 0, 0, 0);
+    var sync = new SyncStatus(List.of(), 0, null, 0, 0, 0, 0);
     return new HubView(0, true, held, standing, true, List.of(own), List.of(), Map.of(), sync);
   }
 

@@ -2,6 +2,7 @@ package muster.lab.history;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 
 /**
@@ -93,12 +94,12 @@ public sealed interface Observation
       implements Observation {}
 
   /**
-   * What one hub's links did in the second that has just ended, by name. Names that end in {@code
-   * _ms} or {@code _records} are levels, and all others are amounts.
+   * What one hub's links did in the second that has just ended, by name. A figure is a level, such
+   * as a queue, or else an amount.
    */
   record Metered(long atMillis, int hub, Map<String, Long> figures) implements Observation {
     public static boolean isLevel(String name) {
-      return name.endsWith("_ms") || name.endsWith("_records");
+      return Stream.of("_ms", "_records", "_per_s", "feeding").anyMatch(name::endsWith);
     }
   }
 

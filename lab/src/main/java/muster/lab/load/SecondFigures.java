@@ -16,7 +16,7 @@ public final class SecondFigures {
   /** Takes the figures at the end of a second. The first call only sets the start. */
   public void note(long atMillis, Map<String, Long> totals, Notebook notebook) {
     Map<String, Long> second = new LinkedHashMap<>(totals);
-    // Totals start again from nothing when the whole machine does.
+    // Totals start again from nothing when the hub does.
     second.replaceAll((name, total) ->
         Observation.Metered.isLevel(name)
             ? total

@@ -67,9 +67,7 @@ final class LocalRig implements Rig {
     Meters meters = metersOf(hub);
     Map<String, Long> figures = new LinkedHashMap<>();
     figures.put("cpu_us", meters.get(Meter.CPU_MICROS));
-    figures.put("held_records", meters.get(Meter.HELD_RECORDS));
-    figures.put("behind_records", meters.get(Meter.BEHIND_RECORDS));
-    figures.put("down_bytes", meters.get(Meter.WIRE_BYTES_IN));
+    figures.putAll(meters.linkFigures());
     return figures;
   }
 

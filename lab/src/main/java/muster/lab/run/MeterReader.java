@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import muster.hub.Hub;
+import muster.lab.load.LinkFigures;
 import muster.lab.run.Meters.Meter;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
@@ -50,11 +51,8 @@ final class MeterReader {
     meters.set(Meter.CPU_MICROS, earlierCpuMicros + cpu.toNanos() / 1000);
     meters.set(Meter.RESIDENT_BYTES, ProcessStatus.residentBytes());
     meters.set(Meter.WIRE_BYTES_IN, earlierWireBytes + surroundings.wireBytesIn());
-    HubView view = hub.view();
-    if (view != null) {
-      meters.set(Meter.HELD_RECORDS, view.holdings().records());
-      meters.set(Meter.BEHIND_RECORDS, view.sync().behindRecords());
-    }
+    meters.setLinkFigures(
+        LinkFigures.of(hub.network().packets(), hub.network().state(), hub.view()));
     if (meters.get(Meter.READY) == 0 && ready(hub)) {
       meters.set(Meter.READY, 1);
     }

@@ -58,6 +58,18 @@ class IntakeTest {
   }
 
   @Test
+  void onlyRecordsThatTheReplicaHadCountAsRepeated() {
+    intake.push(run(0, 0, SMALL));
+    intake.push(run(0, 1, SMALL));
+    assertThat(intake.repeatedBytes()).isZero();
+
+    intake.push(run(0, 1, SMALL));
+    intake.take(run(0, 0, SMALL));
+
+    assertThat(intake.repeatedBytes()).isEqualTo(2L * SMALL.encodedSize());
+  }
+
+  @Test
   void bundlesThatWaitTogetherNeedOnlyEachUnitsNewestHead() {
     List<Bundle> waiting =
         List.of(

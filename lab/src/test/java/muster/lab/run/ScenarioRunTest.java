@@ -59,6 +59,9 @@ class ScenarioRunTest {
         .isGreaterThan(100)
         .isEqualTo(report.at("/records/made").asLong());
     assertThat(report.get("links").asText()).isEqualTo("emulated");
+    assertThat(report.at("/hub_links/h3/control_bytes").asLong())
+        .isPositive()
+        .isLessThan(report.at("/hub_links/h3/sent_bytes").asLong());
     assertThat(folder.resolve("out/logs/h0.log")).content().contains("lost");
     assertThat(folder.resolve("out/data-0")).doesNotExist();
     assertThat(ProcessHandle.current().descendants().map(child -> child.info().commandLine()))

@@ -28,7 +28,7 @@ final class Publisher {
   private final Turn turn;
   private final CatchUpMeter catchUp = new CatchUpMeter();
   private @Nullable HubView published;
-  private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, 0, 0);
+  private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, 0, 0, 0);
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
@@ -59,6 +59,7 @@ final class Publisher {
             behindRecords,
             catchUp.read(turn.millis(), intake.addedRecords(), behindRecords),
             pulledRecords,
+            intake.repeatedBytes(),
             intake.keptBytes(),
             waitingUnits);
     return status;

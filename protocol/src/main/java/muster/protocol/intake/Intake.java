@@ -44,6 +44,7 @@ public final class Intake {
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private boolean writable = true;
   private long addedBytes;
+  private long repeatedBytes;
   private long addedRecords;
   private long wastedMicros;
 
@@ -75,6 +76,11 @@ public final class Intake {
 
   public long addedBytes() {
     return addedBytes;
+  }
+
+  /** Of records that came although the replica had them. */
+  public long repeatedBytes() {
+    return repeatedBytes;
   }
 
   public long addedRecords() {
@@ -265,6 +271,7 @@ public final class Intake {
     wastedMicros += Costs.LOOKUP * Math.max(0, branches.size() - 1);
     if (isHeld(branches, run)) {
       wastedMicros += Costs.LOOKUP;
+      countRepeated(run, run.end());
       return Outcome.HELD;
     }
     if (isPastLimit(run.unit(), branches.size())) {
@@ -300,6 +307,7 @@ public final class Intake {
   private Outcome splice(Run run, Predicate<Entry> pastLimit) {
     List<Branch> branches = ledger.written(run.unit());
     if (isHeld(branches, run)) {
+      countRepeated(run, run.end());
       return Outcome.HELD;
     }
     if (ledger.roster().keyOf(run.unit()) == null) {
@@ -309,6 +317,7 @@ public final class Intake {
     if (splice == null) {
       return run.start() > ledger.writtenSize(run.unit()) ? Outcome.GAP : Outcome.MISMATCH;
     }
+    countRepeated(run, splice.position());
     if (splice.position() == run.end()) {
       return Outcome.HELD;
     }
@@ -330,6 +339,12 @@ public final class Intake {
     addedBytes += run.byteSize();
     addedRecords += run.end() - splice.position();
     return Outcome.ADDED;
+  }
+
+  private void countRepeated(Run run, long heldUpTo) {
+    for (int i = 0; i < heldUpTo - run.start(); i++) {
+      repeatedBytes += run.records().get(i).encodedSize();
+    }
   }
 
   private void unpark(long unit) {
