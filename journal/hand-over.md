@@ -92,6 +92,10 @@ It found one fault that has nothing to do with the roster (seeds 1526 and 2292).
 suspected the two roster branches, which were equally long. In truth a donor had declined that log once, and the refusal expired by a
 timer that began at 0, on a monotonic clock that was below zero.
 
+Two more of about 11,000 seeds failed. In 9057 the kept branch had been forced long before, so every answer declared a loss, and the judge was
+wrong to expect the other branch's records. But it showed that `resolve-fork` would then have asked for no records to expect, and now it
+does. In 11762 the final audit was the first to read damage that stops a hub. That hub must now recover, and is audited again.
+
 Seed 41484 already passed at 5585499. Its cause is in [late loss notices](late-loss-notices.md), and `LossTest` scripts it.
 
 ## The smaller faults

@@ -48,9 +48,15 @@ public final class ForkResolution {
     return carrying;
   }
 
-  /** Whether saved records may be lost all the same, so that a change of hubs must be forced. */
+  /**
+   * Whether saved records may be lost all the same, so that a change of hubs must be forced. One
+   * that the kept branch forced earlier will not do, since it expects none of those records.
+   */
   public boolean losesRecords() {
-    return tips.stream().anyMatch(carrying::undoes);
+    return tips.stream()
+            .filter(tip -> !kept.equals(Roster.choose(List.of(kept, tip))))
+            .anyMatch(carrying::lacksMembersOf)
+        || tips.stream().anyMatch(carrying::undoes);
   }
 
   /**

@@ -165,6 +165,10 @@ final class Authority {
 
   private ForkResolution keep(Roster kept) {
     List<Roster> tips = tips();
+    if (tips.stream().anyMatch(tip -> kept.lacksMembersOf(tip) && !kept.undoes(tip))) {
+      // A change that was forced on this branch earlier takes effect only now.
+      world.judge.suspendClaimTwo(true);
+    }
     others.add(roster);
     others.remove(kept);
     roster = kept;

@@ -126,8 +126,17 @@ final class Calm {
 
   private void audit() {
     for (SimHub hub : survivors()) {
-      world.judge.audit(hub, Objects.requireNonNull(hub.view()).holdings());
+      hub.guard(_ -> audit(hub));
+      if (!hub.running()) {
+        // The audit was the first to read damage that stops a hub. It must recover, and then pass.
+        settle();
+        audit(hub);
+      }
     }
+  }
+
+  private void audit(SimHub hub) {
+    world.judge.audit(hub, Objects.requireNonNull(hub.view()).holdings());
   }
 
   private void await(String otherwise, BooleanSupplier condition) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import muster.cli.admin.ForkResolution;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.roster.Roster;
@@ -150,6 +151,16 @@ class HandOverTest {
     assertThat(stage.total(0)).isEqualTo(7);
     assertThat(roster.unit(unit.id).revoked()).isTrue();
     assertThat(roster.lastForcedEpoch()).isZero();
+  }
+
+  @Test
+  void aChangeThatWasForcedBeforeDoesNotSpeakForWhatAForkUndoes() {
+    saveAtTwoAddedHubsAndFork();
+    authority.changeHubs(new ChangeHubs(List.of(), List.of(), 1, 0, true));
+
+    assertThat(new ForkResolution(authority.roster(), authority.tips()).losesRecords()).isTrue();
+    authority.resolve(authority.roster());
+    assertThat(new ForkResolution(authority.roster(), authority.tips()).losesRecords()).isFalse();
   }
 
   @ParameterizedTest

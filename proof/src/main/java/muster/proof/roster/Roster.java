@@ -191,15 +191,15 @@ public final class Roster {
     return size;
   }
 
-  /**
-   * Whether keeping this branch could lose, undeclared, what was saved under the other: that one
-   * changed the hubs or has a unit that this one lacks, and no change was forced since they parted.
-   */
+  /** Whether the other branch changed the hubs after they parted, or has a unit that this lacks. */
+  public boolean lacksMembersOf(Roster other) {
+    return other.quorum().epoch() > epochAt(sharedSize(other))
+        || other.units().stream().anyMatch(unit -> unit(unit.id()) == null);
+  }
+
+  /** Whether it does, and no change was forced since they parted, so a loss would be undeclared. */
   public boolean undoes(Roster other) {
-    int parted = epochAt(sharedSize(other));
-    return lastForcedEpoch() <= parted
-        && (other.quorum().epoch() > parted
-            || other.units().stream().anyMatch(unit -> unit(unit.id()) == null));
+    return lacksMembersOf(other) && lastForcedEpoch() <= epochAt(sharedSize(other));
   }
 
   /** The roster as it was with {@code size} records. */
