@@ -5,10 +5,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -16,22 +17,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings the index up to a hub's holdings, a bounded step at a time, taking units in turn. */
 final class Follower {
-  private static final int MAX_RUN_BYTES = 1 << 20;
   private static final int MAX_RUN_RECORDS = 1024;
 
-  /** A step takes no further run once it has indexed this many records. */
+  /** A step takes no further run once it has this many records. */
   private static final int FULL_STEP_RECORDS = 8192;
 
-  private enum Left {
-    NOTHING,
-    SOME,
-    ONLY_DAMAGE
+  /** Runs are read in batches of about this many records, each on one thread. */
+  private static final int BATCH_RECORDS = 512;
+
+  /** A batch leaves its other runs for a later step once it has read this much. */
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** With fewer batches at once the index is keeping up, and other threads would only cost time. */
+  private static final int MIN_SHARED_BATCHES = 4;
+
+  /** How much of a gap to index in this round. It may be none. */
+  private record Share(IndexedLog.Gap gap, int records) {}
+
+  /** A visit to a log. It indexes one run at most, since that outdates the log's other gaps. */
+  private record Visit(int ordinal, IndexedLog log, List<Share> shares) {
+    int records() {
+      int most = 0;
+      for (Share share : shares) {
+        most = Math.max(most, share.records());
+      }
+      return most;
+    }
   }
 
-  /** What one visit to a log indexed, and what it left. */
-  private record Turn(int records, Left left) {}
+  /**
+   * What a visit has read.
+   *
+   * @param deferred whether it passed over a gap for another reason than damage
+   */
+  private record Visited(Visit visit, @Nullable ReadRun run, boolean deferred) {}
 
   private final BufferedStore store;
+  private final Executor helpers;
   private final Map<Long, IndexedLog> logs = new ConcurrentHashMap<>();
 
   /** Strands from the store that have not yet been matched against the replica. */
@@ -48,8 +70,9 @@ final class Follower {
   private long longestGap;
   private long longestGapThisRound;
 
-  Follower(BufferedStore store, Progress stored) {
+  Follower(BufferedStore store, Progress stored, Executor helpers) {
     this.store = store;
+    this.helpers = helpers;
     this.unmatched = stored.strandsByUnit();
     this.strandCount = stored.strands().size();
   }
@@ -66,26 +89,25 @@ final class Follower {
       finished = new ArrayList<>(Collections.nCopies(holdings.count(), null));
     }
     int units = holdings.count() - 1;
+    List<Visit> visits = new ArrayList<>();
     int records = 0;
+    int visited = 0;
     boolean more = false;
-    for (int visited = 0; visited < units; visited++) {
-      if (records >= FULL_STEP_RECORDS) {
-        return true;
-      }
+    for (; visited < units && records < FULL_STEP_RECORDS; visited++) {
       lastOrdinal = lastOrdinal % units + 1;
       if (lastOrdinal == 1) {
+        more |= index(visits);
+        visits.clear();
         longestGap = longestGapThisRound;
         longestGapThisRound = 0;
       }
       List<Branch> branches = holdings.branchesAt(lastOrdinal);
       if (!branches.equals(finished.get(lastOrdinal))) {
-        Turn turn = takeTurn(matched(holdings.unitAt(lastOrdinal), branches));
-        records += turn.records();
-        more |= turn.left() == Left.SOME;
-        finished.set(lastOrdinal, turn.left() == Left.NOTHING ? branches : null);
+        visits.add(plan(lastOrdinal, matched(holdings.unitAt(lastOrdinal), branches)));
+        records += visits.getLast().records();
       }
     }
-    return more;
+    return index(visits) || more || visited < units;
   }
 
   Pair progress(long nextEpoch) {
@@ -95,20 +117,81 @@ final class Follower {
     return new Progress(nextEpoch, strands).toPair();
   }
 
-  /** Indexes one run at most, since that outdates the log's other gaps. */
-  private Turn takeTurn(IndexedLog log) {
-    List<IndexedLog.Gap> gaps = log.gaps(strandCount);
-    Left left = gaps.isEmpty() ? Left.NOTHING : Left.ONLY_DAMAGE;
-    for (IndexedLog.Gap gap : gaps) {
-      int share = shareOf(gap.length());
-      int taken = share == 0 ? 0 : indexRun(log, gap, share);
-      if (taken > 0) {
-        longestGapThisRound = Math.max(longestGapThisRound, gap.length() - taken);
-        return new Turn(taken, gaps.size() > 1 || taken < gap.length() ? Left.SOME : Left.NOTHING);
+  private Visit plan(int ordinal, IndexedLog log) {
+    List<Share> shares = new ArrayList<>(1);
+    log.gaps().forEach(gap -> shares.add(new Share(gap, shareOf(gap.length()))));
+    return new Visit(ordinal, log, shares);
+  }
+
+  /** Returns whether these logs have more that can be indexed. */
+  private boolean index(List<Visit> visits) {
+    List<List<Visit>> batches = batches(visits);
+    Executor reader = batches.size() < MIN_SHARED_BATCHES ? Runnable::run : helpers;
+    List<CompletableFuture<List<Visited>>> reads =
+        batches.stream()
+            .map(batch -> CompletableFuture.supplyAsync(() -> read(batch), reader))
+            .toList();
+    boolean more = false;
+    for (CompletableFuture<List<Visited>> read : reads) {
+      for (Visited visited : read.join()) {
+        more |= finish(visited);
       }
-      left = share == 0 ? Left.SOME : left;
     }
-    return new Turn(0, left);
+    return more;
+  }
+
+  private static List<List<Visit>> batches(List<Visit> visits) {
+    List<List<Visit>> batches = new ArrayList<>();
+    int records = BATCH_RECORDS;
+    for (Visit visit : visits) {
+      if (records >= BATCH_RECORDS) {
+        batches.add(new ArrayList<>());
+        records = 0;
+      }
+      batches.getLast().add(visit);
+      records += visit.records();
+    }
+    return batches;
+  }
+
+  private static List<Visited> read(List<Visit> batch) {
+    List<Visited> read = new ArrayList<>(batch.size());
+    long bytes = 0;
+    for (Visit visit : batch) {
+      Visited visited = bytes < MAX_BATCH_BYTES ? read(visit) : new Visited(visit, null, true);
+      bytes += visited.run() == null ? 0 : visited.run().bytes();
+      read.add(visited);
+    }
+    return read;
+  }
+
+  private static Visited read(Visit visit) {
+    boolean deferred = false;
+    for (Share share : visit.shares()) {
+      try {
+        if (share.records() > 0) {
+          return new Visited(visit, ReadRun.of(share.gap(), share.records()), deferred);
+        }
+        deferred = true;
+      } catch (DamagedException _) {
+        // Each step tries again.
+      }
+    }
+    return new Visited(visit, null, deferred);
+  }
+
+  /** Returns whether the log has more that can be indexed. */
+  private boolean finish(Visited visited) {
+    Visit visit = visited.visit();
+    ReadRun run = visited.run();
+    boolean added = run != null && add(visit.log(), run);
+    long left = run == null ? 0 : run.gap().length() - run.items().size();
+    if (added) {
+      longestGapThisRound = Math.max(longestGapThisRound, left);
+    }
+    boolean done = added ? visit.shares().size() == 1 && left == 0 : visit.shares().isEmpty();
+    finished.set(visit.ordinal(), done ? visit.log().branches() : null);
+    return added ? !done : visited.deferred();
   }
 
   /**
@@ -134,24 +217,20 @@ final class Follower {
     return log;
   }
 
-  /** Returns how many records it took: none if they are damaged, so that each step tries again. */
-  private int indexRun(IndexedLog log, IndexedLog.Gap gap, int maxRecords) {
+  /** Returns false if that needs a record that is damaged. */
+  private boolean add(IndexedLog log, ReadRun run) {
     store.makeRoom(this::progress);
-    Branch branch = gap.branch();
-    long from = gap.strand().end();
+    IndexedLog.Gap gap = run.gap().numbered(strandCount);
     try {
-      List<FieldRecord> records = branch.read(from, from + maxRecords, MAX_RUN_BYTES);
-      Entries entries = new RunIndexer(store, log, gap).index(records);
-      long end = from + records.size();
-      Strand strand =
-          gap.strand().grownTo(end, end == branch.size() ? branch.root() : branch.rootAt(end));
+      Entries entries = new RunIndexer(store, log, gap).index(run.items());
+      Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);
       strandCount = Math.max(strandCount, strand.id() + 1);
-      logs.put(log.unit(), log.with(strand, branch));
-      return records.size();
-    } catch (DamagedException e) {
-      return 0;
+      logs.put(log.unit(), log.with(strand, gap.branch()));
+      return true;
+    } catch (DamagedException _) {
+      return false;
     }
   }
 }

@@ -28,7 +28,7 @@ public final class Index implements AutoCloseable {
 
   private final StoreHome home;
   private final Tuning tuning;
-  private final Executor writer;
+  private final Executor helpers;
 
   /** Readers hold this while they use the store, so that it is not closed under them. */
   private final ReadWriteLock inUse = new ReentrantReadWriteLock();
@@ -43,12 +43,13 @@ public final class Index implements AutoCloseable {
   /**
    * Opens nothing until the first step.
    *
-   * @param writer writes each full epoch to the store, while steps fill the next
+   * @param helpers write each full epoch to the store while steps fill the next, and read records
+   *     for a step that has many
    */
-  public Index(StoreHome home, Tuning tuning, Executor writer) {
+  public Index(StoreHome home, Tuning tuning, Executor helpers) {
     this.home = home;
     this.tuning = tuning;
-    this.writer = writer;
+    this.helpers = helpers;
   }
 
   /**
@@ -61,7 +62,7 @@ public final class Index implements AutoCloseable {
     try {
       OpenIndex index = open;
       if (index == null) {
-        index = new OpenIndex(home.open(), tuning, writer);
+        index = new OpenIndex(home.open(), tuning, helpers);
         open = index;
       }
       return index.step(holdings);

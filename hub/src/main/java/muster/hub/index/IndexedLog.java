@@ -20,6 +20,11 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
     long length() {
       return branch.size() - strand.end();
     }
+
+    /** The same, with this id for its strand if that is new. */
+    Gap numbered(int unusedId) {
+      return strand.id() == Strand.NONE ? new Gap(strand.withId(unusedId), branch) : this;
+    }
   }
 
   /** Fails, as corrupt, if the index has a record that the branches do not. */
@@ -40,12 +45,15 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
     throw new StoreException("it has records that the replica does not", true, null);
   }
 
-  /** What is left to index, for each branch that has any. Filling one gap outdates the others. */
-  List<Gap> gaps(int unusedId) {
+  /**
+   * What is left to index, for each branch that has any. A new strand has no id yet. Filling one gap
+   * outdates the others.
+   */
+  List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(1);
     for (Branch branch : branches) {
       int carried = carriers.indexOf(branch);
-      Strand strand = carried >= 0 ? strands.get(carried) : strandFor(branch, unusedId);
+      Strand strand = carried >= 0 ? strands.get(carried) : strandFor(branch);
       if (strand.end() < branch.size()) {
         gaps.add(new Gap(strand, branch));
       }
@@ -78,7 +86,7 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
 
   /** How many of a branch's first records are indexed. */
   long indexedSizeOf(Branch branch) {
-    return strandFor(branch, Strand.NONE).end();
+    return strandFor(branch).end();
   }
 
   /** The first {@code size} records of a strand's branch, newest span first. */
@@ -112,7 +120,7 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
   }
 
   /** The strand that the branch continues, or else an empty one where it leaves them all. */
-  private Strand strandFor(Branch branch, int unusedId) {
+  private Strand strandFor(Branch branch) {
     int parent = Strand.NONE;
     long start = 0;
     for (Strand strand : strands) {
@@ -125,7 +133,7 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
         start = shared;
       }
     }
-    return new Strand(unit, unusedId, parent, start, start, branch.rootAt(start));
+    return new Strand(unit, Strand.NONE, parent, start, start, branch.rootAt(start));
   }
 
   private static <T> List<T> replaced(List<T> items, int index, T item) {

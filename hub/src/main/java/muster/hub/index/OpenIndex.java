@@ -25,7 +25,7 @@ final class OpenIndex implements AutoCloseable {
   private volatile @Nullable StoreException corruption;
 
   /** Takes over the store, and closes it if it cannot be read. */
-  OpenIndex(OrderedStore opened, Tuning tuning, Executor writer) {
+  OpenIndex(OrderedStore opened, Tuning tuning, Executor helpers) {
     Progress stored;
     try {
       stored = Progress.load(opened);
@@ -33,8 +33,8 @@ final class OpenIndex implements AutoCloseable {
       opened.close();
       throw e;
     }
-    store = new BufferedStore(opened, stored.nextEpoch(), tuning, writer);
-    follower = new Follower(store, stored);
+    store = new BufferedStore(opened, stored.nextEpoch(), tuning, helpers);
+    follower = new Follower(store, stored, helpers);
   }
 
   boolean step(Holdings holdings) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * none.
  */
 final class Postings {
+  static final byte[] NO_BODY = {};
+
   /** The body of a {@code set} record. The content is left out if it is long. */
   record Assigned(long timeMillis, Hash root, @Nullable Content content) {
     byte[] encode() {

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -37,6 +39,10 @@ public final class QueryIndex implements AutoCloseable {
   /** Reopening costs the entries that were in memory, so it is not tried at every retry. */
   private static final Duration REOPEN = Duration.ofSeconds(10);
 
+  /** One may be writing an epoch. More than four readers would outrun it. */
+  private static final int MAX_HELPERS = 5;
+
+  private final ExecutorService helpers;
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
   private final AtomicInteger waiting = new AtomicInteger();
@@ -47,8 +53,13 @@ public final class QueryIndex implements AutoCloseable {
   private volatile boolean idle;
   private volatile boolean closed;
 
-  private QueryIndex(Index index) {
-    this.index = index;
+  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
+  private QueryIndex(StoreHome home) {
+    this.helpers =
+        Executors.newFixedThreadPool(
+            Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_HELPERS),
+            Thread.ofPlatform().daemon().name("query-index-", 1).priority(Thread.MIN_PRIORITY).factory());
+    this.index = new Index(home, Tuning.DEFAULT.staggered(new SplittableRandom()), helpers);
   }
 
   /** Starts an index that has this folder to itself. Deleting the folder loses only time. */
@@ -57,12 +68,7 @@ public final class QueryIndex implements AutoCloseable {
   }
 
   public static QueryIndex start(StoreHome home) {
-    QueryIndex started =
-        new QueryIndex(
-            new Index(
-                home,
-                Tuning.DEFAULT.staggered(new SplittableRandom()),
-                QueryIndex::writeInBackground));
+    QueryIndex started = new QueryIndex(home);
     started.thread.setDaemon(true);
     started.thread.start();
     return started;
@@ -164,16 +170,6 @@ public final class QueryIndex implements AutoCloseable {
     }
   }
 
-  /** An epoch lasts seconds at least, so each can have a thread of its own. */
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  private static void writeInBackground(Runnable write) {
-    Thread.ofPlatform()
-        .daemon()
-        .name("query-index-write")
-        .priority(Thread.MIN_PRIORITY)
-        .start(write);
-  }
-
   private boolean await(CountDownLatch step, long nanos) {
     waiting.incrementAndGet();
     try {
@@ -211,6 +207,7 @@ public final class QueryIndex implements AutoCloseable {
       }
     }
     index.close();
+    helpers.close();
     nextStep.countDown();
   }
 

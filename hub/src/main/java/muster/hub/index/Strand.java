@@ -17,6 +17,10 @@ import muster.proof.crypto.Hash;
 record Strand(long unit, int id, int parent, long start, long end, Hash root) {
   static final int NONE = -1;
 
+  Strand withId(int newId) {
+    return new Strand(unit, newId, parent, start, end, root);
+  }
+
   Strand grownTo(long newEnd, Hash newRoot) {
     return new Strand(unit, id, parent, start, newEnd, newRoot);
   }

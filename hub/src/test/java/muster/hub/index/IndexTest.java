@@ -3,6 +3,8 @@ package muster.hub.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.Entry;
@@ -152,6 +154,41 @@ class IndexTest {
     assertThat(indexed.get(1).size()).isBetween(1_500L, 2_200L);
     catchUp(index, holdings);
     assertThat(index.backlogRecords(holdings)).isZero();
+  }
+
+  @Test
+  void aBacklogThatOtherThreadsReadGivesTheSameAnswers() {
+    RandomLogs logs = new RandomLogs(2);
+    Cut all = logs.ofSizes(3_000, 2_500, 3_000, 2_000);
+    AtomicInteger helped = new AtomicInteger();
+    Executor helpers =
+        task -> {
+          helped.incrementAndGet();
+          Thread.ofVirtual().start(task);
+        };
+    Index index = new Index(new MemoryHome(), Tuning.DEFAULT, helpers);
+
+    catchUp(index, logs.holdings(all));
+
+    assertThat(helped).hasValueGreaterThan(3);
+    assertPagesMatch(index, EVERYTHING, all, "every record");
+    for (int i = 0; i < 5; i++) {
+      Query query = logs.query();
+      assertThat(ask(index, query, all)).as("%s", query).isEqualTo(all.merge(query));
+    }
+  }
+
+  @Test
+  void aStepLeavesLargeRecordsForTheNext() {
+    RandomLogs logs = new RandomLogs(2);
+    Cut all = logs.ofBlobs(600 << 10);
+    Index index = new Index(new MemoryHome());
+
+    assertThat(index.step(logs.holdings(all))).isTrue();
+    assertThat(index.backlogRecords(logs.holdings(all))).isPositive();
+
+    catchUp(index, logs.holdings(all));
+    assertPagesMatch(index, EVERYTHING, all, "every record");
   }
 
   @Test

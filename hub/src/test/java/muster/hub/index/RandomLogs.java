@@ -98,6 +98,8 @@ final class RandomLogs {
   private final List<FieldRecord> written = new ArrayList<>();
   private final int keyCount;
 
+  private int leastBlobBytes;
+
   RandomLogs(long seed) {
     random = new Random(new Random(seed).nextLong());
     keyCount = 1 + random.nextInt(KEYS.size());
@@ -127,6 +129,13 @@ final class RandomLogs {
       logs.add(grow(new Log(ROSTER.units().get(i).id(), List.of(), List.of()), sizes[i]));
     }
     return cut(logs, ROSTER);
+  }
+
+  /** New logs of one record each, with a blob of at least this size. */
+  Cut ofBlobs(int bytes) {
+    written.clear();
+    leastBlobBytes = bytes;
+    return ofSizes(1, 1, 1, 1);
   }
 
   /** A hub that has nothing, then has more and more, and at last has everything. */
@@ -237,7 +246,7 @@ final class RandomLogs {
         random.nextInt(10) == 0
             ? "9".repeat(op == Op.ADD ? 40 : 300)
             : Integer.toString(random.nextInt(7) - 3);
-    byte[] blob = new byte[random.nextInt(3)];
+    byte[] blob = new byte[leastBlobBytes + random.nextInt(3)];
     random.nextBytes(blob);
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {

@@ -1,0 +1,58 @@
+package muster.hub.index;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Content;
+import muster.proof.merge.Series;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.DamagedException;
+
+/**
+ * The first records of a gap, with all that can be worked out of them without the index. That is
+ * most of the work of indexing, and any thread may do it.
+ *
+ * @param root the branch's root after the last of them
+ */
+record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_INLINE_VALUE_BYTES = 256;
+
+  /** A record, the key of its series, and the body of its posting unless it is a repeat. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Item(FieldRecord record, byte[] series, byte[] body) {}
+
+  /** Reads one record at least, or throws {@link DamagedException}. */
+  static ReadRun of(IndexedLog.Gap gap, int maxRecords) {
+    Branch branch = gap.branch();
+    long position = gap.strand().end();
+    List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES);
+    List<Item> items = new ArrayList<>(records.size());
+    long bytes = 0;
+    for (FieldRecord record : records) {
+      items.add(
+          new Item(record, Layout.series(Series.of(record)), body(record, branch, position++)));
+      bytes += record.encodedSize();
+    }
+    Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
+    return new ReadRun(gap, items, root, bytes);
+  }
+
+  private static byte[] body(FieldRecord record, Branch branch, long position) {
+    return switch (record.op()) {
+      case LOG -> Postings.NO_BODY;
+      case ADD ->
+          new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).encode();
+      case SET -> {
+        Content content = Content.of(record, false);
+        yield new Postings.Assigned(
+                record.timeMillis(),
+                branch.rootAt(position + 1),
+                content.value().length() <= MAX_INLINE_VALUE_BYTES ? content : null)
+            .encode();
+      }
+    };
+  }
+}
