@@ -19,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -29,6 +30,7 @@ import okhttp3.ConnectionPool;
 import okhttp3.ConnectionSpec;
 import okhttp3.Dns;
 import okhttp3.EventListener;
+import okhttp3.Interceptor;
 import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
 import okhttp3.Protocol;
@@ -48,7 +50,7 @@ final class HubConnection {
 
   private final ApiAccess access;
   private final Duration timeout;
-  private final OkHttpClient http;
+  final OkHttpClient http;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
     this(access, timeout, ADDRESSES);
@@ -64,6 +66,7 @@ final class HubConnection {
             .proxy(Proxy.NO_PROXY)
             .dns(new Book(addresses))
             .eventListener(new Reached(addresses))
+            .addNetworkInterceptor(HubConnection::sendAtOnce)
             .protocols(List.of(Protocol.HTTP_1_1))
             // A plain URL then loads no TLS code.
             .connectionSpecs(List.of(secure ? ConnectionSpec.MODERN_TLS : ConnectionSpec.CLEARTEXT))
@@ -108,6 +111,12 @@ final class HubConnection {
       throw refusal(reply);
     }
     return new Body(reply.body().byteStream());
+  }
+
+  /** With Nagle's algorithm, the end of a body waits 40 ms for a delayed acknowledgment. */
+  private static Response sendAtOnce(Interceptor.Chain chain) throws IOException {
+    Objects.requireNonNull(chain.connection()).socket().setTcpNoDelay(true);
+    return chain.proceed(chain.request());
   }
 
   private ApiException refusal(Response reply) throws IOException {

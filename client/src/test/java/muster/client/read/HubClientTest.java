@@ -17,7 +17,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import muster.client.address.AddressBook;
+import okhttp3.OkHttpClient;
+import okhttp3.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +97,25 @@ class HubClientTest {
       }
     }
     testOver.complete(new InetAddress[0]);
+  }
+
+  @Test
+  void aBodyIsNotHeldBackForAnAcknowledgment() throws IOException {
+    clientOf(exchange -> exchange.sendResponseHeaders(200, -1));
+    var noDelay = new AtomicBoolean();
+    OkHttpClient watched =
+        new HubConnection(new ApiAccess(url, "token", null), HubClient.DEFAULT_TIMEOUT)
+            .http
+            .newBuilder()
+            .addNetworkInterceptor(chain -> {
+              noDelay.set(chain.connection().socket().getTcpNoDelay());
+              return chain.proceed(chain.request());
+            })
+            .build();
+
+    watched.newCall(new Request.Builder().url(url).build()).execute().close();
+
+    assertThat(noDelay).isTrue();
   }
 
   private HubClient clientOf(HttpHandler replies) throws IOException {

@@ -46,8 +46,8 @@ record IndexedLog(long unit, List<Strand> strands, List<Branch> carriers, List<B
   }
 
   /**
-   * What is left to index, for each branch that has any. A new strand has no id yet. Filling one gap
-   * outdates the others.
+   * What is left to index, for each branch that has any. A new strand has no id yet. Filling one
+   * gap outdates the others.
    */
   List<Gap> gaps() {
     List<Gap> gaps = new ArrayList<>(1);

@@ -58,7 +58,11 @@ public final class QueryIndex implements AutoCloseable {
     this.helpers =
         Executors.newFixedThreadPool(
             Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_HELPERS),
-            Thread.ofPlatform().daemon().name("query-index-", 1).priority(Thread.MIN_PRIORITY).factory());
+            Thread.ofPlatform()
+                .daemon()
+                .name("query-index-", 1)
+                .priority(Thread.MIN_PRIORITY)
+                .factory());
     this.index = new Index(home, Tuning.DEFAULT.staggered(new SplittableRandom()), helpers);
   }
 
