@@ -59,7 +59,27 @@ One-core hubs on those links sit beside a cliff, and a closer fit would have bee
 
 ## What the gates catch
 
-With 100 ms more after each bundle, the small peak went from 191 / 358 ms to 361 / 4,100, and fails its bounds.
+Eleven breakages passed every test of 0.1. We made each again in the rule that took its place in the new transport (4b86694), one at a time.
+
+| Breakage | Now fails |
+|---|---|
+| Backlogs ignore queues | `IntakeControlTest` |
+| The hub's own uplink holds nothing back | `IntakeControlTest` |
+| The pull window never shrinks | `PullWindowTest` |
+| Its cap is 64 KiB | `PullWindowTest` |
+| Bundling ignores load and lag | `BatchingTest`, which shows only that the rule is there, and not that it pays |
+| Hubs that are far behind are pushed everything | `BroadcastTest` |
+| A resend has no parity | `DeliveryTest` |
+| Units are never held back for a lagging disk | `TimedRunTest` |
+| Records that one hub holds leave at any rate | The gates: others' report-to-proof goes from 206 / 388 ms to 723 / 4,481 |
+| No grace before pulling | Three gates. Wire bytes on thin links go from 2.24 to 2.40 |
+| 100 ms more after each bundle | Five gates. The small peak goes from 195 / 286 ms to 291 / 417 |
+
+## Speed
+
+We aimed at a minute on one core for a draw of 20 hubs, and fifteen for one of 60. **Both are missed, by two to three times.** With the new transport, draw 2 at 20 hubs took 149, 156 and 226 s on
+one core of an otherwise idle EPYC virtual machine, and 26 to 70 s on eight threads. The slower runs had a busy host. All six gave the same latencies. Draw 2 at 60 hubs ran whole in a heap of 7 GB. It took
+44 minutes of CPU on a crowded machine, which overstates it by an amount that we did not measure.
 
 ## Wrong guesses
 

@@ -2,6 +2,7 @@ package muster.lab.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,6 +58,24 @@ class TimedRunTest {
     int column = List.of(rows.getFirst().split(",", -1)).indexOf("down_bytes");
     String row = rows.stream().filter(it -> it.startsWith("2,h7,")).findFirst().orElseThrow();
     assertThat(Long.parseLong(row.split(",", -1)[column])).isBetween(30_000L, 55_000L);
+  }
+
+  @Test
+  void aHubThatIsCutOffTakesNoMoreThanItsDiskCanSoonWrite() throws IOException {
+    ObjectNode scenario = light().put("units", 96).put("duration_s", 14).put("settle_s", 0);
+    scenario.put("reach", 1).putObject("skew").put("hubs", 10);
+    scenario.putArray("rate").addArray().add(0).add(0);
+    scenario.putArray("links").addObject().put("on", "h*,u*").put("delay_ms", 10);
+    scenario.withArray("/kinds").remove(1);
+    scenario.withObject("/kinds/0").put("share", 1).putArray("bytes").add(200_000).add(200_000);
+    ArrayNode events = scenario.putArray("events");
+    events.addObject().put("at_s", 0).put("do", "kill").put("on", "h1-7");
+    events.addObject().put("at_s", 10).put("do", "burst").put("on", "u*").put("records", 8);
+
+    Report report = Plays.play(scenario, new Hardware(1, 0.5, 1), 1, out);
+
+    assertThat(report.hubLinks().get("h0").get("stored_record_bytes"))
+        .isBetween(10_000_000L, 40_000_000L);
   }
 
   /** Three seconds of 100 records a second, on the links of the small peak. */

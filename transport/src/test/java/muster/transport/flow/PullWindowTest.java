@@ -1,0 +1,40 @@
+package muster.transport.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PullWindowTest {
+  private final PullWindow window = new PullWindow();
+  private long nowMillis;
+
+  @Test
+  void withNoQueueItGrowsToFillALongWideLink() {
+    assertThat(bytesInFlightAfter(20, 0)).isGreaterThan(40 << 20);
+  }
+
+  @Test
+  void aQueueOnTheDownlinkShrinksIt() {
+    long before = bytesInFlightAfter(3, 0);
+
+    assertThat(bytesInFlightAfter(10, 100)).isLessThan(before / 4);
+  }
+
+  /** Fills the window and has it all answered, round after round. */
+  private long bytesInFlightAfter(int rounds, int queueMillis) {
+    long bytes = 0;
+    for (int round = 0; round < rounds; round++) {
+      int size = window.pullBytes(null);
+      int pulls = 0;
+      for (; window.isOpen(); pulls++) {
+        window.asked(size);
+      }
+      nowMillis += 250;
+      for (int i = 0; i < pulls; i++) {
+        window.answered(size, 100, queueMillis, nowMillis);
+      }
+      bytes = (long) pulls * size;
+    }
+    return bytes;
+  }
+}
