@@ -39,11 +39,11 @@ public final class Circuit {
       boolean betweenHubs,
       int maxMessageBytes) {}
 
+  final int id;
   final Sender sender;
   final Receiver receiver;
   private final Endpoint endpoint;
   private final Listener listener;
-  private final int id;
 
   /** Its places in the endpoint's queues. */
   boolean stirred;
@@ -76,7 +76,7 @@ public final class Circuit {
 
   public void close() {
     closed = true;
-    endpoint.remove(id, this);
+    endpoint.remove(this);
   }
 
   public boolean isClosed() {

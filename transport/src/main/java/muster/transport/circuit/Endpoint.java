@@ -7,8 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +32,6 @@ public final class Endpoint {
   /** Parity would only lengthen a queue that has stood for this long. */
   private static final long FULL_MICROS = 100_000;
 
-  private record Alarm(long atMicros, Circuit circuit) {}
-
   /**
    * A hub measures its link by its paths to hubs alone. Those to units come and go, and a new one
    * takes the queue that it first meets for distance.
@@ -49,9 +47,11 @@ public final class Endpoint {
       TrafficClass.ALL.stream().map(_ -> new ArrayDeque<Circuit>()).toList();
   private final List<Circuit> stirred = new ArrayList<>();
 
-  /** One that an earlier alarm has replaced stays until its time, and is then passed over. */
-  private final Queue<Alarm> alarms =
-      new PriorityQueue<>(Comparator.comparingLong(Alarm::atMicros));
+  /** The open circuits that have an alarm, soonest first. */
+  private final NavigableSet<Circuit> alarms =
+      new TreeSet<>(
+          Comparator.<Circuit>comparingLong(circuit -> circuit.alarmAtMicros)
+              .thenComparingInt(circuit -> circuit.id));
 
   private final int[] packetsInTurn = new int[TrafficClass.ALL.size()];
   private final ByteBuffer out = ByteBuffer.allocate(Packet.MAX_BYTES);
@@ -99,7 +99,7 @@ public final class Endpoint {
   /** Starts a circuit. In the rare case that its id is taken, it is broken at once. */
   public Circuit open(Circuit.Setup setup, Circuit.Listener listener, long atMicros) {
     Circuit circuit = new Circuit(this, setup, listener, atMicros);
-    if (circuits.putIfAbsent(setup.protection().circuitId(), circuit) != null) {
+    if (circuits.putIfAbsent(circuit.id, circuit) != null) {
       circuit.close();
       listener.broken("its id is in use");
     }
@@ -121,11 +121,9 @@ public final class Endpoint {
   public long poll(long atMicros) {
     nowMicros = atMicros;
     while (nextAlarmMicros() <= nowMicros) {
-      Alarm alarm = alarms.remove();
-      if (alarm.circuit().alarmAtMicros == alarm.atMicros()) {
-        alarm.circuit().alarmAtMicros = Long.MAX_VALUE;
-        stir(alarm.circuit());
-      }
+      Circuit due = alarms.removeFirst();
+      due.alarmAtMicros = Long.MAX_VALUE;
+      stir(due);
     }
     double burstBytes = Math.max(1, uplink.bytesPerSecond() * BURST_MICROS / 1e6);
     tokens =
@@ -165,10 +163,6 @@ public final class Endpoint {
     return uplink.linkBytesPerSecond();
   }
 
-  public int uplinkQueueMillis() {
-    return uplink.queueMillis();
-  }
-
   /** How long packets wait on their way in: in the link, or for this node to read them. */
   public int downlinkQueueMillis() {
     return downlink.millis(nowMicros);
@@ -198,8 +192,10 @@ public final class Endpoint {
     }
   }
 
-  void remove(int id, Circuit circuit) {
-    circuits.remove(id, circuit);
+  void remove(Circuit circuit) {
+    if (circuits.remove(circuit.id, circuit)) {
+      alarms.remove(circuit);
+    }
   }
 
   /**
@@ -289,14 +285,14 @@ public final class Endpoint {
   private void setAlarm(Circuit circuit) {
     long dueAtMicros = circuit.sender.dueAtMicros();
     if (dueAtMicros < circuit.alarmAtMicros) {
+      alarms.remove(circuit);
       circuit.alarmAtMicros = dueAtMicros;
-      alarms.add(new Alarm(dueAtMicros, circuit));
+      alarms.add(circuit);
     }
   }
 
   private long nextAlarmMicros() {
-    Alarm next = alarms.peek();
-    return next == null ? Long.MAX_VALUE : next.atMicros();
+    return alarms.isEmpty() ? Long.MAX_VALUE : alarms.first().alarmAtMicros;
   }
 
   /** A link that grows longer mostly does so both ways. */

@@ -24,7 +24,7 @@ final class SharedQueue {
 
   private final List<Slot> slots = new ArrayList<>();
   private long round;
-  private int samples;
+  private long samples;
   private long sinceMicros;
 
   void sample(Slot slot, int queueMillis, long nowMicros) {

@@ -58,7 +58,7 @@ public final class Tally {
     return mended.sum();
   }
 
-  /** Live and bulk messages for a peer that had stopped taking them. */
+  /** Messages for a peer that had stopped taking them. */
   public long messagesDropped() {
     return dropped.sum();
   }

@@ -180,6 +180,16 @@ class DeliveryTest {
     assertThat(strayBytes[0]).isBetween(1L, 40L * Packet.USUAL_BYTES);
   }
 
+  /** An alarm would keep the circuit's queues in memory, for as long as its peer chose. */
+  @Test
+  void aClosedCircuitLeavesNoAlarm() {
+    cluster.run(60_000, 500, () -> send(TrafficClass.CONTROL, 100, false));
+
+    sender.circuits.get(1).close();
+
+    assertThat(sender.mesh.poll(sender.now())).isEqualTo(Long.MAX_VALUE);
+  }
+
   @Test
   void anOversizedMessageBreaksTheCircuitAtItsFirstPiece() {
     send(TrafficClass.CONTROL, Cluster.MAX_MESSAGE_BYTES + 1, false);

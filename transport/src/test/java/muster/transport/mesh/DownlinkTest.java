@@ -1,0 +1,73 @@
+package muster.transport.mesh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import muster.transport.circuit.TrafficClass;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Five hubs send to one, which measures the queue on its way in. */
+class DownlinkTest {
+  private static final long PERIOD_MILLIS = 10;
+
+  private final Cluster cluster = new Cluster(6);
+  private final Cluster.Hub receiver = cluster.hub(0);
+  private final List<Cluster.Hub> senders = cluster.hubs.subList(1, 6);
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 30_000})
+  void aLinkWithRoomShowsNoQueue(long jitterMicros) {
+    receiver.downBytesPerSecond = 2e6;
+    senders.forEach(hub -> hub.jitterMicros = jitterMicros);
+
+    assertThat(queueMillis(8_000, 1e6).getMax()).isLessThan(25);
+  }
+
+  @Test
+  void aFullLinkIsAQueueForAsLongAsItIsFull() {
+    receiver.downBytesPerSecond = 1e6;
+    queueMillis(2_000, 500e3);
+    queueMillis(2_000, 1.2e6);
+
+    assertThat(queueMillis(6_000, 1e6).getMin()).isGreaterThan(60);
+
+    queueMillis(8_000, 300e3);
+    assertThat(queueMillis(2_000, 300e3).getMax()).isLessThan(25);
+  }
+
+  @Test
+  void aLongerPathIsNoQueueOnceLessArrivesAndTheDelayStays() {
+    queueMillis(3_000, 1e6);
+    senders.forEach(hub -> hub.delayMicros += 200_000);
+    assertThat(queueMillis(2_000, 1e6).getMax()).isGreaterThan(150);
+
+    queueMillis(2_000, 400e3);
+
+    assertThat(queueMillis(4_000, 1e6).getMax()).isLessThan(25);
+  }
+
+  @Test
+  void oneSlowPeerIsNoQueueHere() {
+    queueMillis(2_000, 1e6);
+    senders.getFirst().delayMicros += 200_000;
+
+    assertThat(queueMillis(4_000, 1e6).getMax()).isLessThan(25);
+  }
+
+  /** What the receiver reports while the others send that much in all. */
+  private IntSummaryStatistics queueMillis(long millis, double bytesPerSecond) {
+    byte[] block = cluster.bytes((int) (bytesPerSecond * PERIOD_MILLIS / 1000 / senders.size()));
+    IntSummaryStatistics reported = new IntSummaryStatistics();
+    cluster.run(
+        millis,
+        PERIOD_MILLIS,
+        () -> {
+          senders.forEach(hub -> hub.send(receiver.id, TrafficClass.BULK, block, false));
+          reported.accept(receiver.mesh.state().own().downlinkMillis());
+        });
+    return reported;
+  }
+}
