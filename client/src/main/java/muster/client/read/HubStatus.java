@@ -175,7 +175,7 @@ public record HubStatus(
   public record Disk(long usedBytes, long freeBytes, boolean writable) {}
 
   /**
-   * Packets on the datagram lanes since the process started.
+   * Packets to and from hubs and units since the process started.
    *
    * @param lost of those sent
    * @param mended lost on their way here, and worked out from parity

@@ -59,6 +59,7 @@ final class Inflow implements Circuit.Listener {
 
   @Override
   public void received(TrafficClass trafficClass, byte[] body) {
+    MalformedException.require(!links.port().isFlooded(), "too many messages at once");
     int bytes = Compression.expandedBytes(body);
     if (trafficClass == TrafficClass.BULK) {
       links.port().hold(bytes);

@@ -45,8 +45,11 @@ public final class Line {
     port.run(() -> circuit().send(trafficClass, message, guarded, Port.nowMicros()));
   }
 
-  /** Takes a packet that came inside the TLS connection. */
+  /** Takes a packet that came inside the TLS connection. One that is dropped is sent again. */
   public void tunnelled(byte[] packet) {
+    if (port.isBehind()) {
+      return;
+    }
     port.hold(packet.length);
     port.run(() -> {
       port.release(packet.length);
@@ -91,7 +94,7 @@ public final class Line {
   }
 
   void receive(ByteBuffer packet, Carrier from) {
-    if (Packet.circuitId(packet) == id) {
+    if (Packet.circuitId(packet) == id && !port.isFull()) {
       port.endpoint().receive(packet, from, Port.nowMicros());
       heardAtMicros = circuit().heardAtMicros();
     }

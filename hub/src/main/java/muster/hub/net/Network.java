@@ -109,7 +109,12 @@ public final class Network {
   }
 
   public void toPeer(int hub, Message message) {
-    send(hub, message);
+    PeerLink link = peers.get(hub);
+    Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
+    if (link != null && outgoing != null) {
+      byte[] body = Frames.encode(outgoing);
+      link.send(outgoing.trafficClass(body.length), body);
+    }
   }
 
   public void broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
@@ -121,7 +126,7 @@ public final class Network {
   }
 
   public void toPeerFromAnyThread(int hub, Message message) {
-    links.threads().onLoop(() -> send(hub, message));
+    links.threads().onLoop(() -> toPeer(hub, message));
   }
 
   public void advise(Mesh.Advice advice) {
@@ -161,15 +166,6 @@ public final class Network {
 
   public LinkState state() {
     return links.port().state();
-  }
-
-  private void send(int hub, Message message) {
-    PeerLink link = peers.get(hub);
-    Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
-    if (link != null && outgoing != null) {
-      byte[] body = Frames.encode(outgoing);
-      link.send(outgoing.trafficClass(body.length), body);
-    }
   }
 
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {

@@ -48,7 +48,18 @@ public final class Port implements AutoCloseable {
    */
   private static final long ROUND_NANOS = 1_500_000;
 
-  private static final long MAX_HELD_BYTES = 8 << 20;
+  /** Past this the socket is not read, and the TLS connections' packets are dropped. */
+  private static final long BEHIND_BYTES = 8 << 20;
+
+  /** Past this, so are packets that were let in earlier and have waited for this thread. */
+  private static final long FULL_BYTES = BEHIND_BYTES + WANTED_BUFFER_BYTES;
+
+  /** Only one packet that completes a great many messages can take it past this. */
+  private static final long FLOODED_BYTES = FULL_BYTES + 2L * Wire.MAX_FRAME_BYTES;
+
+  /** About what a waiting message takes beyond its own size. */
+  static final int MESSAGE_OVERHEAD_BYTES = 256;
+
   private static final int MAX_READS_IN_A_ROUND = 512;
   private static final long MAX_SLEEP_MICROS = 1_000_000;
 
@@ -90,7 +101,9 @@ public final class Port implements AutoCloseable {
         new Mesh.Listener() {
           @Override
           public void broadcast(int neighbour, int origin, byte[] message) {
-            broadcasts.broadcast(neighbour, origin, message);
+            if (!isFlooded()) {
+              broadcasts.broadcast(neighbour, origin, message);
+            }
           }
 
           @Override
@@ -120,15 +133,13 @@ public final class Port implements AutoCloseable {
     thread.start();
   }
 
-  /**
-   * Counts messages that have been received and wait. While too many do, the socket is not read.
-   */
+  /** Counts a message that has been received and waits. While too many do, no packet is taken. */
   public void hold(int bytes) {
-    heldBytes.addAndGet(bytes);
+    heldBytes.addAndGet(bytes + MESSAGE_OVERHEAD_BYTES);
   }
 
   public void release(int bytes) {
-    heldBytes.addAndGet(-bytes);
+    heldBytes.addAndGet(-bytes - MESSAGE_OVERHEAD_BYTES);
   }
 
   /**
@@ -204,6 +215,19 @@ public final class Port implements AutoCloseable {
     return System.nanoTime() / 1_000;
   }
 
+  boolean isBehind() {
+    return heldBytes.get() > BEHIND_BYTES;
+  }
+
+  boolean isFull() {
+    return heldBytes.get() > FULL_BYTES;
+  }
+
+  /** Whether the packet that is being read has brought more than an honest one could. */
+  boolean isFlooded() {
+    return heldBytes.get() > FLOODED_BYTES;
+  }
+
   Endpoint endpoint() {
     return mesh.endpoint();
   }
@@ -250,13 +274,12 @@ public final class Port implements AutoCloseable {
     // First, so that what is sent to many leaves in the order in which it was given.
     boolean busy = runAll(tasks);
     int reads = 0;
-    boolean behind = heldBytes.get() > MAX_HELD_BYTES;
-    while (!behind && reads < MAX_READS_IN_A_ROUND && read()) {
+    while (!isBehind() && reads < MAX_READS_IN_A_ROUND && read()) {
       reads++;
     }
     busy |= runAll(tasks);
     runAll(handovers);
-    busy |= behind || reads > 0;
+    busy |= isBehind() || reads > 0;
     mesh.waited(leastWaitMicros.getAndSet(Long.MAX_VALUE));
     long dueAtMicros = mesh.poll(nowMicros());
     state = mesh.state();

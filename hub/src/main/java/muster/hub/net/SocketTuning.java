@@ -11,9 +11,7 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import java.lang.System.Logger;
 import java.nio.ByteBuffer;
 
-/**
- * Sets up each socket for lossy links, and keeps its backlog where control messages can pass it.
- */
+/** Sets up each TCP socket for the packets that it carries where UDP is blocked. */
 final class SocketTuning {
   private static final Logger LOG = System.getLogger("muster.hub.net");
 
@@ -43,8 +41,8 @@ final class SocketTuning {
       bbrMissing = true;
       LOG.log(
           Logger.Level.WARNING,
-          "BBR IS MISSING, so links will collapse at about 1% packet loss. Run the hub on x86-64"
-              + " Linux, run `modprobe tcp_bbr`, and add bbr to the sysctl"
+          "BBR is missing, so a link whose UDP is blocked will collapse at about 1% packet loss."
+              + " Run the hub on x86-64 Linux, run `modprobe tcp_bbr`, and add bbr to the sysctl"
               + " net.ipv4.tcp_allowed_congestion_control.");
     }
   }

@@ -27,9 +27,6 @@ final class UnitSocket implements Connection.Owner, Circuit.Listener {
   /** Well over any credit, so only a unit that ignores its credit reaches it. */
   private static final int MAX_WAITING_BYTES = 4 << 20;
 
-  /** About what a waiting message takes beyond its own size. */
-  private static final int OVERHEAD_BYTES = 256;
-
   /**
    * A refusal follows what was sent before it, and the unit then hangs up. This is if it does not.
    */
@@ -85,7 +82,7 @@ final class UnitSocket implements Connection.Owner, Circuit.Listener {
 
   @Override
   public void received(TrafficClass trafficClass, byte[] frame) {
-    int bytes = frame.length + OVERHEAD_BYTES;
+    int bytes = frame.length + Port.MESSAGE_OVERHEAD_BYTES;
     MalformedException.require(
         waitingBytes.getAndAdd(bytes) < MAX_WAITING_BYTES,
         "the unit sends far more than its credit");

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
 import muster.client.tls.Tls;
 import muster.client.unit.Connector.Link;
 import muster.client.unit.TlsConnector;
@@ -239,6 +240,25 @@ class NetworkTest {
     assertThat(h0.network.packets().messagesDropped()).isPositive();
   }
 
+  @Test
+  void aHubThatReleasesAFloodWithOnePacketIsRefused() throws Exception {
+    h0.enrol(roster, 2);
+    SSLSocket socket = connect(hubKeys.get(2), Purpose.HUB);
+    HandMadePackets packets = new HandMadePackets(Tls.protection(socket.getSession(), true));
+    byte[] squeezed =
+        Compression.squeeze(Wire.encode(new PeerMessage.Explain(Collections.nCopies(60_000, 5L))));
+
+    // Control keeps its order, so all of these wait, still compressed, for the last.
+    DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+    for (int serial = 99; serial >= 0; serial--) {
+      byte[] packet = packets.with(serial, squeezed);
+      out.writeInt(packet.length);
+      out.write(packet);
+    }
+
+    assertThat(refusalOn(socket).text()).contains("too many messages at once");
+  }
+
   private static Message large(long seed) {
     return new PeerMessage.Explain(new Random(seed).longs(1_000).boxed().toList());
   }
@@ -311,7 +331,7 @@ class NetworkTest {
     return socket;
   }
 
-  private Socket connect(SigningKey key, Purpose purpose) throws IOException {
+  private SSLSocket connect(SigningKey key, Purpose purpose) throws IOException {
     return new Tls(key).secure(dial(), hubKeys.getFirst().verifyingKey(), purpose.protocol);
   }
 
@@ -334,7 +354,8 @@ class NetworkTest {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     Message message;
     do {
-      message = Wire.decode(in.readNBytes(in.readInt()));
+      byte[] frame = in.readNBytes(in.readInt());
+      message = Packet.isPacket(frame) ? new Message.Ping() : Wire.decode(frame);
     } while (message instanceof Message.Ping);
     assertThat(in.read()).as("the end of the connection").isEqualTo(-1);
     return (Refused) message;

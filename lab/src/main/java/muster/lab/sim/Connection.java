@@ -8,7 +8,7 @@ import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 
-/** A simulated TCP connection. Each way and lane is in order, and stalls when it is cut. */
+/** A simulated link. Each way and lane is in order, and stalls when it is cut. */
 final class Connection {
   private static final long DEAD_AFTER_MILLIS = 3_000;
 

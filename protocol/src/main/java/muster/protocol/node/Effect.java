@@ -18,7 +18,7 @@ public sealed interface Effect {
   /** Gets this hub's own bundle to those of these hubs that take pushes, by any ways. */
   record Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
 
-  /** Has {@link Donor} answer off this thread, and sends that on the lane that the pull names. */
+  /** Has {@link Donor} answer off this thread, and sends that in the class that the pull names. */
   record Serve(int hub, PeerMessage.Pull pull) implements Effect {}
 
   /** Has {@link Donor} answer the hub's own pull off this thread. {@link Event.Fetched} follows. */

@@ -7,7 +7,7 @@ import muster.protocol.wire.Message;
 
 /** The hub around a {@link SampleNode}. No call may wait, or call the node back. */
 public interface Host {
-  /** Sends on the bulk lane. With no connection, or a full queue, the message is dropped. */
+  /** Sends to a hub. With no connection, or a full queue, the message is dropped. */
   void send(int hub, Message message);
 
   /** Hands rebuilt records to the hub's own node, which checks them like any others. */

@@ -1,0 +1,73 @@
+package muster.hub.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import muster.transport.circuit.Circuit;
+import muster.transport.circuit.GcmProtection;
+import muster.transport.circuit.TrafficClass;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(120)
+class PortTest {
+  private static final int ROUNDS = 100;
+
+  private final byte[] material = new byte[GcmProtection.MATERIAL_BYTES];
+  private final AtomicInteger taken = new AtomicInteger();
+
+  @ParameterizedTest
+  @CsvSource({"30000, 1000", "1, 100000"})
+  void packetsInsideTheConnectionAreNotTakenWhileTheNodeIsBehind(int messageBytes, int count)
+      throws Exception {
+    try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
+      port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      Line line =
+          port.open(
+              new Remote.Hub(1), null, new GcmProtection(material, false), _ -> {}, keeper(port));
+      HandMadePackets packets = new HandMadePackets(new GcmProtection(material, true));
+
+      // Each round goes on from the first message that was dropped.
+      for (int round = 0; round < ROUNDS; round++) {
+        int first = taken.get();
+        for (int serial = first; serial < first + count / ROUNDS; serial++) {
+          line.tunnelled(packets.with(serial, new byte[messageBytes]));
+        }
+        awaitTasks(port);
+      }
+      int kept = taken.get();
+      assertThat(kept).isBetween(1, count / 2);
+
+      for (int left = kept; left > 0; left--) {
+        port.release(messageBytes);
+      }
+      line.tunnelled(packets.with(kept, new byte[messageBytes]));
+      awaitTasks(port);
+      assertThat(taken.get()).isGreaterThan(kept);
+    }
+  }
+
+  /** Stands for a node that gets round to nothing. */
+  private Circuit.Listener keeper(Port port) {
+    return new Circuit.Listener() {
+      @Override
+      public void received(TrafficClass trafficClass, byte[] message) {
+        port.hold(message.length);
+        taken.incrementAndGet();
+      }
+
+      @Override
+      public void broken(String reason) {}
+    };
+  }
+
+  private static void awaitTasks(Port port) throws InterruptedException {
+    Semaphore done = new Semaphore(0);
+    port.run(done::release);
+    done.acquire();
+  }
+}
