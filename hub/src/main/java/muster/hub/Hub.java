@@ -34,7 +34,7 @@ import muster.hub.store.StoreLimits;
 import muster.hub.store.StoreThreads;
 import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
-import muster.proof.crypto.NativeGcm;
+import muster.proof.crypto.NativeTls;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
@@ -167,7 +167,7 @@ public final class Hub implements AutoCloseable {
 
   /** Returns once the hub serves. */
   public static Hub start(HubFolder folder, HubOptions options, HubParts parts) throws IOException {
-    NativeGcm.install();
+    NativeTls.install();
     Deque<AutoCloseable> opened = new ArrayDeque<>();
     try {
       return new Hub(folder, options, parts, opened);

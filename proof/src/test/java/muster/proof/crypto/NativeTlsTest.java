@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -16,19 +18,37 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class NativeGcmTest {
+class NativeTlsTest {
   private static final String CIPHER = "AES/GCM/NoPadding";
   private static final int TAG_BYTES = 16;
 
   @BeforeAll
   static void install() {
-    NativeGcm.install();
+    NativeTls.install();
   }
 
   @Test
-  void itTakesOverOneCipherAndNothingElse() throws GeneralSecurityException {
-    assertThat(Cipher.getInstance(CIPHER).getProvider()).isInstanceOf(NativeGcm.class);
+  void itTakesOverTheCipherAndNoDigest() throws GeneralSecurityException {
+    assertThat(Cipher.getInstance(CIPHER).getProvider()).isInstanceOf(NativeTls.class);
     assertThat(MessageDigest.getInstance("SHA-256").getProvider().getName()).isEqualTo("SUN");
+  }
+
+  @Test
+  void itSignsWithTheJdksKeysAsTheJdkDoesAndRefusesAnotherKeyOrMessage()
+      throws GeneralSecurityException {
+    KeyPairGenerator keys = KeyPairGenerator.getInstance("Ed25519");
+    KeyPair own = keys.generateKeyPair();
+    byte[] message = {1, 2, 3};
+    // TLS spells it this way.
+    java.security.Signature taken = java.security.Signature.getInstance("ed25519");
+    byte[] signed = sign(taken, own, message);
+
+    assertThat(taken.getProvider()).isInstanceOf(NativeTls.class);
+    assertThat(signed)
+        .isEqualTo(sign(java.security.Signature.getInstance("Ed25519", "SunEC"), own, message));
+    assertThat(verifies(own, message, signed)).isTrue();
+    assertThat(verifies(own, new byte[] {1, 2, 4}, signed)).isFalse();
+    assertThat(verifies(keys.generateKeyPair(), message, signed)).isFalse();
   }
 
   @ParameterizedTest
@@ -52,6 +72,21 @@ class NativeGcmTest {
 
     int opened = ready(cipher, Cipher.DECRYPT_MODE).doFinal(packet, 0, packet.length, packet, 0);
     assertThat(Arrays.copyOf(packet, opened)).isEqualTo(plain);
+  }
+
+  private static byte[] sign(java.security.Signature state, KeyPair keys, byte[] message)
+      throws GeneralSecurityException {
+    state.initSign(keys.getPrivate());
+    state.update(message);
+    return state.sign();
+  }
+
+  private static boolean verifies(KeyPair keys, byte[] message, byte[] signature)
+      throws GeneralSecurityException {
+    java.security.Signature state = java.security.Signature.getInstance("ed25519");
+    state.initVerify(keys.getPublic());
+    state.update(message);
+    return state.verify(signature);
   }
 
   private static Cipher ready(Cipher cipher, int mode) throws GeneralSecurityException {
