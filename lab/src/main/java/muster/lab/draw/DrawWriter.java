@@ -183,8 +183,12 @@ final class DrawWriter {
         .put("for_s", during(0.1, 0.2));
   }
 
+  private List<Integer> thinUnits() {
+    return load.lightest(THIN_UNITS_SHARE * load.streamMbit());
+  }
+
   private void addThinUnits() {
-    List<Integer> units = load.lightest(THIN_UNITS_SHARE * load.streamMbit());
+    List<Integer> units = thinUnits();
     double upMbit =
         Dice.rounded(Math.max(dice.between(0.02, 0.06), 2 * load.unitMbit().get(units.getFirst())));
     put(
@@ -196,7 +200,12 @@ final class DrawWriter {
   /** Their new records take a quarter of that hub's uplink, and their backlogs want the rest. */
   private void addReturningUnits() {
     int hub = network.byUplink().getFirst();
-    String units = names("u", load.lightest(network.links().get(hub).upMbit() / 4));
+    List<Integer> returning = new ArrayList<>(load.lightest(network.links().get(hub).upMbit() / 4));
+    if (plan.has(Hardship.THIN_UNITS) && returning.size() > thinUnits().size()) {
+      // Their own links could not carry a backlog in time.
+      returning.removeAll(thinUnits());
+    }
+    String units = names("u", returning);
     double left = during(0.15, 0.2);
     double back = during(0.45, 0.5);
     double stay = Dice.rounded(plan.seconds() - back);

@@ -98,6 +98,7 @@ record DrawnNetwork(
     int lagging = on(Medium.GEOSTATIONARY).size();
     return lagging > 0
         && lagging < plan.quorum().crashes()
+        && working().size() >= plan.quorum().receipts()
         && uplinkUse() <= MOST_UPLINK_USE
         && downlinkUse() <= MOST_DOWNLINK_USE
         && servesEveryUnit();

@@ -1,6 +1,7 @@
 package muster.lab.draw;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.EnumSet;
 import java.util.List;
@@ -61,6 +62,13 @@ class DrawnScenarioTest {
                 .mapToLong(world -> world.hubs().stream().filter(NodeState::running).count())
                 .min())
         .hasValue(plan.quorum().witnesses());
+  }
+
+  @Test
+  void noDrawNeedsAHubThatCannotKeepUpToSaveARecord() {
+    DrawPlan tooSmall = new DrawPlan(10, 1_000, 40, Set.of(Hardship.BARE_QUORUM), null, true);
+
+    assertThatThrownBy(() -> DrawnScenario.of(tooSmall, 1)).hasMessageContaining("No network");
   }
 
   @Test
