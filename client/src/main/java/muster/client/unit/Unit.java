@@ -180,6 +180,8 @@ public final class Unit implements Closeable {
     return driver.ask(node -> {
       Progress progress = node.progress();
       Copies copies = node.copies(size);
+      // A hub gives no receipt for records that it alone holds.
+      int have = Math.max(copies.have(), progress.accepted() >= size ? 1 : 0);
       HubInfo hub = node.hub();
       return new UnitStatus(
           name(),
@@ -187,7 +189,7 @@ public final class Unit implements Closeable {
           progress.accepted(),
           progress.saved(),
           progress.unsaved(),
-          progress.saved() >= Math.min(size, progress.queued()) ? copies.need() : copies.have(),
+          progress.saved() >= Math.min(size, progress.queued()) ? copies.need() : have,
           copies.need(),
           isRevoked(node),
           hub == null ? null : hub.name(),

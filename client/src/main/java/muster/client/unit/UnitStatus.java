@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param unsaved records that are queued or accepted, but not saved
  * @param copies receipts that count for the oldest unsaved record, or for those that were asked
- *     about
+ *     about; at least 1 once they are accepted
  * @param needed receipts that save a record
  * @param hub the hub in use, if any
  * @param trouble why the last link failed, if nothing has been saved since

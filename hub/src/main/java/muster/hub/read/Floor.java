@@ -33,6 +33,12 @@ final class Floor {
       return held.sizes();
     }
     long[] floor = Arrays.copyOf(own.sizes(), held.count());
+    // What the hub held a moment ago, and no peer was known to, is in its answers all the same.
+    view.own().stream()
+        .filter(made -> made.inventory().counter() == own.inventory().counter())
+        .flatMapToInt(made -> made.shortened().stream())
+        .filter(ordinal -> ordinal < floor.length)
+        .forEach(ordinal -> floor[ordinal] = held.sizeAt(ordinal));
     for (Entry entry : last.entries()) {
       raise(floor, held.ordinalOf(entry.unit()), entry.size());
     }

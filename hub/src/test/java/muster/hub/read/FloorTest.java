@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -21,6 +22,7 @@ import muster.proof.roster.RosterChange.NewUnit;
 import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
+import muster.protocol.view.OwnInventory;
 import muster.protocol.view.Sighting;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.view.WitnessLog;
@@ -58,6 +60,17 @@ class FloorTest {
         .containsExactly(2, 77, 800, 30);
   }
 
+  @Test
+  void itKeepsWhatTheHubHeldAndDidNotList() {
+    Sighting aged = own.sightings().get(1);
+    BitSet shortened = new BitSet();
+    shortened.set(2);
+    var made = new OwnInventory(aged.inventory(), aged.arrivedAt(), List.of(), shortened);
+
+    assertThat(Floor.of(holding(List.of(made), 2, 900, 900, 900), at(1_000), nothing, List.of()))
+        .containsExactly(2, 10, 900, 30);
+  }
+
   private Entry entry(int unit, long size) {
     return new Entry(roster.units().get(unit).id(), size, Hash.ZERO);
   }
@@ -72,9 +85,13 @@ class FloorTest {
   }
 
   private HubView holding(long... sizes) {
+    return holding(List.of(), sizes);
+  }
+
+  private HubView holding(List<OwnInventory> made, long... sizes) {
     var held = new Holdings(roster, List.of(roster), false, List.of(), sizes, List.of(), 0);
     var sync = new SyncStatus(List.of(), 0, null, 0, 0, 0, 0);
-    return new HubView(0, true, held, standing, true, List.of(own), List.of(), Map.of(), sync);
+    return new HubView(0, true, held, standing, true, List.of(own), made, Map.of(), sync);
   }
 
   private Roster roster() {

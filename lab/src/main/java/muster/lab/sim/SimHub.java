@@ -69,6 +69,7 @@ final class SimHub extends Machine {
   private final Set<Entry> everSynced = new HashSet<>();
 
   private MemoryDisk disk;
+  private ListingCheck listingCheck;
   private boolean firstStart = true;
   private boolean restored;
   private boolean committing;
@@ -82,6 +83,7 @@ final class SimHub extends Machine {
     super(world, "h" + id + (id < world.hubs.size() ? "." + world.hubs.size() : ""));
     this.id = id;
     this.key = key;
+    this.listingCheck = new ListingCheck(id);
     this.enrolment = enrolment;
     this.liar = new Liar(world.cluster, key);
     this.disk = new MemoryDisk(world.random.nextLong());
@@ -146,6 +148,7 @@ final class SimHub extends Machine {
       return;
     }
     poweredOn();
+    listingCheck = new ListingCheck(id);
     try {
       Store store = Store.open(disk, StoreLimits.SMALL);
       WatchedReplica replica = new WatchedReplica(store, this::noteSynced);
@@ -256,6 +259,7 @@ final class SimHub extends Machine {
             () -> endSession(session));
     Connection connection = world.network.connect(ours, theirs);
     sessions.put(session, connection);
+    listingCheck.opened(session, unit);
     handle(new Event.UnitUp(session, unit));
     return connection;
   }
@@ -327,10 +331,14 @@ final class SimHub extends Machine {
         }
       }
     }
+    if (!world.isDishonest(this)) {
+      listingCheck.published(next);
+    }
     view = next;
   }
 
   private void toPeers(List<Integer> hubs, Lane lane, Message message) {
+    listingCheck.toPeer(message);
     Message told = liar.outgoing(message);
     if (told != null) {
       world.marks.reach(told.getClass());
@@ -345,6 +353,7 @@ final class SimHub extends Machine {
   }
 
   private void toUnit(long session, Message message) {
+    listingCheck.toUnit(session, message);
     Connection connection = sessions.get(session);
     Message told = liar.outgoing(message);
     if (connection != null && told != null) {
@@ -387,6 +396,7 @@ final class SimHub extends Machine {
   }
 
   void fromPeer(int hub, Message message) {
+    listingCheck.fromPeer(message);
     handle(new Event.FromPeer(hub, message));
   }
 

@@ -118,7 +118,9 @@ class FloodedHubsTest {
       Thread.startVirtualThread(() -> closeAt(socket, endNanos));
       try (Connector.Link link =
           TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL)) {
-        link.send(List.of(Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen)))));
+        link.send(
+            List.of(
+                Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen), false))));
         while (System.nanoTime() < endNanos) {
           link.send(List.of(frame));
         }

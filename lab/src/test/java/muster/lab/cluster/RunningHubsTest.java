@@ -193,7 +193,8 @@ class RunningHubsTest {
             .connect(roster.hub(0), InetAddress.getLoopbackAddress(), plan.keyOf("u0"))) {
       link.send(
           List.of(
-              Wire.encode(new UnitMessage.Hello(roster.entry(), new Entry(unit, 0, Merkle.EMPTY))),
+              Wire.encode(
+                  new UnitMessage.Hello(roster.entry(), new Entry(unit, 0, Merkle.EMPTY), false)),
               Wire.encode(
                   new UnitMessage.Append(
                       new Run(0, Peaks.EMPTY, List.of(forged), Seal.of(head)), true))));

@@ -71,8 +71,19 @@ class LiarTest {
   @EnumSource(names = {"WITHHOLD", "CORRUPT"})
   void recordsThatItTrulyListsDoNotGetThrough(LieMode mode) {
     lie(mode);
-    hubs.lying.takeRecordOf(0);
+    hubs.lying.ingestRecordOf(0);
     assertThat(hubs.honest.view.witnesses().get(1).newest().sizeAt(1)).isOne();
+    assertThat(hubs.honest.stored(0)).isZero();
+    stopLying();
+    assertThat(hubs.honest.stored(0)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WITHHOLD", "CORRUPT"})
+  void recordsThatItPushesDoNotGetThrough(LieMode mode) {
+    lie(mode);
+    hubs.lying.takeRecordOf(0);
+    assertThat(hubs.lying.stored(0)).isOne();
     assertThat(hubs.honest.stored(0)).isZero();
     stopLying();
     assertThat(hubs.honest.stored(0)).isOne();

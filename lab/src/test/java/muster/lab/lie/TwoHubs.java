@@ -71,17 +71,27 @@ final class TwoHubs {
 
     /** The unit sends its first record here. */
     void takeRecordOf(int unit) {
+      Run run = firstRunOf(unit);
+      Entry empty = new Entry(run.unit(), 0, Merkle.EMPTY);
+      long session = ++sessions;
+      post(new Event.UnitUp(session, run.unit()));
+      post(new Event.FromUnit(session, new UnitMessage.Hello(roster.entry(), empty, false)));
+      post(new Event.FromUnit(session, new UnitMessage.Append(run, true)));
+      settle();
+    }
+
+    /** The same record is brought by hand. */
+    void ingestRecordOf(int unit) {
+      post(new Event.Ingest(0, firstRunOf(unit)));
+      settle();
+    }
+
+    private Run firstRunOf(int unit) {
       FieldRecord record =
           FieldRecord.of("k", "k", Op.ADD, 0, "", List.of(), new byte[] {'1'}, new byte[9]);
       Entry entry = new Entry(idOf(unit), 1, record.leafHash());
       Head head = Head.sign(roster.cluster(), plan.keyOf("u" + unit), entry, 0);
-      Run run = new Run(0, Peaks.EMPTY, List.of(record), Seal.of(head));
-      Entry empty = new Entry(entry.unit(), 0, Merkle.EMPTY);
-      long session = ++sessions;
-      post(new Event.UnitUp(session, entry.unit()));
-      post(new Event.FromUnit(session, new UnitMessage.Hello(roster.entry(), empty)));
-      post(new Event.FromUnit(session, new UnitMessage.Append(run, true)));
-      settle();
+      return new Run(0, Peaks.EMPTY, List.of(record), Seal.of(head));
     }
 
     long stored(int unit) {
@@ -97,6 +107,8 @@ final class TwoHubs {
         case Effect.ToPeer(_, Message message) -> send(message);
         case Effect.Broadcast(_, Bundle bundle) -> send(bundle);
         case Effect.Serve serve -> send(new Donor(store).answer(serve.pull()));
+        case Effect.Fetch fetch ->
+            post(new Event.Fetched(new Donor(store).answer(fetch.pull()).runs()));
         case Effect.ToUnit(_, Message message) -> toUnits.add(message);
         case Effect.Publish(HubView published) -> view = published;
         default -> {}

@@ -52,8 +52,9 @@ class RejoinTest {
   }
 
   @Test
-  void theyArePulledIfThePushesDoNotArrive() {
+  void thoseThatItListsArePulledIfThePushesDoNotArrive() {
     strand(RECORDS);
+    stage.hub(0).restart();
     stage.world.network.tamper((_, frame) -> isRelease(frame) ? List.of() : List.of(frame));
     stage.world.network.heal();
 

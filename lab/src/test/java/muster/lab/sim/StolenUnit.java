@@ -83,7 +83,7 @@ final class StolenUnit {
     long session = world.nextNumber();
     hub.handle(new Event.UnitUp(session, id));
     Entry roster = world.authority.roster().entry();
-    hub.handle(new Event.FromUnit(session, new UnitMessage.Hello(roster, Entry.empty(id))));
+    hub.handle(new Event.FromUnit(session, new UnitMessage.Hello(roster, Entry.empty(id), false)));
     for (Message message : messages) {
       hub.handle(new Event.FromUnit(session, Wire.decode(Wire.encode(message))));
     }

@@ -13,6 +13,7 @@ import muster.protocol.Moment;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.Listing;
 import muster.protocol.intake.PeerShares;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.inventory.Announcer;
@@ -73,6 +74,7 @@ public final class HubNode implements Node {
   private final Ledger ledger;
   private final Voice voice;
   private final Intake intake;
+  private final Listing listing;
   private final PeerShares shares;
   private final Peers peers;
   private final LinkMonitor monitor;
@@ -120,6 +122,7 @@ public final class HubNode implements Node {
     ledger = new Ledger(replica, syncedMark, enrolment);
     voice = new Voice(identity, rosterRepair, ledger, replica, turn);
     intake = new Intake(replica, ledger, turn);
+    listing = intake.listing();
     shares = new PeerShares(turn);
     peers = new Peers(self, turn);
     monitor = new LinkMonitor(peers, turn);
@@ -127,7 +130,7 @@ public final class HubNode implements Node {
     routes = new Routes(peers, turn);
     witnesses = new Witnesses(self, replica, turn);
     greetings = new Greetings(peers, turn, witnesses::lastSeen);
-    announcer = new Announcer(ledger, voice, peers, witnesses, monitor, random, turn);
+    announcer = new Announcer(ledger, listing, voice, peers, witnesses, monitor, random, turn);
     listener = new Listener(ledger, peers, witnesses, announcer, turn);
     recovery = new Recovery(identity, rosterRepair, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
@@ -136,7 +139,7 @@ public final class HubNode implements Node {
     Admission admission = new Admission(ledger, intake, bundler, peers, monitor, turn);
     desk = new UnitDesk(ledger, intake, bundler, gatherer, admission, monitor, turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    release = new Release(ledger, peers, witnesses, admission, monitor, turn);
+    release = new Release(ledger, listing, peers, witnesses, admission, monitor, turn);
     donations = new Donations(monitor, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
@@ -332,6 +335,7 @@ public final class HubNode implements Node {
 
   private void refreshStanding() {
     if (voice.refresh()) {
+      listing.listAll();
       announcer.stir();
       enrol();
     }
@@ -356,6 +360,10 @@ public final class HubNode implements Node {
     long now = turn.millis();
     if (now >= choresAtMillis) {
       chores();
+    }
+    if (listing.pollGrown()) {
+      announcer.stir();
+      signer.listed();
     }
     if (now >= signer.dueAtMillis()) {
       signer.retry();
@@ -387,6 +395,7 @@ public final class HubNode implements Node {
     routes.tick();
 
     listener.tick();
+    listing.review(witnesses.all());
     puller.tick();
     release.tick();
 

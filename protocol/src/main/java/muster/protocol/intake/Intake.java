@@ -39,6 +39,7 @@ public final class Intake {
   private final Ledger ledger;
   private final Parking parking;
   private final KeptRuns kept;
+  private final Listing listing;
   private final Turn turn;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
@@ -54,6 +55,12 @@ public final class Intake {
     this.turn = turn;
     this.parking = new Parking(turn);
     this.kept = new KeptRuns(replica, ledger, turn);
+    this.listing = new Listing(ledger, turn);
+  }
+
+  /** What the hub signs for, which depends on how its records came. */
+  public Listing listing() {
+    return listing;
   }
 
   public void setWritable(boolean writable) {
@@ -142,6 +149,7 @@ public final class Intake {
    *     branches
    */
   public Outcome take(Run run, Predicate<Entry> pastLimit) {
+    listing.fromElsewhere(run);
     mend(run);
     Outcome outcome = add(run, pastLimit);
     if (outcome == Outcome.GAP) {
@@ -157,6 +165,15 @@ public final class Intake {
    * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
    */
   public @Nullable Outcome accept(Run run) {
+    long sizeBefore = ledger.writtenSize(run.unit());
+    Outcome outcome = addOrKeep(run);
+    if (outcome == Outcome.ADDED || outcome == Outcome.GAP) {
+      listing.fromUnit(run, sizeBefore);
+    }
+    return outcome;
+  }
+
+  private @Nullable Outcome addOrKeep(Run run) {
     long wastedBefore = wastedMicros;
     Outcome outcome = addUnasked(run);
     if (outcome != Outcome.GAP && outcome != Outcome.MISMATCH) {
@@ -256,6 +273,7 @@ public final class Intake {
   }
 
   private boolean addOrPark(Run run) {
+    listing.fromElsewhere(run);
     if (pressure() >= 1) {
       return false;
     }

@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.tree.HashTree;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.Listing;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
@@ -38,6 +39,7 @@ public final class Announcer {
   private static final long ROUTED_EVERY_MILLIS = 200;
 
   private final Ledger ledger;
+  private final Listing listing;
   private final Voice voice;
   private final Peers peers;
   private final Witnesses witnesses;
@@ -52,6 +54,7 @@ public final class Announcer {
 
   public Announcer(
       Ledger ledger,
+      Listing listing,
       Voice voice,
       Peers peers,
       Witnesses witnesses,
@@ -59,6 +62,7 @@ public final class Announcer {
       RandomGenerator random,
       Turn turn) {
     this.ledger = ledger;
+    this.listing = listing;
     this.voice = voice;
     this.peers = peers;
     this.witnesses = witnesses;
@@ -110,7 +114,7 @@ public final class Announcer {
 
   /** Makes and sends an inventory. */
   public void announce(boolean writable) {
-    Holdings held = ledger.holdings();
+    Holdings held = listing.listed();
     List<Hash> seen = new ArrayList<>();
     for (WitnessLog log : witnesses.all()) {
       Sighting newest = log.newest();
@@ -161,7 +165,7 @@ public final class Announcer {
     Inventory inventory = Inventory.sign(held.roster().cluster(), identity.key(), fields);
     List<OwnInventory> kept =
         new ArrayList<>(own.subList(own.size() < MAX_OWN ? 0 : 1, own.size()));
-    kept.add(new OwnInventory(inventory, turn.now(), List.copyOf(nonceParts)));
+    kept.add(new OwnInventory(inventory, turn.now(), List.copyOf(nonceParts), listing.shortened()));
     own = Collections.unmodifiableList(kept);
     return inventory;
   }

@@ -45,6 +45,9 @@ public final class Puller {
   private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
 
+  /** Beyond the round trips and queues that a push and one resend of it take. */
+  private static final long GRACE_MILLIS = 80;
+
   private static final long PATIENCE_MILLIS = 300;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
@@ -233,13 +236,19 @@ public final class Puller {
             .thenComparingDouble(source -> source.rank));
     List<Damage> damage = replica.damage();
     BitSet offeredByRested = new BitSet();
-    Offers offers = new Offers(peers.all(), witnesses, monitor, turn.millis());
+    long agedMillis = turn.millis() - graceMillis();
     for (Source source : order) {
-      Sighting offer = offers.of(source.peer);
+      Sighting offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
       if (offer != null && window.isOpen()) {
-        pullFrom(source, offer, offers, damage, offeredByRested);
+        pullFrom(source, offer, damage, offeredByRested);
       }
     }
+  }
+
+  /** How long what a peer lists may still be simply on its way here. */
+  private long graceMillis() {
+    long queueMillis = monitor.queueMillis() + monitor.links().own().intakeMillis();
+    return monitor.takesPushes() ? GRACE_MILLIS + 2 * (monitor.roundTripMillis() + queueMillis) : 0;
   }
 
   /** A peer that has stopped answering has none. */
@@ -249,7 +258,7 @@ public final class Puller {
   }
 
   private void pullFrom(
-      Source source, Sighting offer, Offers offers, List<Damage> damage, BitSet offeredByRested) {
+      Source source, Sighting offer, List<Damage> damage, BitSet offeredByRested) {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
@@ -275,8 +284,7 @@ public final class Puller {
         break;
       }
       long unit = ledger.holdings().unitAt(ordinal);
-      Want want =
-          needs.next(unit, offers.sizeAt(ordinal, source.peer, offer), maxBytes - bytes, source);
+      Want want = needs.next(unit, offer.sizeAt(ordinal), maxBytes - bytes, source);
       if (want != null) {
         wants.add(want);
         needs.ask(want);

@@ -9,6 +9,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.protocol.link.LinkMonitor;
+import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.save.Pushes.Push;
@@ -56,6 +57,10 @@ public final class Bundler {
 
   int self() {
     return peers.self();
+  }
+
+  boolean reachesNobody() {
+    return peers.all().stream().noneMatch(Peer::reachable);
   }
 
   void push(@Nullable Session session, Run run) {

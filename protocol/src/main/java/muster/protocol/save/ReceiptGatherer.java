@@ -123,10 +123,19 @@ public final class ReceiptGatherer {
       return false;
     }
     bundle.receipts.put(receipt.hub(), new Signed(receipt, standing));
+    listCovered(bundle.manifest.entries(), receipt);
     if (bundle.receipts.size() >= fewestNeeded(roster) && settle(bundle, roster)) {
       open.remove(message.counter());
     }
     return true;
+  }
+
+  private void listCovered(List<Entry> entries, Receipt receipt) {
+    for (int index = 0; index < entries.size(); index++) {
+      if (receipt.covers(index)) {
+        intake.listing().listUpTo(entries.get(index).unit(), entries.get(index).size());
+      }
+    }
   }
 
   /** Checks this hub's receipts from now on. A unit that lies costs no more than those checks. */

@@ -23,7 +23,7 @@ import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import org.jspecify.annotations.Nullable;
 
-/** Signs for each bundle once its entries are durable here, and never before. */
+/** Signs for each bundle once its entries are durable and listed here, and never before. */
 public final class ReceiptSigner {
   /** After this long, a receipt goes out for the entries that are held, without the others. */
   private static final long PARTIAL_AFTER_MILLIS = 40;
@@ -82,6 +82,9 @@ public final class ReceiptSigner {
   /** Waiting for records that are still on their way. */
   private final Deque<Request> lacking = new ArrayDeque<>();
 
+  /** This hub's own, which wait for any of their entries to be listed, and need no timer. */
+  private final Deque<Request> unlisted = new ArrayDeque<>();
+
   private int syncingEntries;
   private long retriedAtMillis;
   private boolean grown;
@@ -128,6 +131,17 @@ public final class ReceiptSigner {
     drain();
   }
 
+  /** Records that were left out have been listed. */
+  public void listed() {
+    grown = true;
+    for (int left = unlisted.size(); left > 0; left--) {
+      Request request = unlisted.removeFirst();
+      if (!isAbandoned(request)) {
+        signOrQueue(request);
+      }
+    }
+  }
+
   public long dueAtMillis() {
     return lacking.isEmpty() || !grown ? Long.MAX_VALUE : retriedAtMillis + retryMillis();
   }
@@ -163,14 +177,25 @@ public final class ReceiptSigner {
     while (!syncing.isEmpty() && syncing.getFirst().mark <= ledger.syncedMark()) {
       Request request = syncing.removeFirst();
       syncingEntries -= request.entries.size();
-      if (!sign(request)) {
-        if (lacking.size() == MAX_WAITING) {
-          lacking.removeFirst();
-        }
-        lacking.add(request);
-        grown = true;
-      }
+      signOrQueue(request);
     }
+  }
+
+  private void signOrQueue(Request request) {
+    if (request.origin == peers.self()
+        && request.entries.stream().allMatch(intake.listing()::leavesOut)) {
+      queue(request, unlisted);
+    } else if (!sign(request)) {
+      queue(request, lacking);
+      grown = true;
+    }
+  }
+
+  private void queue(Request request, Deque<Request> waiting) {
+    if (waiting.size() == MAX_WAITING || (!waiting.isEmpty() && isAbandoned(waiting.getFirst()))) {
+      waiting.removeFirst();
+    }
+    waiting.add(request);
   }
 
   /** Sends a receipt if it would say something new, and says whether the bundle is done with. */
@@ -189,7 +214,7 @@ public final class ReceiptSigner {
     int held = request.entries.size() - except.size();
     boolean early = !except.isEmpty() && turn.millis() < request.partialAtMillis;
     if (held <= request.signedFor || early) {
-      grown |= early;
+      grown |= held > request.signedFor;
       return false;
     }
     if (before != null) {
@@ -226,7 +251,9 @@ public final class ReceiptSigner {
     for (int index : indexes) {
       Entry entry = request.entries.get(index);
       int ordinal = held.ordinalOf(entry.unit());
-      if (ordinal >= 0 && entry.size() <= held.sizeAt(ordinal)) {
+      if (ordinal >= 0
+          && entry.size() <= held.sizeAt(ordinal)
+          && !intake.listing().leavesOut(entry)) {
         request.charge(Costs.LOOKUP);
       }
       if (!maySignFor(entry)) {
@@ -237,7 +264,9 @@ public final class ReceiptSigner {
   }
 
   private boolean maySignFor(Entry entry) {
-    return ledger.holdings().holds(entry) && !voice.standing().isDamaged(entry.unit());
+    return !intake.listing().leavesOut(entry)
+        && ledger.holdings().holds(entry)
+        && !voice.standing().isDamaged(entry.unit());
   }
 
   private List<Integer> notHeld(List<Entry> entries) {

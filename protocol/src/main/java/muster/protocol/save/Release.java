@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.Listing;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
@@ -27,9 +28,9 @@ import muster.protocol.wire.Want;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pushes the records that this hub alone holds when it comes back to the others. Pulled, they would
- * reach each hub at another time, and no hub could prove anything until it had all that its
- * witnesses list. Pushed, they reach all together, as live records do.
+ * Pushes the records that this hub alone holds: when it comes back to the others, and again and
+ * again for those that it does not {@linkplain Listing list}, which nobody can pull. Pushed, they
+ * reach all hubs together, as live records do, so no hub's witnesses are far ahead of it.
  *
  * <p>Pulls for those logs are declined meanwhile, but only while the pushes keep arriving.
  */
@@ -51,6 +52,9 @@ public final class Release {
   /** A peer that links after the first pushes would have to pull them. */
   private static final long GATHER_MILLIS = 500;
 
+  /** Long enough for a relay to be found out, and for another to take its place. */
+  private static final long FIRST_PUSH_MILLIS = 1_200;
+
   private static final long STALL_MILLIS = 5_000;
 
   /** After a stall, pulls get this long, however often the links come and go. */
@@ -59,6 +63,7 @@ public final class Release {
   private record Sent(int ordinal, long end, boolean endsLog) {}
 
   private final Ledger ledger;
+  private final Listing listing;
   private final Peers peers;
   private final Witnesses witnesses;
   private final Admission admission;
@@ -80,18 +85,20 @@ public final class Release {
 
   public Release(
       Ledger ledger,
+      Listing listing,
       Peers peers,
       Witnesses witnesses,
       Admission admission,
       LinkMonitor monitor,
       Turn turn) {
     this.ledger = ledger;
+    this.listing = listing;
     this.peers = peers;
     this.witnesses = witnesses;
     this.admission = admission;
     this.monitor = monitor;
     this.turn = turn;
-
+    this.gatheredAtMillis = turn.millis();
     this.restUntilMillis = turn.millis();
   }
 
@@ -101,14 +108,22 @@ public final class Release {
 
   /** Whether this log's records are on their way to every hub, so that nobody need pull them. */
   public boolean covers(long unit) {
-    return logs.containsKey(UnitId.ordinal(unit));
+    return logs.containsKey(UnitId.ordinal(unit)) && turn.millis() >= restUntilMillis;
   }
 
   public void tick() {
     int heardBefore = heard.size();
     heard = heardNow();
+    if (logs.isEmpty()) {
+      unlisted.clear();
+      mostHeard = heardBefore;
+      movedAtMillis = turn.millis();
+    }
     if (!joined && heard.size() > heardBefore && turn.millis() >= restUntilMillis) {
       findSoleLogs();
+    }
+    if (!heard.isEmpty()) {
+      findStuckLogs();
     }
     joined = heard.size() + 1 >= ledger.roster().quorum().receipts();
     if (logs.isEmpty()) {
@@ -160,10 +175,6 @@ public final class Release {
   }
 
   private void findSoleLogs() {
-    if (logs.isEmpty()) {
-      unlisted.clear();
-      mostHeard = 0;
-    }
     Holdings held = ledger.holdings();
     List<Integer> sole =
         IntStream.range(1, held.count())
@@ -173,6 +184,14 @@ public final class Release {
     if (sole.stream().mapToLong(this::soleRecords).sum() >= MIN_RECORDS) {
       sole.forEach(ordinal -> logs.putIfAbsent(ordinal, 0L));
     }
+  }
+
+  /** Finds the logs whose first push has reached nobody, or was never made. */
+  private void findStuckLogs() {
+    long wayMillis =
+        monitor.roundTripMillis() + monitor.queueMillis() + monitor.links().own().sendWaitMillis();
+    listing.shortenedFor(FIRST_PUSH_MILLIS + 2 * wayMillis).stream()
+        .forEach(ordinal -> logs.putIfAbsent(ordinal, 0L));
   }
 
   private void noteListed() {
@@ -189,7 +208,7 @@ public final class Release {
 
   /** The shortest log goes first, since its unit can save nothing more until all of it is out. */
   private void fetch() {
-    boolean gathered = joined && turn.millis() >= gatheredAtMillis;
+    boolean gathered = !heard.isEmpty() && turn.millis() >= gatheredAtMillis;
     if (!gathered || fetching != null || !admission.allowsRelease()) {
       return;
     }

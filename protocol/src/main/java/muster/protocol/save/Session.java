@@ -48,13 +48,16 @@ final class Session {
   /** The roster that the unit holds, as far as we know; null until it has said hello. */
   @Nullable Entry roster;
 
+  /** Whether its unit may add this hub's receipt to those of hubs that this one cannot reach. */
+  boolean roaming;
+
   /** The peaks after its last run. */
   @Nullable Peaks peaks;
 
   /** The newest head that wants receipts and has not had enough. */
   @Nullable Entry waiting;
 
-  /** Whether the run that was last admitted is to go to the other hubs. If not, they pull it. */
+  /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
   boolean pushesNext;
 
   long bytesSinceSave;

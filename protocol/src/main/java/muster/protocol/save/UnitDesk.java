@@ -135,6 +135,7 @@ public final class UnitDesk {
   private void answer(Session session, Message message) {
     if (message instanceof UnitMessage.Hello hello) {
       session.roster = hello.roster();
+      session.roaming = hello.roaming();
     }
     // Before any refusal, so that a unit learns of its revocation from the authority's signature.
     session.updateRoster(ledger.holdings());
@@ -336,6 +337,10 @@ public final class UnitDesk {
   }
 
   private void await(Session session, Entry entry) {
+    if (session.roaming && bundler.reachesNobody()) {
+      // The sides of a partition can add up to a save, even if one is a single hub.
+      intake.listing().listUpTo(entry.unit(), entry.size());
+    }
     if (session.waiting == null) {
       session.progressAtMillis = progressDueMillis();
       session.patienceMillis = leastPatienceMillis();

@@ -216,7 +216,10 @@ public final class UnitNode {
     SendWindow window = new SendWindow(forAnswer, forSave);
     Session session = new Session(++links, hub, now.millis(), window, log, signer, effects::add);
     effects.add(new UnitEffect.Dial(session.link, hub));
-    session.send(new Hello(roster().entry(), signer.entry(log.queued())));
+    Session active = failover.active();
+    boolean roaming =
+        copies.have() > 0 || (active != null && now.millis() < active.window.answerDueMillis());
+    session.send(new Hello(roster().entry(), signer.entry(log.queued()), roaming));
     return session;
   }
 

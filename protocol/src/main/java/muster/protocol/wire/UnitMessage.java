@@ -9,12 +9,17 @@ import muster.proof.log.Run;
 
 /** From a unit to a hub. */
 public sealed interface UnitMessage extends Message {
-  /** The first message on a connection: how much the unit holds of the roster and its log. */
-  record Hello(Entry roster, Entry log) implements UnitMessage {
+  /**
+   * The first message on a connection: how much the unit holds of the roster and its log.
+   *
+   * @param roaming whether it has receipts from elsewhere to add to, or another hub that answers
+   */
+  record Hello(Entry roster, Entry log, boolean roaming) implements UnitMessage {
     @Override
     public void write(Encoder out) {
       roster.write(out);
       log.write(out);
+      out.bool(roaming);
     }
   }
 

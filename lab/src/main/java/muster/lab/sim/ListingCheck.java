@@ -1,0 +1,97 @@
+package muster.lab.sim;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import muster.proof.claim.Manifest;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.protocol.view.Holdings;
+import muster.protocol.view.HubView;
+import muster.protocol.view.Sighting;
+import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds each inventory of one run of a hub to all that it has signed for, and all that it held when
+ * its standing changed. One that lists less seldom happens to make a claim false.
+ */
+final class ListingCheck {
+  private final int hub;
+  private final Map<Hash, List<Entry>> manifests = new HashMap<>();
+  private final Map<Long, Long> unitsBySession = new HashMap<>();
+
+  /** By unit, the least size that the next inventory may list. */
+  private final Map<Long, Long> owed = new HashMap<>();
+
+  private @Nullable HubView last;
+  private long checkedCounter;
+
+  ListingCheck(int hub) {
+    this.hub = hub;
+  }
+
+  void fromPeer(Message message) {
+    switch (message) {
+      case PeerMessage.Routed routed -> fromPeer(routed.message());
+      case PeerMessage.Bundle bundle when !bundle.entries().isEmpty() ->
+          manifests.put(Manifest.of(bundle.entries()).root(), bundle.entries());
+      default -> {}
+    }
+  }
+
+  void toPeer(Message message) {
+    if (message instanceof PeerMessage.Routed routed && routed.path().getFirst() == hub) {
+      toPeer(routed.message());
+    } else if (message instanceof PeerMessage.BundleReceipt signed) {
+      List<Entry> entries = manifests.getOrDefault(signed.manifest(), List.of());
+      for (int index = 0; index < entries.size(); index++) {
+        if (signed.receipt().covers(index)) {
+          owe(entries.get(index).unit(), entries.get(index).size());
+        }
+      }
+    }
+  }
+
+  void opened(long session, long unit) {
+    unitsBySession.put(session, unit);
+  }
+
+  void toUnit(long session, Message message) {
+    if (message instanceof HubMessage.Receipts given
+        && given.receipts().stream().anyMatch(receipt -> receipt.hub() == hub)) {
+      owe(Objects.requireNonNull(unitsBySession.get(session)), given.size());
+    }
+  }
+
+  void published(HubView view) {
+    if (view.standing().lost()) {
+      owed.clear();
+    } else if (last != null && !last.standing().equals(view.standing())) {
+      last.holdings().frontier().entries().forEach(entry -> owe(entry.unit(), entry.size()));
+    }
+    last = view;
+    Sighting own = view.witnesses().get(hub).newest();
+    if (own == null || own.inventory().counter() == checkedCounter) {
+      return;
+    }
+    checkedCounter = own.inventory().counter();
+    Holdings held = view.holdings();
+    for (int ordinal = 1; ordinal < held.count(); ordinal++) {
+      long unit = held.unitAt(ordinal);
+      if (own.sizeAt(ordinal) < owed.getOrDefault(unit, 0L)) {
+        throw new BrokenPromise(
+            "h%d lists %d records of log %d, and has answered for %d"
+                .formatted(hub, own.sizeAt(ordinal), unit, owed.get(unit)));
+      }
+      owe(unit, own.sizeAt(ordinal));
+    }
+  }
+
+  private void owe(long unit, long size) {
+    owed.merge(unit, size, Math::max);
+  }
+}

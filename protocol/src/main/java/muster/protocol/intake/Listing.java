@@ -1,0 +1,169 @@
+package muster.protocol.intake;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import muster.proof.log.Entry;
+import muster.proof.log.Run;
+import muster.proof.log.UnitId;
+import muster.protocol.node.Turn;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.BranchPrefix;
+import muster.protocol.view.Holdings;
+import muster.protocol.view.Sighting;
+import muster.protocol.view.WitnessLog;
+
+/**
+ * The part of its holdings that a hub signs for, in inventories and in receipts alike. It only
+ * grows, so an inventory lists all that any earlier receipt covers.
+ *
+ * <p>Records that came straight from their unit are left out until they are known to have passed
+ * between two hubs. Otherwise a hub that cannot pass them on would be no witness to anyone. Two
+ * hubs that both have them from the unit do not persuade each other, since neither signs for them.
+ */
+public final class Listing {
+  /** The records {@code [start, end)} of a log, which are left out with any that follow them. */
+  private static final class Tail {
+    long start;
+    long end;
+    long movedAtMillis;
+
+    Tail(long start, long movedAtMillis) {
+      this.start = start;
+      this.movedAtMillis = movedAtMillis;
+    }
+  }
+
+  private final Ledger ledger;
+  private final Turn turn;
+  private final Map<Long, Tail> tails = new HashMap<>();
+  private boolean grown;
+
+  Listing(Ledger ledger, Turn turn) {
+    this.ledger = ledger;
+    this.turn = turn;
+  }
+
+  /** Whether an entry reaches into records that are left out. */
+  public boolean leavesOut(Entry entry) {
+    Tail tail = tails.get(entry.unit());
+    return tail != null && entry.size() > tail.start;
+  }
+
+  /** The ordinals of the logs that are not listed whole. */
+  public BitSet shortened() {
+    return shortenedFor(0);
+  }
+
+  /** Those of them of which nothing more has been listed for so long. */
+  public BitSet shortenedFor(long millis) {
+    Holdings held = ledger.holdings();
+    BitSet ordinals = new BitSet();
+    tails.forEach((unit, tail) -> {
+      List<Branch> branches = held.branches(unit);
+      if (branches.size() == 1
+          && branches.getFirst().size() > tail.start
+          && turn.millis() - tail.movedAtMillis >= millis) {
+        ordinals.set(UnitId.ordinal(unit));
+      }
+    });
+    return ordinals;
+  }
+
+  /** What an inventory lists now. */
+  public Holdings listed() {
+    Holdings held = ledger.holdings();
+    if (tails.isEmpty()) {
+      return held;
+    }
+    List<List<Branch>> logs = new ArrayList<>(held.logs());
+    long[] sizes = held.sizes().clone();
+    shortened().stream()
+        .forEach(ordinal -> {
+          Branch whole = held.branchesAt(ordinal).getFirst();
+          long size = Objects.requireNonNull(tails.get(whole.unit())).start;
+          sizes[ordinal] = size;
+          logs.set(ordinal, size == 0 ? List.of() : List.of(new BranchPrefix(whole, size)));
+        });
+    return new Holdings(
+        held.roster(),
+        held.rosterBranches(),
+        held.rosterForked(),
+        logs,
+        sizes,
+        held.forked(),
+        held.mark());
+  }
+
+  /** Says whether records that were left out have been listed since the last call. */
+  public boolean pollGrown() {
+    boolean was = grown;
+    grown = false;
+    return was;
+  }
+
+  /** Lists so many of a log's records. That is always safe, so anyone's word will do. */
+  public void listUpTo(long unit, long size) {
+    Tail tail = tails.get(unit);
+    if (tail != null && size > tail.start) {
+      tail.start = size;
+      tail.movedAtMillis = turn.millis();
+      grown = true;
+      if (size >= tail.end) {
+        tails.remove(unit);
+      }
+    }
+  }
+
+  /**
+   * Lists all that is held. A hub that recovers or settles does so on what it holds, and its
+   * inventories must show that, so this goes with every change of its standing.
+   */
+  public void listAll() {
+    grown |= !tails.isEmpty();
+    tails.clear();
+  }
+
+  /** Follows the peers' inventories, and lists forked logs whole. */
+  public void review(List<WitnessLog> witnesses) {
+    Holdings held = ledger.holdings();
+    for (long unit : List.copyOf(tails.keySet())) {
+      int ordinal = held.ordinalOf(unit);
+      if (ordinal < 0 || held.branchesAt(ordinal).size() > 1) {
+        tails.remove(unit);
+        grown = true;
+        continue;
+      }
+      long longest = 0;
+      for (WitnessLog log : witnesses) {
+        Sighting newest = log.newest();
+        longest = Math.max(longest, newest == null ? 0 : newest.sizeAt(ordinal));
+      }
+      listUpTo(unit, longest);
+    }
+  }
+
+  /**
+   * A run from its own unit has been stored, or kept beyond a gap.
+   *
+   * @param sizeBefore how many of that log's records were written before it came
+   */
+  void fromUnit(Run run, long sizeBefore) {
+    // Where one receipt saves a record, there may be no peer to wait for.
+    if (run.end() > sizeBefore && ledger.roster().quorum().receipts() > 1) {
+      Tail tail = tails.computeIfAbsent(run.unit(), _ -> new Tail(sizeBefore, turn.millis()));
+      tail.end = Math.max(tail.end, run.end());
+    }
+  }
+
+  /** A run has come some other way. One that begins within a tail says nothing of its start. */
+  void fromElsewhere(Run run) {
+    Tail tail = tails.get(run.unit());
+    if (tail != null && run.start() <= tail.start) {
+      listUpTo(run.unit(), run.end());
+    }
+  }
+}
