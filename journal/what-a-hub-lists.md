@@ -54,6 +54,11 @@ The gains are the blackout and draw 4's median. The other p99s move both ways, a
 them apart. Honest thin hubs at exactly `R` gained nothing, against our guess. The longer grace had no
 measurable use left, and is gone. CPU and wire bytes changed by under 1%.
 
+**An open miss.** In the gate's `longer-path`, p99 over five seeds went from 2,118–4,554 ms (mean 3,264) to
+2,409–4,306 (mean 3,780). The gate's own seed is now past its bounds: 2,409 against 2,400, and 2,850 against 2,650 for
+acknowledgments. Dropping the second push changes nothing there, and bringing back the longer grace almost nothing.
+Listing everything at once gives a mean of 3,366. We did not find the cause.
+
 ## Checks
 
 The fault simulator's judge needed no change, and 600 seeds pass. It has a further check of every inventory
