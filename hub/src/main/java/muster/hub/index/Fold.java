@@ -9,7 +9,10 @@ import muster.hub.index.Postings.Added;
 import muster.hub.index.Postings.Assigned;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Mention;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,13 @@ final class Fold {
 
     Assigned assigned() {
       return Assigned.read(body());
+    }
+
+    /** The id and time of the last {@code set} record, without the cost of its content. */
+    Mention mention(long unit) {
+      Decoder in = body();
+      long timeMillis = in.i64();
+      return new Mention(new RecordId(unit, position, Hash.read(in)), timeMillis);
     }
 
     Added added() {

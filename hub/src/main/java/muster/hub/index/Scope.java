@@ -96,9 +96,14 @@ final class Scope {
     return new UnitScope(units[strand], all, standing, List.of(standing));
   }
 
+  /** Whether the frontier has no other strand of that unit. */
+  boolean isAlone(int strand) {
+    return withSeveralStrands.isEmpty() || !withSeveralStrands.containsKey(units[strand]);
+  }
+
   /** Whether that unit has more than one standing branch. */
   boolean forked(int strand) {
-    UnitScope unit = withSeveralStrands.get(units[strand]);
+    UnitScope unit = isAlone(strand) ? null : withSeveralStrands.get(units[strand]);
     return unit != null && unit.branches().size() > 1;
   }
 

@@ -3,11 +3,12 @@ package muster.hub.index;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
@@ -27,7 +28,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ValueReader {
   /** The latest counted record of one branch. */
-  private record Tip(int strand, long position, Postings.Assigned set) {}
+  private record Tip(Mention mention, Tally tally) {}
+
+  private static final Comparator<Mention> BY_ID = Comparator.comparing(Mention::id);
 
   private final Source source;
   private final byte[] series;
@@ -56,35 +59,44 @@ final class ValueReader {
 
   /** The row of the wanted ones among the branches' latest records; null if no record counts. */
   Result.@Nullable Latest latest(Series named, Query query, Predicate<RecordId> wanted) {
-    Map<Mention, Tip> tips = new HashMap<>();
-    long lastUnit = UnitId.ROSTER;
-    for (int strand : strandsInUnitOrder()) {
-      UnitScope unit = source.scope().ownerOf(strand);
-      if (unit.unit() != lastUnit) {
-        lastUnit = unit.unit();
-        for (List<Span> branch : unit.branches()) {
-          Tip tip = latestOn(branch);
-          if (tip != null) {
-            tips.put(
-                new Mention(
-                    new RecordId(lastUnit, tip.position(), tip.set().root()),
-                    tip.set().timeMillis()),
-                tip);
-          }
-        }
-      }
-    }
+    List<Tip> tips = tips();
     if (tips.isEmpty()) {
       return null;
     }
-    List<Mention> standing = new ArrayList<>(tips.keySet());
-    standing.sort(Comparator.comparing(Mention::id));
-    standing.removeIf(mention -> !wanted.test(mention.id()));
+    tips.removeIf(tip -> !wanted.test(tip.mention().id()));
+    List<Mention> standing = tips.stream().map(Tip::mention).toList();
     return SetRow.answering(
         query,
         named,
         standing,
-        mention -> contentOf(Objects.requireNonNull(tips.get(mention)), query.page().blobs()));
+        mention ->
+            contentOf(
+                tips.get(Collections.binarySearch(standing, mention, BY_ID)),
+                query.page().blobs()));
+  }
+
+  /** In id order, and each once. Ids sort by unit first. */
+  private List<Tip> tips() {
+    List<Tip> tips = new ArrayList<>(fold.tallies().size());
+    long lastUnit = UnitId.ROSTER;
+    for (int strand : strandsInUnitOrder()) {
+      long unit = source.scope().unitOf(strand);
+      if (source.scope().isAlone(strand)) {
+        Tip tip = tipOf(strand, source.scope().standingEnd(strand));
+        if (tip != null) {
+          tips.add(tip);
+        }
+      } else if (unit != lastUnit) {
+        Map<Mention, Tip> distinct = new TreeMap<>(BY_ID);
+        source.scope().ownerOf(strand).branches().stream()
+            .map(this::latestOn)
+            .filter(Objects::nonNull)
+            .forEach(tip -> distinct.put(tip.mention(), tip));
+        tips.addAll(distinct.values());
+      }
+      lastUnit = unit;
+    }
+    return tips;
   }
 
   private int[] strandsInUnitOrder() {
@@ -120,20 +132,25 @@ final class ValueReader {
 
   private @Nullable Tip latestOn(List<Span> branch) {
     for (Span span : branch) {
-      Tally last = lastCounted(span.strand(), span.end());
-      if (last != null) {
-        return new Tip(span.strand(), last.position(), last.assigned());
+      Tip tip = tipOf(span.strand(), span.end());
+      if (tip != null) {
+        return tip;
       }
     }
     return null;
   }
 
+  private @Nullable Tip tipOf(int strand, long end) {
+    Tally last = lastCounted(strand, end);
+    return last == null ? null : new Tip(last.mention(source.scope().unitOf(strand)), last);
+  }
+
   private Content contentOf(Tip tip, boolean blobs) {
-    Content indexed = tip.set().content();
+    Content indexed = tip.tally().assigned().content();
+    RecordId id = tip.mention().id();
     return indexed != null && !blobs
         ? indexed
-        : Content.of(
-            source.read(source.scope().unitOf(tip.strand()), tip.strand(), tip.position()), blobs);
+        : Content.of(source.read(id.unit(), tip.tally().strand(), id.position()), blobs);
   }
 
   /** The strand's tally as of its last counted record below {@code end}. */
