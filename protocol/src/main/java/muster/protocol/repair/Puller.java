@@ -72,6 +72,7 @@ public final class Puller {
   private final SequencedMap<Long, Asked> givenUp = new LinkedHashMap<>();
   private long lastId;
   private long plannedAtMillis;
+  private boolean tookPushes = true;
   private long pulledRecords;
   private long pulledBytes;
 
@@ -112,6 +113,10 @@ public final class Puller {
   }
 
   public void tick() {
+    if (monitor.takesPushes() && !tookPushes) {
+      window.giveWay(turn.millis());
+    }
+    tookPushes = monitor.takesPushes();
     expire();
 
     plan();

@@ -65,21 +65,21 @@ public final class Admission {
         || !intake.writable()) {
       return true;
     }
-    boolean backlog = session.share.isBacklog(append);
+    boolean backlog = session.share.isBacklog(append, turn.millis());
     boolean unsavable = !canSave || isBehindGap(session);
     // Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back.
     if (intake.pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
       return false;
     }
     int bytes = append.run().byteSize();
-    session.share.took(bytes, backlog, turn.millis());
+    session.share.took(bytes, turn.millis());
     placement.took(bytes, turn.millis());
     session.bytesSinceSave += bytes;
     boolean useless =
         append.wantsReceipts()
             && isBehindGap(session)
             && session.bytesSinceSave > MAX_PUSHED_BEYOND_GAP_BYTES;
-    session.pushesNext = !unsavable || (!useless && control.hasUplinkRoom());
+    session.pushesNext = !unsavable || (!useless && allows(session, false));
     if (session.pushesNext) {
       control.took(bytes, backlog, turn.millis());
     }

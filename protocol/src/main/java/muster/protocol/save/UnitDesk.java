@@ -107,7 +107,7 @@ public final class UnitDesk {
     }
     switch (message) {
       case UnitMessage.Hello hello -> session.share.began(hello.log().size());
-      case UnitMessage.Append append -> session.share.saw(append);
+      case UnitMessage.Append append -> session.share.saw(append, turn.millis());
       default -> {}
     }
     if (session.isHolding() || !admission.takes(session, message)) {

@@ -15,10 +15,12 @@ final class UnitShare {
   private static final long CREDIT_MILLIS = 800;
 
   /** A unit that is behind may send this many live records for each that it makes, so it gains. */
-  private static final int EARNED_BY_EACH_RECORD = 2;
+  private static final int LIVE_FOR_EACH_MADE = 2;
 
-  /** Records that come in a greater rush than this are a backlog. */
-  private static final long MAX_EARNED_BYTES = 256 << 10;
+  private static final long MADE_MEMORY_MILLIS = 2_000;
+
+  /** What a unit makes between two batches counts up to this. A greater rush is a backlog. */
+  private static final long MAX_MADE_BYTES = 256 << 10;
 
   /** While a unit is asked for patience, that is said again this often. */
   private static final long RENEW_MILLIS = 250;
@@ -29,13 +31,15 @@ final class UnitShare {
   private static final long NEGLIGIBLE_MILLIS = 100;
 
   private final RateMeter taken;
+  private final RateMeter made;
   private long madeRecords = Long.MAX_VALUE;
-  private long earnedBytes;
+
   private @Nullable Credit given;
   private long givenAtMillis;
 
   UnitShare(long nowMillis) {
     this.taken = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
+    this.made = new RateMeter(MADE_MEMORY_MILLIS, nowMillis);
   }
 
   /** The unit had made this many records when it said hello. They are all old. */
@@ -44,28 +48,26 @@ final class UnitShare {
   }
 
   /** Learns from a batch that has just come how many records the unit has made since the last. */
-  void saw(Append append) {
+  void saw(Append append, long nowMillis) {
     Run run = append.run();
     if (append.wantsReceipts() && !run.records().isEmpty()) {
       long records = run.end() + append.behind();
       long freshBytes =
-          Math.clamp(records - madeRecords, 0, MAX_EARNED_BYTES)
+          Math.clamp(records - madeRecords, 0, MAX_MADE_BYTES)
               * run.byteSize()
               / run.records().size();
-      earnedBytes = Math.min(MAX_EARNED_BYTES, earnedBytes + EARNED_BY_EACH_RECORD * freshBytes);
+      made.add(Math.min(MAX_MADE_BYTES, freshBytes), nowMillis);
       madeRecords = records;
     }
   }
 
-  boolean isBacklog(Append append) {
-    return append.behind() > 0 && earnedBytes <= 0;
+  boolean isBacklog(Append append, long nowMillis) {
+    return append.behind() > 0
+        && taken.perSecond(nowMillis) >= LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
   }
 
-  void took(int bytes, boolean backlog, long nowMillis) {
+  void took(int bytes, long nowMillis) {
     taken.add(bytes, nowMillis);
-    if (!backlog) {
-      earnedBytes = Math.max(-MAX_EARNED_BYTES, earnedBytes - bytes);
-    }
   }
 
   double bytesPerSecond(long nowMillis) {

@@ -17,6 +17,9 @@ public final class FeedingChoice {
   /** Longer than a burst or a pause takes to clear. */
   private static final long OUTRUN_MILLIS = 1_000;
 
+  /** When pushes begin again they meet the answers to pulls, which makes a queue for this long. */
+  private static final long SETTLING_MILLIS = 1_500;
+
   /** Whether the gap is closing is judged over this long. */
   private static final long TREND_MILLIS = 1_500;
 
@@ -41,7 +44,9 @@ public final class FeedingChoice {
   public void review(LinkState links, int liars, long behindRecords, long nowMillis) {
     if (feeding == Feeding.PUSHED) {
       int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 2 * links.paceQueueMillis(liars));
-      keptUpAtMillis = links.own().intakeMillis() <= bearableMillis ? nowMillis : keptUpAtMillis;
+      if (links.own().intakeMillis() <= bearableMillis || links.waitsForThisHub()) {
+        keptUpAtMillis = Math.max(keptUpAtMillis, nowMillis);
+      }
       if (nowMillis - keptUpAtMillis > OUTRUN_MILLIS && links.mayBeOutrun() > 0) {
         feeding = Feeding.OUTRUN;
       } else if (behindRecords > FAR_RECORDS) {
@@ -50,9 +55,10 @@ public final class FeedingChoice {
       beginTrend(behindRecords, nowMillis);
     } else if (feeding == Feeding.CATCHING_UP
         ? behindRecords <= NEAR_RECORDS
-        : hasGained(behindRecords, nowMillis)) {
+        : hasGained(behindRecords, nowMillis)
+            || (links.waitsForThisHub() && behindRecords <= NEAR_RECORDS)) {
       feeding = Feeding.PUSHED;
-      keptUpAtMillis = nowMillis;
+      keptUpAtMillis = nowMillis + SETTLING_MILLIS;
     }
   }
 

@@ -19,7 +19,12 @@ public final class IntakeControl {
   private static final long ROUND_MILLIS = 100;
 
   /** A hub may always take this share of its even part of the cluster's records as live ones. */
-  private static final double LEAST_LIVE_SHARE = 0.3;
+  private static final double LEAST_LIVE_SHARE = 0.2;
+
+  /**
+   * With the share above, this must stay well under 1, or no queue could cut the cluster's rate.
+   */
+  private static final double LIGHT_SHARE = 0.5;
 
   private static final double LEAST_BACKLOG_SHARE = 0.03;
   private static final double MIN_BYTES_PER_SECOND = 4e3;
@@ -40,11 +45,12 @@ public final class IntakeControl {
   }
 
   /**
-   * A unit that has had less than an even share of the whole cluster never waits for the others.
+   * A unit that has had well under an even share of the whole cluster never waits for the others.
    */
   public boolean allowsLive(double unitBytesPerSecond, int enrolledUnits, long nowMillis) {
     return hasUplinkRoom()
-        && (unitBytesPerSecond * enrolledUnits < clusterBytesPerSecond || live.allows(nowMillis));
+        && (unitBytesPerSecond * enrolledUnits < LIGHT_SHARE * clusterBytesPerSecond
+            || live.allows(nowMillis));
   }
 
   public boolean allowsBacklog(long nowMillis) {
@@ -81,6 +87,7 @@ public final class IntakeControl {
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_LIVE_SHARE * even,
         UNLIMITED_BYTES_PER_SECOND,
+        links.isOverloaded(),
         nowMillis);
     // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
     double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
@@ -89,6 +96,7 @@ public final class IntakeControl {
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
         usualRoom / hubs / 2,
+        links.isOverloaded(),
         nowMillis);
   }
 }

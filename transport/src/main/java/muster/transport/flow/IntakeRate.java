@@ -12,10 +12,15 @@ public final class IntakeRate {
   /** A queue is drained over this many rounds. Fewer would overshoot, as its news comes late. */
   private static final double ROUNDS_TO_DRAIN = 2;
 
-  /** A queue that stands still takes this much off the steady rate in each round. */
+  /**
+   * A queue that stands still at its target takes this much off the steady rate in each round. A
+   * longer one takes more, as it may stand only because the link is dropping the rest.
+   */
   private static final double STANDING_CUT = 0.04;
 
+  private static final double MAX_STANDING_CUTS = 2.5;
   private static final double MAX_CUT = 0.5;
+  private static final double GROWTH_NEAR_THE_LIMIT = 0.06;
   private static final double FIRST_GROWTH = 0.02;
   private static final double MAX_GROWTH = 0.7;
 
@@ -69,8 +74,16 @@ public final class IntakeRate {
    * @param least no queue cuts the rate below this. Growth adds a share of it, which evens out the
    *     rates of hubs.
    * @param idle the rate to start from after a calm spell
+   * @param nearLimit whether the cluster has lately been overloaded, so that there is little to
+   *     find
    */
-  public void review(int queueMillis, long roundMillis, double least, double idle, long nowMillis) {
+  public void review(
+      int queueMillis,
+      long roundMillis,
+      double least,
+      double idle,
+      boolean nearLimit,
+      long nowMillis) {
     boolean onset = queueMillis > targetMillis && lastQueueMillis <= targetMillis;
     if (nowMillis - roundSinceMillis < (onset ? roundMillis / 3 : roundMillis)) {
       return;
@@ -82,7 +95,13 @@ public final class IntakeRate {
       // now, since the next round will still show the same growth.
       double excess = (double) (queueMillis - lastQueueMillis) / roundMillis;
       rate = onset ? Math.min(rate, use.perSecond(nowMillis)) : rate;
-      rate *= 1 - Math.clamp(STANDING_CUT + excess / 2, 0, MAX_CUT);
+      rate *=
+          1
+              - Math.clamp(
+                  STANDING_CUT * Math.min(MAX_STANDING_CUTS, (double) queueMillis / targetMillis)
+                      + excess / 2,
+                  0,
+                  MAX_CUT);
       drain = Math.min(MAX_CUT, (queueMillis - targetMillis) / (ROUNDS_TO_DRAIN * roundMillis));
       growth = FIRST_GROWTH;
       uncutBytesPerSecond =
@@ -92,7 +111,7 @@ public final class IntakeRate {
         growth = GROWTH_AFTER_A_DEEP_CUT;
       }
       if (limited) {
-        rate += growth * (rate + least);
+        rate += (nearLimit ? Math.min(growth, GROWTH_NEAR_THE_LIMIT) : growth) * (rate + least);
       } else if (growth == MAX_GROWTH) {
         rate = Math.max(idle, Math.min(rate, 2 * use.perSecond(nowMillis)));
       }

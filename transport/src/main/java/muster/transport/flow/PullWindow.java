@@ -47,6 +47,12 @@ public final class PullWindow {
     return (long) answerMillis;
   }
 
+  /** Pushes begin again, and will take most of what pulls have had. */
+  public void giveWay(long nowMillis) {
+    windowBytes = MIN_BYTES;
+    shrunkAtMillis = nowMillis;
+  }
+
   public void asked(int bytes) {
     askedBytes += bytes;
   }

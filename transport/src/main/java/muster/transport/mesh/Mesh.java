@@ -19,6 +19,7 @@ import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
+import muster.transport.flow.IntakeLimit;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,8 @@ public final class Mesh {
   private final Broadcaster broadcaster;
   private final Reassembly reassembly;
   private final RateMeter use;
+  private final Tally tally;
+  private final IntakeLimit limit;
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
   private final Set<Neighbour> confirming = new LinkedHashSet<>();
   private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of());
@@ -86,6 +89,8 @@ public final class Mesh {
         new Broadcaster(FIRST_BYTES_PER_SECOND, new SplittableRandom(random.nextLong()), nowMicros);
     this.reassembly = new Reassembly(maxMessageBytes);
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
+    this.tally = tally;
+    this.limit = new IntakeLimit(nowMicros / 1000);
     this.tickAtMicros = nowMicros;
   }
 
@@ -249,6 +254,8 @@ public final class Mesh {
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
     double room = spare * discount(sendWaitMillis + Math.max(downlinkMillis, lagMillis) / 2);
-    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
+    double most =
+        limit.review(tally.bytesReceived(), Math.max(downlinkMillis, lagMillis), nowMicros / 1000);
+    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis, most);
   }
 }
