@@ -43,7 +43,6 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.IntakeLimit;
 import muster.transport.flow.LinkState;
 import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
@@ -296,14 +295,7 @@ final class SimHub extends Machine {
               Lane.LIVE,
               bundle);
       case Effect.Advise(Mesh.Advice advice) ->
-          load =
-              new HubLoad(
-                  advice.feeding(),
-                  load.roomBytesPerSecond(),
-                  0,
-                  0,
-                  advice.lagMillis(),
-                  IntakeLimit.UNKNOWN);
+          load = new HubLoad(advice.feeding(), load.roomBytesPerSecond(), 0, 0, advice.lagMillis());
       case Effect.Serve(int hub, PeerMessage.Pull pull) ->
           toPeers(List.of(hub), pull.lane(), new Donor(live.store()).answer(pull));
       case Effect.Fetch(PeerMessage.Pull pull) -> {

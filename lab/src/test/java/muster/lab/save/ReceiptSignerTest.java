@@ -89,8 +89,8 @@ class ReceiptSignerTest {
     Map<Integer, HubLoad> loads = new HashMap<>();
     OTHERS
         .subList(0, heard)
-        .forEach(hub -> loads.put(hub, HubLoad.calm(Feeding.PUSHED, othersRoom)));
-    monitor.measured(new LinkState(room, HubLoad.calm(Feeding.PUSHED, room), loads));
+        .forEach(hub -> loads.put(hub, new HubLoad(Feeding.PUSHED, othersRoom, 0, 0, 0)));
+    monitor.measured(new LinkState(room, new HubLoad(Feeding.PUSHED, room, 0, 0, 0), loads));
     Bundle pushed = new Bundle(1, 1, List.of(HELD), List.of(), List.of());
 
     signer.consider(askedAgain ? pushed.withoutRecords() : pushed, null);

@@ -20,6 +20,12 @@ public final class LinkMonitor {
   /** The lag that sets batching is slow to move, since it is the batching that keeps it short. */
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
+  /** The least round trip is forgotten at 1% a second, since paths change. */
+  private static final double LENGTHENING_PER_MILLI = 1e-5;
+
+  /** Load explains no more than the rest of a round trip. */
+  private static final double LEAST_DISTANCE = 0.7;
+
   /** One long pause counts for no more than this. */
   private static final long MAX_LATE_MILLIS = 250;
 
@@ -34,6 +40,10 @@ public final class LinkMonitor {
   private LinkState links = LinkState.UNMEASURED;
   private Mesh.@Nullable Advice advised;
   private long roundTripMillis;
+
+  /** The least round trip lately. Batching goes by it, as load lengthens the present one. */
+  private double distanceMillis;
+
   private double lateMillis;
   private double usualLagMillis;
   private long tickedAtMillis;
@@ -77,6 +87,13 @@ public final class LinkMonitor {
         roundTrips.length == 0 ? roundTripMillis : roundTrips[(roundTrips.length - 1) / 2];
     long elapsedMillis = now - tickedAtMillis;
     tickedAtMillis = now;
+    distanceMillis =
+        distanceMillis == 0
+            ? roundTripMillis
+            : Math.clamp(
+                distanceMillis * (1 + LENGTHENING_PER_MILLI * elapsedMillis),
+                LEAST_DISTANCE * roundTripMillis,
+                (double) roundTripMillis);
     usualLagMillis +=
         (links.median(HubLoad::lagMillis) - usualLagMillis)
             * elapsedMillis
@@ -129,7 +146,7 @@ public final class LinkMonitor {
   public Batching batching() {
     return new Batching(
         peers.all().size(),
-        roundTripMillis,
+        (long) distanceMillis,
         (long) usualLagMillis,
         records.perSecond(turn.millis()),
         links.uplinkBytesPerSecond());

@@ -141,10 +141,7 @@ public final class Puller {
     } else {
       close(asked);
       window.answered(
-          asked.bytes(),
-          turn.millis() - asked.atMillis(),
-          monitor.links().own().downlinkMillis(),
-          turn.millis());
+          asked.bytes(), turn.millis() - asked.atMillis(), monitor.links().own(), turn.millis());
     }
     if (intake.pressure() < 1) {
       take(asked, pulled.runs());

@@ -39,7 +39,7 @@ class TidingsTest {
       peers.linked(peer.hub(), true);
       new Greetings(peers, turn, _ -> null).greeted(peer, new Greeting(null, false));
     }
-    HubLoad behind = HubLoad.calm(Feeding.CATCHING_UP, 0);
+    HubLoad behind = new HubLoad(Feeding.CATCHING_UP, 0, 0, 0, 0);
     monitor.measured(new LinkState(1e6, LinkState.UNMEASURED.own(), Map.of(2, behind)));
     tidings.tick();
     assertThat(turn.end()).containsExactly(told(1, head(1), head(2)), told(2, head(1), head(2)));

@@ -102,10 +102,6 @@ final class UplinkRate {
     return linkBytesPerSecond;
   }
 
-  int queueMillis() {
-    return queueMillis;
-  }
-
   void sent(int bytes) {
     sentBytes += bytes;
   }
@@ -168,7 +164,9 @@ final class UplinkRate {
     if (queueMillis > QUEUE_MILLIS) {
       drain(Math.max(lately, deliveredBytes / seconds), lastMillis - queueMillis, seconds);
     } else if (before != null) {
-      growth = linkBytesPerSecond < before.bytesPerSecond() / 2 ? GROWTH_AFTER_A_DEEP_CUT : growth;
+      // The last step of growth was never borne out, so taking it back is no sign of a stall.
+      double proven = before.bytesPerSecond() / (1 + before.growth());
+      growth = linkBytesPerSecond < proven / 2 ? GROWTH_AFTER_A_DEEP_CUT : growth;
       before = null;
       drain = 0;
     } else {
@@ -209,7 +207,7 @@ final class UplinkRate {
       levelRounds = 0;
     } else if (++levelRounds < LEVEL_ROUNDS_FOR_A_LONGER_PATH) {
       linkBytesPerSecond = Math.min(linkBytesPerSecond, deliveredPerSecond / (1 - drain));
-      drain = Math.max(drain, 2 * MIN_DRAIN);
+      drain = Math.max(drain, 3 * MIN_DRAIN);
     } else {
       lengthened.run();
       linkBytesPerSecond = before.bytesPerSecond();

@@ -33,13 +33,14 @@ public record Batching(
   private static final double BUSY_RECORDS_PER_SECOND = 12_000;
 
   private static final long MAX_STRAIN_MILLIS = 60;
+
   private static final long MIN_INVENTORY_MILLIS = 8;
   private static final double MIN_REPORTS_PER_SECOND = 400;
   private static final double MAX_REPORTS_PER_SECOND = 1_100;
 
   /** After one bundle, until the next. */
   public long bundleMillis() {
-    long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 4);
+    long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 5);
     return (long) (usual * (1 + Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND)))
         + strainMillis();
   }

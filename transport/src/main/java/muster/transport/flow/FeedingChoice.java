@@ -9,10 +9,13 @@ public final class FeedingChoice {
   private static final long NEAR_RECORDS = 25_000;
 
   /**
-   * Well over the queue at which the cluster slows down. While the queue that sets the pace is long
-   * too, the cluster is still slowing, and this hub waits for that.
+   * Over the queue at which the cluster slows down. While the queue that sets the pace is long too,
+   * the cluster is still slowing, and this hub waits for that.
    */
-  private static final int OUTRUN_QUEUE_MILLIS = 120;
+  private static final int OUTRUN_QUEUE_MILLIS = 140;
+
+  /** A link drops what it cannot queue. Memory holds far more, and a cold processor soon gains. */
+  private static final int LAG_FOR_EACH_QUEUE_MILLI = 8;
 
   /** Longer than a burst or a pause takes to clear. */
   private static final long OUTRUN_MILLIS = 1_000;
@@ -43,8 +46,10 @@ public final class FeedingChoice {
    */
   public void review(LinkState links, int liars, long behindRecords, long nowMillis) {
     if (feeding == Feeding.PUSHED) {
-      int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 2 * links.paceQueueMillis(liars));
-      if (links.own().intakeMillis() <= bearableMillis || links.waitsForThisHub()) {
+      int bearableMillis = Math.max(OUTRUN_QUEUE_MILLIS, 3 * links.paceQueueMillis(liars) / 2);
+      HubLoad own = links.own();
+      if (Math.max(own.linkMillis(), own.intakeMillis() / LAG_FOR_EACH_QUEUE_MILLI)
+          <= bearableMillis) {
         keptUpAtMillis = Math.max(keptUpAtMillis, nowMillis);
       }
       if (nowMillis - keptUpAtMillis > OUTRUN_MILLIS && links.mayBeOutrun() > 0) {
@@ -55,8 +60,7 @@ public final class FeedingChoice {
       beginTrend(behindRecords, nowMillis);
     } else if (feeding == Feeding.CATCHING_UP
         ? behindRecords <= NEAR_RECORDS
-        : hasGained(behindRecords, nowMillis)
-            || (links.waitsForThisHub() && behindRecords <= NEAR_RECORDS)) {
+        : hasGained(behindRecords, nowMillis)) {
       feeding = Feeding.PUSHED;
       keptUpAtMillis = nowMillis + SETTLING_MILLIS;
     }

@@ -6,11 +6,13 @@ package muster.transport.flow;
  * uplink.
  */
 public final class IntakeControl {
-  /** The queue that live records keep while the cluster cannot carry them all. */
-  private static final int LIVE_QUEUE_MILLIS = 60;
+  /** Holding live records back for a pause would only add a backlog to it. */
+  private static final IntakeRate.Tuning LIVE = new IntakeRate.Tuning(120, 350, 1.9, 0.2);
 
-  /** Shorter, so that backlogs give way first. It is above what jitter leaves in the measures. */
-  private static final int BACKLOG_QUEUE_MILLIS = 30;
+  /**
+   * Backlogs give way first and return slowly. Jitter leaves less than their queue in the measures.
+   */
+  private static final IntakeRate.Tuning BACKLOG = new IntakeRate.Tuning(25, 0, 1.3, 0.06);
 
   /** Records wait no longer than this for the hub's own uplink. */
   private static final long UPLINK_WAIT_MILLIS = 200;
@@ -36,8 +38,8 @@ public final class IntakeControl {
   private double uplinkRoomBytes = UNLIMITED_BYTES_PER_SECOND;
 
   public IntakeControl(long nowMillis) {
-    this.live = new IntakeRate(LIVE_QUEUE_MILLIS, UNLIMITED_BYTES_PER_SECOND, nowMillis);
-    this.backlog = new IntakeRate(BACKLOG_QUEUE_MILLIS, MIN_BYTES_PER_SECOND, nowMillis);
+    this.live = new IntakeRate(LIVE, UNLIMITED_BYTES_PER_SECOND, nowMillis);
+    this.backlog = new IntakeRate(BACKLOG, MIN_BYTES_PER_SECOND, nowMillis);
   }
 
   public boolean hasUplinkRoom() {
@@ -87,7 +89,6 @@ public final class IntakeControl {
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_LIVE_SHARE * even,
         UNLIMITED_BYTES_PER_SECOND,
-        links.isOverloaded(),
         nowMillis);
     // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
     double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
@@ -96,7 +97,6 @@ public final class IntakeControl {
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
         usualRoom / hubs / 2,
-        links.isOverloaded(),
         nowMillis);
   }
 }

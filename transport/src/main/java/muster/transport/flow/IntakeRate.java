@@ -12,24 +12,27 @@ public final class IntakeRate {
   /** A queue is drained over this many rounds. Fewer would overshoot, as its news comes late. */
   private static final double ROUNDS_TO_DRAIN = 2;
 
-  /**
-   * A queue that stands still at its target takes this much off the steady rate in each round. A
-   * longer one takes more, as it may stand only because the link is dropping the rest.
-   */
+  /** A queue that stands still takes this much off the steady rate in each round. */
   private static final double STANDING_CUT = 0.04;
 
-  private static final double MAX_STANDING_CUTS = 2.5;
   private static final double MAX_CUT = 0.5;
-  private static final double GROWTH_NEAR_THE_LIMIT = 0.06;
-  private static final double FIRST_GROWTH = 0.02;
-  private static final double MAX_GROWTH = 0.7;
+  private static final double FIRST_GROWTH = 0.025;
 
-  /** What takes over half of the rate may have been a stall, so the new rate is tested at once. */
-  private static final double GROWTH_AFTER_A_DEEP_CUT = 0.2;
+  private static final double MAX_GROWTH = 0.7;
 
   private static final long USE_MEMORY_MILLIS = 300;
 
-  private final int targetMillis;
+  /**
+   * How one kind of records meets a queue.
+   *
+   * @param targetMillis the queue to keep while there is more to take than the cluster can carry
+   * @param standingMillis a queue that lasts less is a burst or a pause, and cuts nothing
+   * @param gathering what growth is multiplied by in each round with no queue
+   * @param regrowth growth after a queue that took over half of the rate, and may have been a stall
+   */
+  public record Tuning(int targetMillis, long standingMillis, double gathering, double regrowth) {}
+
+  private final Tuning tuning;
   private final TokenBucket bucket;
   private final RateMeter use;
 
@@ -43,16 +46,15 @@ public final class IntakeRate {
   private boolean limited;
   private int lastQueueMillis;
   private long roundSinceMillis;
+  private long clearAtMillis;
 
-  /**
-   * @param targetMillis the queue to keep while there is more to take than the cluster can carry
-   */
-  public IntakeRate(int targetMillis, double firstBytesPerSecond, long nowMillis) {
-    this.targetMillis = targetMillis;
+  public IntakeRate(Tuning tuning, double firstBytesPerSecond, long nowMillis) {
+    this.tuning = tuning;
     this.steadyBytesPerSecond = firstBytesPerSecond;
     this.bucket = new TokenBucket(firstBytesPerSecond, BURST_MILLIS, nowMillis);
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMillis);
     this.roundSinceMillis = nowMillis;
+    this.clearAtMillis = nowMillis;
   }
 
   /** Whether more may be taken now. Ask only when there is more. */
@@ -74,20 +76,16 @@ public final class IntakeRate {
    * @param least no queue cuts the rate below this. Growth adds a share of it, which evens out the
    *     rates of hubs.
    * @param idle the rate to start from after a calm spell
-   * @param nearLimit whether the cluster has lately been overloaded, so that there is little to
-   *     find
    */
-  public void review(
-      int queueMillis,
-      long roundMillis,
-      double least,
-      double idle,
-      boolean nearLimit,
-      long nowMillis) {
+  public void review(int queueMillis, long roundMillis, double least, double idle, long nowMillis) {
+    int targetMillis = tuning.targetMillis();
+    clearAtMillis = queueMillis <= targetMillis ? nowMillis : clearAtMillis;
     boolean onset = queueMillis > targetMillis && lastQueueMillis <= targetMillis;
-    if (nowMillis - roundSinceMillis < (onset ? roundMillis / 3 : roundMillis)) {
+    boolean standing = nowMillis - clearAtMillis >= tuning.standingMillis();
+    if (onset ? !standing : nowMillis - roundSinceMillis < roundMillis) {
       return;
     }
+
     double rate = steadyBytesPerSecond;
     double drain = 0;
     if (queueMillis > targetMillis) {
@@ -95,27 +93,24 @@ public final class IntakeRate {
       // now, since the next round will still show the same growth.
       double excess = (double) (queueMillis - lastQueueMillis) / roundMillis;
       rate = onset ? Math.min(rate, use.perSecond(nowMillis)) : rate;
-      rate *=
-          1
-              - Math.clamp(
-                  STANDING_CUT * Math.min(MAX_STANDING_CUTS, (double) queueMillis / targetMillis)
-                      + excess / 2,
-                  0,
-                  MAX_CUT);
+      rate *= 1 - Math.clamp(STANDING_CUT + excess / 2, 0, MAX_CUT);
       drain = Math.min(MAX_CUT, (queueMillis - targetMillis) / (ROUNDS_TO_DRAIN * roundMillis));
       growth = FIRST_GROWTH;
       uncutBytesPerSecond =
           onset ? Math.min(steadyBytesPerSecond, use.perSecond(nowMillis)) : uncutBytesPerSecond;
     } else {
       if (lastQueueMillis > targetMillis && rate < uncutBytesPerSecond / 2) {
-        growth = GROWTH_AFTER_A_DEEP_CUT;
+        growth = tuning.regrowth();
       }
       if (limited) {
-        rate += (nearLimit ? Math.min(growth, GROWTH_NEAR_THE_LIMIT) : growth) * (rate + least);
+        rate += growth * (rate + least);
       } else if (growth == MAX_GROWTH) {
         rate = Math.max(idle, Math.min(rate, 2 * use.perSecond(nowMillis)));
       }
-      growth = 2 * queueMillis > targetMillis ? growth : Math.min(MAX_GROWTH, 1.5 * growth);
+      growth =
+          2 * queueMillis > targetMillis
+              ? growth
+              : Math.min(MAX_GROWTH, tuning.gathering() * growth);
     }
     steadyBytesPerSecond = Math.max(least, rate);
     bucket.setPerSecond(steadyBytesPerSecond * (1 - drain));

@@ -10,6 +10,9 @@ public final class PullWindow {
   /** Above what jitter leaves in the measure of the downlink. */
   private static final int QUEUE_MILLIS = 25;
 
+  /** With no live records to delay, a longer queue keeps the link busy through pauses. */
+  private static final int UNPUSHED_QUEUE_MILLIS = 60;
+
   private static final int MIN_BYTES = 64 << 10;
   private static final int MAX_BYTES = 48 << 20;
   private static final int MIN_PULL_BYTES = 8 << 10;
@@ -57,13 +60,13 @@ public final class PullWindow {
     askedBytes += bytes;
   }
 
-  public void answered(int bytes, long tookMillis, int downlinkQueueMillis, long nowMillis) {
+  public void answered(int bytes, long tookMillis, HubLoad own, long nowMillis) {
+    int downlinkQueueMillis = own.downlinkMillis();
     answerMillis += (tookMillis - answerMillis) / 8;
     double rounds = (nowMillis - shrunkAtMillis) / (100 + answerMillis);
-    if (downlinkQueueMillis <= QUEUE_MILLIS) {
+    if (downlinkQueueMillis <= (own.takesPushes() ? QUEUE_MILLIS : UNPUSHED_QUEUE_MILLIS)) {
       // For each window answered: gentle just after a queue, and doubling once that is long past.
-      double growth =
-          askedBytes > windowBytes / 2 ? Math.min(1, 0.03 + rounds * rounds / 1_000) : 0;
+      double growth = askedBytes > windowBytes / 2 ? Math.min(1, 0.05 + rounds * rounds / 300) : 0;
       windowBytes = Math.min(MAX_BYTES, windowBytes + bytes * growth);
     } else if (rounds > 1) {
       shrunkAtMillis = nowMillis;

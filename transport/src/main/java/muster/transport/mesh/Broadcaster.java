@@ -21,11 +21,26 @@ final class Broadcaster {
   /** The share of the uplink for own copies. The rest is for control, bursts and relaying. */
   private static final double OWN_SHARE = 0.45;
 
+  /** Beyond a rate that costs little, they stay within this share of what every hub receives. */
+  private static final double OWN_STREAMS = 1.3;
+
+  private static final double CHEAP_BYTES_PER_SECOND = 4e6;
+
+  /**
+   * With more, the hubs that get a bundle second-hand would wait for what witnesses already list.
+   */
+  private static final int MAX_RELAYS = 12;
+
   /** Copies that would take the uplink longer than this are quicker through relays. */
   private static final long BURST_MILLIS = 100;
 
   /** A relay forwards a chunk only once it is whole, and then to many hubs in turn. */
-  private static final int CHUNK_BYTES = 8 << 10;
+  private static final int MIN_CHUNK_BYTES = 8 << 10;
+
+  /** Links that carry a fast stream pass larger ones as soon, and fewer relays are waited for. */
+  private static final double CHUNK_SECONDS = 1.3e-3;
+
+  private static final int MAX_CHUNK_BYTES = 24 << 10;
 
   /** A chunk gets parity if so many hubs would share the delay of a loss. */
   private static final int GUARDED_FROM_HUBS = 4;
@@ -40,6 +55,7 @@ final class Broadcaster {
   private final Handovers handovers = new Handovers();
   private Set<Integer> suspects = Set.of();
   private long roundTripMicros;
+  private int chunkBytes = MIN_CHUNK_BYTES;
   private int serial;
 
   Broadcaster(double uplinkBytesPerSecond, RandomGenerator random, long nowMicros) {
@@ -59,13 +75,16 @@ final class Broadcaster {
       return;
     }
     double affordable = ownCopies.balance(nowMicros / 1000) / message.length;
-    int copies = Math.clamp((long) affordable, 1, targets.size());
+    int copies =
+        affordable >= targets.size()
+            ? targets.size()
+            : Math.clamp((long) affordable, 1, MAX_RELAYS);
     // The one copy that must go is not held against later messages.
     ownCopies.spend(Math.clamp(affordable, 0, copies) * message.length, nowMicros / 1000);
     int count =
         copies == targets.size()
             ? 1
-            : Math.min(Chunk.MAX_COUNT, Math.ceilDiv(message.length, CHUNK_BYTES));
+            : Math.min(Chunk.MAX_COUNT, Math.ceilDiv(message.length, chunkBytes));
     serial++;
     for (int index = 0; index < count; index++) {
       int from = (int) ((long) message.length * index / count);
@@ -82,12 +101,22 @@ final class Broadcaster {
   /**
    * Follows the links, and gives what a relay has not passed on to one of the hubs that lack it.
    */
-  void tick(LinkState links, long medianRoundTripMicros, long nowMicros) {
+  void tick(
+      LinkState links,
+      double streamBytesPerSecond,
+      long strainMillis,
+      long medianRoundTripMicros,
+      long nowMicros) {
     double uplink = links.uplinkBytesPerSecond();
     // Beside far wider hubs, a thin one does better to keep its link clear.
     double width = Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond());
     ownCopies.setPerSecond(
-        OWN_SHARE * Math.sqrt(width) * uplink * Mesh.discount(links.own().sendWaitMillis() / 2));
+        Math.min(
+                OWN_SHARE * Math.sqrt(width) * uplink,
+                Math.max(CHEAP_BYTES_PER_SECOND, OWN_STREAMS * streamBytesPerSecond))
+            * Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis));
+    chunkBytes =
+        Math.clamp((long) (CHUNK_SECONDS * streamBytesPerSecond), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     roundTripMicros = medianRoundTripMicros;
     for (Handovers.Handover failed : handovers.takeFailed(nowMicros)) {
       failed.relay.failed(nowMicros);

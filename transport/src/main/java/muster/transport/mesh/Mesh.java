@@ -19,7 +19,6 @@ import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.IntakeLimit;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,24 @@ public final class Mesh {
 
   /** A wait of this long halves what a hub offers. */
   private static final double HALVING_WAIT_MILLIS = 30;
+
+  /** Sending takes the processor too, so a lag of 1 ms that lasts counts as a wait of this many. */
+  private static final double STRAIN_WEIGHT = 3;
+
+  /** For each tick, so that the lag is averaged over about a second. */
+  private static final double STRAIN_GAIN = 0.02;
+
+  private static final int MAX_STRAIN_MILLIS = 100;
+
+  /**
+   * An uplink that has never been full is thought the wider the more it sends. Offering all of that
+   * would draw ever more to it. So no hub offers more than the largest of these: a rate, a multiple
+   * of what arrives at it, and a multiple of what it sends.
+   */
+  private static final double AMPLE_BYTES_PER_SECOND = 12e6;
+
+  private static final double AMPLE_STREAMS = 5;
+  private static final double AMPLE_USES = 1.3;
 
   /** A full uplink still offers this share, so that full relays share work by their sizes. */
   private static final double LEAST_ROOM = 0.05;
@@ -72,7 +89,7 @@ public final class Mesh {
   private final Reassembly reassembly;
   private final RateMeter use;
   private final Tally tally;
-  private final IntakeLimit limit;
+  private final RateMeter arriving;
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
   private final Set<Neighbour> confirming = new LinkedHashSet<>();
   private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of());
@@ -80,6 +97,7 @@ public final class Mesh {
   private long tickAtMicros;
   private long leastWaitMicros = Long.MAX_VALUE;
   private long usualWaitMicros;
+  private double strainMillis;
 
   public Mesh(
       int maxMessageBytes, Tally tally, RandomGenerator random, Listener listener, long nowMicros) {
@@ -90,7 +108,7 @@ public final class Mesh {
     this.reassembly = new Reassembly(maxMessageBytes);
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
     this.tally = tally;
-    this.limit = new IntakeLimit(nowMicros / 1000);
+    this.arriving = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
     this.tickAtMicros = nowMicros;
   }
 
@@ -239,23 +257,36 @@ public final class Mesh {
     }
     Arrays.sort(roundTrips, 0, peers.size());
     double uplink = endpoint.uplinkBytesPerSecond();
-    HubLoad own = ownLoad(uplink, (int) (1000 * queuedBytes / uplink), nowMicros);
+    arriving.follow(tally.bytesReceived(), nowMicros / 1000);
+    double stream = arriving.perSecond(nowMicros / 1000);
+    HubLoad own = ownLoad(uplink, stream, (int) (1000 * queuedBytes / uplink), nowMicros);
     endpoint.setStatus(own.pack());
     state = new LinkState(uplink, own, peers);
-    broadcaster.tick(state, peers.isEmpty() ? 0 : roundTrips[peers.size() / 2], nowMicros);
+    broadcaster.tick(
+        state,
+        stream,
+        (long) (STRAIN_WEIGHT * strainMillis),
+        peers.isEmpty() ? 0 : roundTrips[peers.size() / 2],
+        nowMicros);
   }
 
-  private HubLoad ownLoad(double uplink, int sendWaitMillis, long nowMicros) {
+  private HubLoad ownLoad(double uplink, double stream, int sendWaitMillis, long nowMicros) {
     use.follow(endpoint.urgentBytes(), nowMicros / 1000);
     int downlinkMillis = endpoint.downlinkQueueMillis();
-    double spare = Math.max(uplink - use.perSecond(nowMicros / 1000), LEAST_ROOM * uplink);
+    double used = use.perSecond(nowMicros / 1000);
+    double offered =
+        Math.min(
+            uplink,
+            Math.max(AMPLE_BYTES_PER_SECOND, Math.max(AMPLE_STREAMS * stream, AMPLE_USES * used)));
+    double spare = Math.max(offered - used, LEAST_ROOM * offered);
     usualWaitMicros +=
         ((leastWaitMicros == Long.MAX_VALUE ? 0 : leastWaitMicros) - usualWaitMicros) / 4;
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
-    double room = spare * discount(sendWaitMillis + Math.max(downlinkMillis, lagMillis) / 2);
-    double most =
-        limit.review(tally.bytesReceived(), Math.max(downlinkMillis, lagMillis), nowMicros / 1000);
-    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis, most);
+    strainMillis += (Math.min(lagMillis, MAX_STRAIN_MILLIS) - strainMillis) * STRAIN_GAIN;
+    double room =
+        spare
+            * discount(sendWaitMillis + downlinkMillis / 2 + (long) (STRAIN_WEIGHT * strainMillis));
+    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }
 }

@@ -31,7 +31,7 @@ class PullWindowTest {
       }
       nowMillis += 250;
       for (int i = 0; i < pulls; i++) {
-        window.answered(size, 100, queueMillis, nowMillis);
+        window.answered(size, 100, new HubLoad(Feeding.PUSHED, 0, 0, queueMillis, 0), nowMillis);
       }
       bytes = (long) pulls * size;
     }
