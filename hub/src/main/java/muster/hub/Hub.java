@@ -116,6 +116,7 @@ public final class Hub implements AutoCloseable {
                 index,
                 nonce -> loop.post(new Event.Challenge(nonce)),
                 this::gauges));
+    network.hurryWhile(reads::awaitsProof);
     toClose.push(loop::stop);
     Roster roster =
         loop.start(

@@ -1,6 +1,7 @@
 package muster.hub.net;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -12,6 +13,7 @@ import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.intake.DeferredBundles.Arrival;
 import muster.protocol.intake.NewestHeads;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pulled;
@@ -29,7 +31,7 @@ final class HeadChecker {
   /** The loop takes all that were checked together in one go, and must not be held up by it. */
   private static final int MAX_RUNS_AT_ONCE = 1_000;
 
-  private record Waiting(Bundle bundle, Consumer<Bundle> deliver) {}
+  private record Waiting(List<Arrival> arrivals, Consumer<Arrival> deliver) {}
 
   private record Lane(Executor thread, Queue<Waiting> waiting) {}
 
@@ -47,19 +49,28 @@ final class HeadChecker {
             .toList();
   }
 
-  /** Starts the work, which {@code deliver} follows on the loop. False if it will not. */
-  boolean prepare(Bundle bundle, Consumer<Bundle> deliver) {
-    if (!admits(bundle.runs())) {
-      return false;
+  /** Starts the work, which {@code deliver} follows on the loop, for each bundle. */
+  void prepare(List<Arrival> arrivals, Consumer<Arrival> deliver) {
+    List<List<Arrival>> byLane = lanes.stream().<List<Arrival>>map(_ -> new ArrayList<>()).toList();
+    for (Arrival arrival : arrivals) {
+      if (admits(arrival.bundle().runs())) {
+        // Each origin keeps to one thread, so that its bundles stay in order.
+        byLane.get(arrival.bundle().origin() % lanes.size()).add(arrival);
+      } else {
+        threads.onLoop(() -> deliver.accept(arrival));
+      }
     }
-    // Each origin keeps to one thread, so that its bundles stay in order.
-    Lane lane = lanes.get(bundle.origin() % lanes.size());
-    lane.waiting().add(new Waiting(bundle, deliver));
-    lane.thread().execute(() -> checkWaiting(lane));
-    return true;
+    for (int i = 0; i < lanes.size(); i++) {
+      Lane lane = lanes.get(i);
+      if (!byLane.get(i).isEmpty()) {
+        // All at once, or the thread would start on the first before it could be joined.
+        lane.waiting().add(new Waiting(byLane.get(i), deliver));
+        lane.thread().execute(() -> checkWaiting(lane));
+      }
+    }
   }
 
-  /** The same for an answer to a pull. */
+  /** The same for an answer to a pull. False if it will not. */
   boolean prepare(Pulled pulled, Runnable deliver) {
     if (!admits(pulled.runs())) {
       return false;
@@ -87,8 +98,10 @@ final class HeadChecker {
     List<Bundle> bundles = new ArrayList<>();
     for (int runs = 0; runs < MAX_RUNS_AT_ONCE && !lane.waiting().isEmpty(); ) {
       taken.add(lane.waiting().remove());
-      bundles.add(taken.getLast().bundle());
-      runs += bundles.getLast().runs().size();
+      for (Arrival arrival : taken.getLast().arrivals()) {
+        bundles.add(arrival.bundle());
+        runs += arrival.bundle().runs().size();
+      }
     }
     if (taken.isEmpty()) {
       return;
@@ -96,8 +109,9 @@ final class HeadChecker {
     List<Bundle> joined = NewestHeads.join(bundles);
     joined.forEach(bundle -> check(bundle.runs()));
     threads.onLoop(() -> {
-      for (int i = 0; i < taken.size(); i++) {
-        taken.get(i).deliver().accept(joined.get(i));
+      Iterator<Bundle> checked = joined.iterator();
+      for (Waiting each : taken) {
+        each.arrivals().forEach(arrival -> each.deliver().accept(arrival.with(checked.next())));
       }
     });
   }

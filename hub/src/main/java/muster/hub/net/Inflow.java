@@ -1,12 +1,10 @@
 package muster.hub.net;
 
-import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.protocol.node.Event;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.UnitMessage;
 import muster.transport.circuit.Circuit;
@@ -22,39 +20,6 @@ final class Inflow implements Circuit.Listener {
     this.links = links;
     this.hub = hub;
     this.connection = connection;
-  }
-
-  /**
-   * Takes a broadcast message, which has no circuit of its own. All but a bundle of that origin is
-   * ignored: relays pass chunks on unread, so a hub could otherwise spend another's share.
-   */
-  static void broadcast(Links links, int neighbour, int origin, byte[] body) {
-    Bundle bundle;
-    try {
-      if (!(Frames.decode(body) instanceof Bundle decoded) || decoded.origin() != origin) {
-        return;
-      }
-      bundle = decoded;
-    } catch (MalformedException _) {
-      return;
-    }
-    int bytes = Compression.expandedBytes(body);
-    long arrivedNanos = System.nanoTime();
-    links.hubTraffic().messagesIn.increment();
-    links.port().hold(bytes);
-    Consumer<Bundle> deliver =
-        checked -> {
-          links.port().release(bytes);
-          links.port().waited((System.nanoTime() - arrivedNanos) / 1_000);
-          links.node().accept(new Event.FromPeer(neighbour, checked));
-        };
-    links
-        .port()
-        .afterReading(() -> {
-          if (!links.heads().prepare(bundle, deliver)) {
-            links.threads().onLoop(() -> deliver.accept(bundle));
-          }
-        });
   }
 
   @Override

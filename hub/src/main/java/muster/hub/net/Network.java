@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.client.address.AddressBook;
@@ -31,6 +32,7 @@ public final class Network {
 
   private final Links links;
   private final VerifyingKey ownKey;
+  private final Broadcasts broadcasts;
   private final UnitSessions units;
   private final Map<Integer, PeerLink> peers = new HashMap<>();
   private final Door door;
@@ -64,7 +66,8 @@ public final class Network {
             new Traffic(),
             new LinkLog(Level.INFO, 200),
             new LinkLog(Level.WARNING, 20));
-    port.onBroadcast((neighbour, origin, body) -> Inflow.broadcast(links, neighbour, origin, body));
+    this.broadcasts = new Broadcasts(links);
+    port.onBroadcast(broadcasts);
     this.units = new UnitSessions(links);
     this.door = new Door(links, () -> roster, peers::get, units, introducer);
   }
@@ -94,6 +97,9 @@ public final class Network {
   public void enrol(Roster current, List<Integer> peerIds) {
     roster = current;
     HubInfo self = current.hubWithKey(ownKey);
+    if (self != null) {
+      broadcasts.enrolledAs(self.id());
+    }
     for (PeerLink link : List.copyOf(peers.values())) {
       int id = link.hub().id();
       if (!peerIds.contains(id) || !link.hub().equals(current.hub(id))) {
@@ -106,6 +112,11 @@ public final class Network {
         peers.put(id, new PeerLink(links, self.id(), Objects.requireNonNull(current.hub(id))));
       }
     }
+  }
+
+  /** While this holds, no bundle is put off. It is asked on the port's thread, in each round. */
+  public void hurryWhile(BooleanSupplier readWaits) {
+    broadcasts.hurryWhile(readWaits);
   }
 
   public void toPeer(int hub, Message message) {

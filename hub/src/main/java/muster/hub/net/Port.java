@@ -63,6 +63,17 @@ public final class Port implements AutoCloseable {
   private static final int MAX_READS_IN_A_ROUND = 512;
   private static final long MAX_SLEEP_MICROS = 1_000_000;
 
+  /** Takes broadcast messages, on the port's thread. */
+  interface BroadcastListener {
+    /** As {@link Mesh.Listener#broadcast}. */
+    void received(int neighbour, int origin, byte[] message);
+
+    /** The socket has been read. Returns when to be called again at the latest. */
+    default long afterReading(long nowMicros) {
+      return Long.MAX_VALUE;
+    }
+  }
+
   private record Waiting(BooleanSupplier ready, Runnable task) {}
 
   private final DatagramChannel socket;
@@ -84,7 +95,7 @@ public final class Port implements AutoCloseable {
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final AtomicLong heldBytes = new AtomicLong();
   private final AtomicLong leastWaitMicros = new AtomicLong(Long.MAX_VALUE);
-  private volatile Mesh.Listener broadcasts = (_, _, _) -> {};
+  private volatile BroadcastListener broadcasts = (_, _, _) -> {};
   private volatile LinkState state = LinkState.UNMEASURED;
   private volatile boolean closed;
 
@@ -102,7 +113,7 @@ public final class Port implements AutoCloseable {
           @Override
           public void broadcast(int neighbour, int origin, byte[] message) {
             if (!isFlooded()) {
-              broadcasts.broadcast(neighbour, origin, message);
+              broadcasts.received(neighbour, origin, message);
             }
           }
 
@@ -150,8 +161,7 @@ public final class Port implements AutoCloseable {
     handovers.add(handover);
   }
 
-  /** Names who takes broadcast messages, on this thread, each with the hub that it came from. */
-  public void onBroadcast(Mesh.Listener listener) {
+  void onBroadcast(BroadcastListener listener) {
     broadcasts = listener;
   }
 
@@ -278,10 +288,11 @@ public final class Port implements AutoCloseable {
       reads++;
     }
     busy |= runAll(tasks);
+    long bundlesDueAtMicros = broadcasts.afterReading(nowMicros());
     runAll(handovers);
     busy |= isBehind() || reads > 0;
     mesh.waited(leastWaitMicros.getAndSet(Long.MAX_VALUE));
-    long dueAtMicros = mesh.poll(nowMicros());
+    long dueAtMicros = Math.min(bundlesDueAtMicros, mesh.poll(nowMicros()));
     state = mesh.state();
     conditional.removeIf(Port::runIfReady);
     if (!busy) {

@@ -52,9 +52,14 @@ public final class ProofBuilder {
   public void publish(HubView view) {
     Published before = published;
     published = before == null ? new Published(view, 0) : before.then(view);
-    if (!waiters.isEmpty()) {
+    if (hasWaiters()) {
       bell.run();
     }
+  }
+
+  /** Whether anyone waits for a proof {@link #meeting} a need. */
+  public boolean hasWaiters() {
+    return !waiters.isEmpty();
   }
 
   /** Null until the first view. No other method may be used before that. */

@@ -42,6 +42,10 @@ final class ProofDesk implements AutoCloseable {
     return builder.published();
   }
 
+  boolean hasWaiters() {
+    return builder.hasWaiters();
+  }
+
   long proofsBuilt() {
     return built.get();
   }

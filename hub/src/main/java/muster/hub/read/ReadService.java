@@ -65,6 +65,11 @@ public final class ReadService implements Reads, AutoCloseable {
     return new Overview(this, picker, answerer, index);
   }
 
+  /** Whether a reader waits for a fresh proof. It never blocks. */
+  public boolean awaitsProof() {
+    return desk.hasWaiters();
+  }
+
   /** Takes each new view, from one thread. It never blocks. */
   public void publish(HubView view) {
     desk.publish(view);

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -31,6 +32,7 @@ import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Lane;
+import muster.protocol.wire.Leeway;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
@@ -103,6 +105,19 @@ class NetworkTest {
     }
     assertThat(h0.linkedHubs).containsExactly(1);
     assertThat(h1.linkedHubs).containsExactly(0);
+  }
+
+  @Test
+  void aBundleWithLeewayReachesTheNodeThoughNoneWithoutFollows() throws Exception {
+    linkBoth();
+    Leeway leeway = Leeway.of(BitSet.valueOf(new long[] {0b10}), Leeway.MAX_MILLIS);
+    PeerMessage.Bundle bundle =
+        new PeerMessage.Bundle(0, 1, List.of(), List.of(), List.of(), leeway);
+
+    repeatUntil(
+        h1,
+        new Event.FromPeer(0, bundle),
+        () -> h0.run(network -> network.broadcast(List.of(1), bundle)));
   }
 
   @Test

@@ -12,6 +12,8 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.intake.DeferredBundles;
+import muster.protocol.intake.DeferredBundles.Arrival;
 import muster.protocol.intake.NewestHeads;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
@@ -51,6 +53,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   private final VirtualPort port;
   private final Tally tally = new Tally();
   private final Mesh mesh;
+  private final DeferredBundles deferred = new DeferredBundles();
   private final Processor.Worker unitThread;
   private final List<CheckThread> checkers = new ArrayList<>();
   private final Map<Integer, Conduit> peers = new HashMap<>();
@@ -108,7 +111,17 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
 
   @Override
   public long poll(long nowMicros) {
-    return mesh.poll(nowMicros);
+    checkDue(nowMicros);
+    return Math.min(deferred.dueAtMicros(), mesh.poll(nowMicros));
+  }
+
+  private void checkDue(long nowMicros) {
+    for (Arrival arrival : deferred.take(program.awaitsProof(), nowMicros / 1_000)) {
+      CheckThread checker = checkers.get(arrival.bundle().origin() % checkers.size());
+      checker.waiting.add(
+          new Unchecked(arrival.neighbour(), arrival.bundle(), arrival.bytes(), nowMicros));
+      checker.worker.run(() -> checkWaiting(checker));
+    }
   }
 
   @Override
@@ -131,10 +144,15 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
       if (site.setting.messages().decode(frame) instanceof PeerMessage.Bundle bundle
           && bundle.origin() == origin) {
         site.trace.received(bundle.runs());
-        CheckThread checker = checkers.get(bundle.origin() % checkers.size());
+        if (bundle.leeway().millisFor(computer.id.index()) > 0) {
+          site.trace.count("bundles_with_leeway", 1);
+        }
         port.heldBytes += frame.length;
-        checker.waiting.add(new Unchecked(neighbour, bundle, frame.length, port.micros()));
-        checker.worker.run(() -> checkWaiting(checker));
+        deferred.add(
+            new Arrival(neighbour, bundle, frame.length),
+            computer.id.index(),
+            port.micros() / 1_000);
+        checkDue(port.micros());
       }
     } catch (MalformedException _) {
       // A relay has spoiled it, and its records will be pulled.

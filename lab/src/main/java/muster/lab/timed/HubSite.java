@@ -153,6 +153,10 @@ final class HubSite extends Site<VirtualReplica.Image> {
       });
     }
 
+    boolean awaitsProof() {
+      return prover.hasWaiters();
+    }
+
     /** What is really sent in place of a message, if anything. */
     @Nullable Message outgoing(Message message) {
       return liar.outgoing(message);

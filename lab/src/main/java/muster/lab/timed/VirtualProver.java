@@ -53,6 +53,10 @@ final class VirtualProver {
     builder.publish(next);
   }
 
+  boolean hasWaiters() {
+    return builder.hasWaiters();
+  }
+
   /** Answers from the proof that ordinary reads share. */
   void recent(Consumer<Reply> reader) {
     api.run(() -> answer(builder.newest(), true, false, reader));

@@ -35,6 +35,7 @@ import muster.protocol.repair.Salvage;
 import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
 import muster.protocol.save.Bundler;
+import muster.protocol.save.LeewayPlan;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.Release;
@@ -89,6 +90,7 @@ public final class HubNode implements Node {
   private final ReceiptSigner signer;
 
   private final Bundler bundler;
+  private final LeewayPlan leeway = new LeewayPlan();
   private final UnitDesk desk;
   private final Puller puller;
   private final Release release;
@@ -370,6 +372,7 @@ public final class HubNode implements Node {
     }
     if (now >= bundler.dueAtMillis()) {
       bundler.flush();
+      turn.revise(this::withLeeway);
     }
     if (now >= announcer.dueAtMillis()) {
       announcer.announce(intake.writable());
@@ -381,6 +384,20 @@ public final class HubNode implements Node {
       wakeAtMillis = Math.max(due, now);
       turn.emit(new Effect.WakeAt(wakeAtMillis * 1_000_000));
     }
+  }
+
+  private Effect withLeeway(Effect effect) {
+    if (effect instanceof Effect.Broadcast(List<Integer> hubs, Bundle bundle)
+        && bundle.counter() != Release.COUNTER) {
+      LeewayPlan.Conditions conditions =
+          new LeewayPlan.Conditions(
+              peers.all(),
+              monitor.links(),
+              monitor.batching(),
+              ledger.roster().quorum().receipts());
+      return new Effect.Broadcast(hubs, leeway.grant(bundle, conditions, turn.millis()));
+    }
+    return effect;
   }
 
   private void chores() {

@@ -2,6 +2,7 @@ package muster.protocol.node;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import muster.protocol.Moment;
 
 /** The time of the event that is being handled, and the effects that it has had so far. */
@@ -23,6 +24,11 @@ public final class Turn {
 
   public long millis() {
     return now.millis();
+  }
+
+  /** Replaces each effect of this turn so far. */
+  public void revise(UnaryOperator<Effect> revision) {
+    effects.replaceAll(revision);
   }
 
   public void emit(Effect effect) {

@@ -21,6 +21,7 @@ import muster.protocol.standing.Voice;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
+import muster.transport.flow.LinkState;
 import org.jspecify.annotations.Nullable;
 
 /** Signs for each bundle once its entries are durable and listed here, and never before. */
@@ -165,7 +166,12 @@ public final class ReceiptSigner {
   private boolean leavesToOthers(Bundle bundle) {
     return bundle.asks().isEmpty()
         && bundle.origin() != peers.self()
-        && 2 * monitor.links().roomierPeers() > 3 * ledger.roster().quorum().receipts();
+        && isOutdone(monitor.links(), ledger.roster().quorum().receipts());
+  }
+
+  /** Whether a hub that sees these links leaves the signing to others. */
+  static boolean isOutdone(LinkState links, int receipts) {
+    return 2 * links.roomierPeers() > 3 * receipts;
   }
 
   /** A long list is a hub far behind, which has better things to do than go through it. */

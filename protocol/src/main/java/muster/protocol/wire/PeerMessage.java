@@ -44,10 +44,26 @@ public sealed interface PeerMessage extends Message {
    * @param asks further entries that need receipts, whose records travel some other way
    * @param heartbeats heads of idle units
    */
-  record Bundle(int origin, long counter, List<Run> runs, List<Entry> asks, List<Head> heartbeats)
+  record Bundle(
+      int origin,
+      long counter,
+      List<Run> runs,
+      List<Entry> asks,
+      List<Head> heartbeats,
+      Leeway leeway)
       implements PeerMessage {
     /** The most runs, the most asks and the most heartbeats in one bundle. */
     public static final int MAX_ENTRIES = 1_024;
+
+    /** One that every hub is to take at once. */
+    public Bundle(
+        int origin, long counter, List<Run> runs, List<Entry> asks, List<Head> heartbeats) {
+      this(origin, counter, runs, asks, heartbeats, Leeway.NONE);
+    }
+
+    public Bundle with(Leeway granted) {
+      return new Bundle(origin, counter, runs, asks, heartbeats, granted);
+    }
 
     /** The entries of the manifest that receipts sign. */
     public List<Entry> entries() {
@@ -64,9 +80,13 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public void write(Encoder out) {
-      out.varint(origin).varint(counter);
-
+      // Most bundles give no leeway, and one bit beside the origin says so.
+      boolean lenient = !leeway.equals(Leeway.NONE);
+      out.varint(2L * origin + (lenient ? 1 : 0)).varint(counter);
       out.list(runs, Run::write).list(asks, Entry::write).list(heartbeats, Head::write);
+      if (lenient) {
+        leeway.write(out);
+      }
     }
 
     @Override
@@ -75,12 +95,14 @@ public sealed interface PeerMessage extends Message {
     }
 
     static Bundle read(Decoder in) {
+      int first = in.count(2 * Wire.MAX_HUBS + 1);
       return new Bundle(
-          in.count(Wire.MAX_HUBS),
+          first / 2,
           in.varint(),
           in.list(MAX_ENTRIES, Run::read),
           in.list(MAX_ENTRIES, Entry::read),
-          in.list(MAX_ENTRIES, Head::read));
+          in.list(MAX_ENTRIES, Head::read),
+          first % 2 == 1 ? Leeway.read(in) : Leeway.NONE);
     }
   }
 

@@ -2,6 +2,7 @@ package muster.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.proof.claim.Inventory;
@@ -84,7 +85,8 @@ final class Examples {
     return List.of(
         new PeerMessage.Greeting(new Statement(INVENTORY, STANDING), false),
         new PeerMessage.Greeting(null, true),
-        new PeerMessage.Bundle(1, 2, List.of(RUN), List.of(ENTRY), List.of(HEAD)),
+        new PeerMessage.Bundle(1, 2, List.of(RUN), List.of(ENTRY), List.of(HEAD))
+            .with(Leeway.of(BitSet.valueOf(new long[] {6}), Leeway.MAX_MILLIS)),
         new PeerMessage.BundleReceipt(2, Hash.ZERO, RECEIPT),
         new PeerMessage.Report(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
         new PeerMessage.Report(INVENTORY, INVENTORY.counter() - 2, BYTES, List.of(), echo),

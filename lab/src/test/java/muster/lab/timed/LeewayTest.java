@@ -1,0 +1,28 @@
+package muster.lab.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import muster.cli.cluster.BudgetOptions;
+import muster.lab.report.Report;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeewayTest {
+  @Test
+  void hubsThatPutOffBundlesKeepEveryPromiseWhileOneLiesAndOneDies(@TempDir Path out)
+      throws IOException {
+    Report report =
+        new Playback(BudgetOptions.quorum(12, 1, 1), Hardware.MEASURED, 2)
+            .play(Plays.scenario("leeway").toString(), out, _ -> {});
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.records().saved()).isEqualTo(report.records().made());
+    assertThat(report.completeShare()).isEqualTo(1);
+    assertThat(report.hubLinks().values())
+        .hasSize(12)
+        .filteredOn(hub -> hub.getOrDefault("bundles_with_leeway", 0L) > 0)
+        .hasSizeGreaterThan(6);
+  }
+}
