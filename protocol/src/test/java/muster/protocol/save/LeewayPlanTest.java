@@ -77,7 +77,9 @@ class LeewayPlanTest {
     List<Integer> millis =
         IntStream.range(0, 7).mapToObj(i -> grant(BUNDLE, 40L * i).millisFor(5)).toList();
 
-    assertThat(millis).containsExactly(0, 180, 140, 100, 60, 0, 180);
+    int slack = (int) batching().bundleMillis() / 2;
+    assertThat(millis)
+        .containsExactly(0, 160 + slack, 120 + slack, 80 + slack, 40 + slack, 0, 160 + slack);
   }
 
   @Test
@@ -92,6 +94,10 @@ class LeewayPlanTest {
     return new HubLoad(feeding, roomBytesPerSecond, 0, 0, 0);
   }
 
+  private Batching batching() {
+    return new Batching(OTHERS.size(), 80, 0, recordsPerSecond, 1e7);
+  }
+
   private List<Integer> promptHubs() {
     grant(BUNDLE, 0);
     Leeway leeway = grant(BUNDLE, 40);
@@ -103,9 +109,8 @@ class LeewayPlanTest {
       peer.measure(new Echo(1, List.of(), 0, true), 0, roundTripMillis.getOrDefault(peer.hub(), 0));
     }
     LinkState links = new LinkState(1e7, LinkState.UNMEASURED.own(), loads);
-    Batching batching = new Batching(OTHERS.size(), 80, 0, recordsPerSecond, 1e7);
     return plan.grant(
-            bundle, new LeewayPlan.Conditions(peers.all(), links, batching, RECEIPTS), nowMillis)
+            bundle, new LeewayPlan.Conditions(peers.all(), links, batching(), RECEIPTS), nowMillis)
         .leeway();
   }
 }
