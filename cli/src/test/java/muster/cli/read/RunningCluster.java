@@ -22,9 +22,7 @@ import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
-import muster.client.read.Question;
 import muster.client.read.ReadOptions;
-import muster.client.read.Reading;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -114,10 +112,7 @@ public final class RunningCluster implements AutoCloseable {
 
   /** Waits until ordinary reads at this hub hold all that has been saved. */
   public void awaitCurrent(int index) throws IOException {
-    // A query moves on the proof that ordinary reads share, and a bare proof does not.
-    Reading fresh =
-        client(index).query(Question.ofKey("any", "any"), ReadOptions.RECENT.withFresh(PATIENCE));
-    assertThat(fresh.complete()).isTrue();
+    assertThat(client(index).prove(ReadOptions.RECENT.withFresh(PATIENCE)).complete()).isTrue();
   }
 
   @Override

@@ -93,6 +93,8 @@ class FailoverTest {
     rig.deliver(UnitRig.CROWDED);
     writeFor(60_000);
     assertThat(rig.dials).hasSize(1 + 3 * 2);
+    writeFor(240_000);
+    assertThat(rig.dials).hasSize(1 + 4 * 2);
     assertThat(rig.node.hub().id()).isZero();
   }
 

@@ -56,6 +56,18 @@ class DeliveryTest {
     assertThat(receiver.breaks).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"CONTROL, 0", "CONTROL, 0.1", "BULK, 0.1"})
+  void theLargestMessagesArriveOneAfterAnother(TrafficClass trafficClass, double loss) {
+    cluster.hubs.forEach(hub -> hub.loss = loss);
+    List<ByteBuffer> sent = new ArrayList<>();
+    cluster.run(8_000, 1_000, () -> sent.add(send(trafficClass, Cluster.MAX_MESSAGE_BYTES, false)));
+    cluster.run(60_000);
+
+    assertThat(receiver.breaks).isEmpty();
+    assertThat(arrived(_ -> true)).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
   @Test
   void repeatedAndAlteredPacketsAreIgnored() {
     cluster.tamper =
