@@ -21,6 +21,13 @@ public final class Endpoint {
   /** The pacer lets this much out at once, which covers the rounds in which a node works. */
   private static final long BURST_MICROS = 4_000;
 
+  /**
+   * Acknowledgments, parity and probes do not wait for the pacer, and take at most this share from
+   * it. Otherwise they could fill a rate that was cut too far, and no packet would leave to mend
+   * it.
+   */
+  private static final double UNPACED_SHARE = 0.5;
+
   /** While bulk waits, it gets one byte for this many of the other classes. */
   private static final int BYTES_FOR_EACH_BULK_BYTE = 5;
 
@@ -56,6 +63,7 @@ public final class Endpoint {
   private final int[] packetsInTurn = new int[TrafficClass.ALL.size()];
   private final ByteBuffer out = ByteBuffer.allocate(Packet.MAX_BYTES);
   private double tokens;
+  private double unpacedTokens;
   private long nowMicros;
   private long filledAtMicros;
   private long idleAtMicros;
@@ -128,6 +136,11 @@ public final class Endpoint {
     double burstBytes = Math.max(1, uplink.bytesPerSecond() * BURST_MICROS / 1e6);
     tokens =
         Math.min(burstBytes, tokens + uplink.bytesPerSecond() * (nowMicros - filledAtMicros) / 1e6);
+    unpacedTokens =
+        Math.min(
+            uplink.bytesPerSecond() * UNPACED_SHARE,
+            unpacedTokens
+                + UNPACED_SHARE * uplink.bytesPerSecond() * (nowMicros - filledAtMicros) / 1e6);
     filledAtMicros = nowMicros;
     idleAtMicros = tokens == burstBytes ? nowMicros : idleAtMicros;
     for (Circuit circuit : stirred) {
@@ -203,7 +216,9 @@ public final class Endpoint {
    */
   void sent(int packetBytes, TrafficClass turn, boolean watched) {
     int bytes = packetBytes + Packet.WIRE_HEADER_BYTES;
-    tokens -= bytes;
+    double charged = watched ? bytes : Math.min(bytes, unpacedTokens);
+    unpacedTokens -= watched ? 0 : charged;
+    tokens -= charged;
     uplink.sent(bytes);
     if (!watched) {
       uplink.delivered(bytes);

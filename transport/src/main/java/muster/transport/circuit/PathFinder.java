@@ -1,5 +1,7 @@
 package muster.transport.circuit;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -17,8 +19,8 @@ final class PathFinder {
 
   private static final int USUAL_STEP = SIZES.indexOf(Packet.USUAL_BYTES);
 
-  /** So many losses in a row are rare even while half of all packets are lost. */
-  private static final int LOSSES_FOR_A_BLACK_HOLE = 10;
+  /** Loss alone seldom takes so many in a row, and then one probe undoes the mistake. */
+  private static final int LOSSES_FOR_A_BLACK_HOLE = 7;
 
   private static final int TIMEOUTS_FOR_A_BLACK_HOLE = 4;
   private static final long MIN_PAUSE_MICROS = 1_000_000;
@@ -39,7 +41,9 @@ final class PathFinder {
   private int probeStep = USUAL_STEP;
   private long dueAtMicros;
   private long pauseMicros = MIN_PAUSE_MICROS;
-  private int largeLosses;
+
+  /** Of the packets that were lost since one as large arrived. */
+  private final List<Integer> lostSizes = new ArrayList<>();
 
   /**
    * @param datagrams where the other end should be, or null if only its own packets can show that
@@ -108,19 +112,23 @@ final class PathFinder {
       inUse = awaited.carrier();
       step = SIZES.indexOf(awaited.bytes());
       awaited = null;
-      largeLosses = 0;
+      lostSizes.clear();
       probeStep = firstProbeStep();
       dueAtMicros = step < USUAL_STEP ? nowMicros + pauseMicros : nowMicros;
     }
   }
 
-  /** Only packets that need the size in use show whether the path still carries it. */
+  /** Large packets that are lost while none as large arrives show that the path has shrunk. */
   void settled(int bytes, boolean arrived, long nowMicros) {
-    if (bytes > (step == 0 ? SIZES.getFirst() / 2 : SIZES.get(step - 1))
-        && bytes <= packetBytes()) {
-      largeLosses = arrived ? 0 : largeLosses + 1;
-      if (largeLosses >= LOSSES_FOR_A_BLACK_HOLE) {
-        fallBack(step == 0, nowMicros);
+    if (bytes <= SIZES.getFirst() / 2 || bytes > packetBytes()) {
+      return;
+    }
+    if (arrived) {
+      lostSizes.removeIf(lost -> lost <= bytes);
+    } else {
+      lostSizes.add(bytes);
+      if (lostSizes.size() >= LOSSES_FOR_A_BLACK_HOLE) {
+        fallBack(Collections.max(lostSizes) <= SIZES.getFirst(), nowMicros);
       }
     }
   }
@@ -136,7 +144,7 @@ final class PathFinder {
   }
 
   private void fallBack(boolean toStream, long nowMicros) {
-    largeLosses = 0;
+    lostSizes.clear();
     if (!isTunnelled()) {
       inUse = toStream ? stream : inUse;
       step = toStream ? USUAL_STEP : 0;

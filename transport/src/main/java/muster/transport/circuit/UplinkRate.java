@@ -34,6 +34,12 @@ final class UplinkRate {
   /** A size that is not being tested is slowly forgotten, since links change. */
   private static final double DRIFT_PER_SECOND = 0.01;
 
+  /**
+   * The queue of a stall is gone this soon. One that lasts longer shows that a guess was far too
+   * high.
+   */
+  private static final int ROUNDS_OF_A_STALL = 3;
+
   private static final double MIN_DRAIN = 0.1;
   private static final double MAX_DRAIN = 0.5;
   private static final int LEVEL_ROUNDS_FOR_A_LONGER_PATH = 3;
@@ -58,7 +64,7 @@ final class UplinkRate {
   }
 
   /** The state before a queue was seen, which is restored if it proves to be none. */
-  private record Before(double bytesPerSecond, double growth) {}
+  private record Before(double bytesPerSecond, double growth, long round) {}
 
   private final Runnable lengthened;
   private final SharedQueue queue = new SharedQueue();
@@ -166,7 +172,11 @@ final class UplinkRate {
     } else if (before != null) {
       // The last step of growth was never borne out, so taking it back is no sign of a stall.
       double proven = before.bytesPerSecond() / (1 + before.growth());
-      growth = linkBytesPerSecond < proven / 2 ? GROWTH_AFTER_A_DEEP_CUT : growth;
+      boolean wasGuess =
+          before.growth() == MAX_GROWTH
+              && linkBytesPerSecond < proven / 4
+              && round - before.round() > ROUNDS_OF_A_STALL;
+      growth = !wasGuess && linkBytesPerSecond < proven / 2 ? GROWTH_AFTER_A_DEEP_CUT : growth;
       before = null;
       drain = 0;
     } else {
@@ -199,7 +209,7 @@ final class UplinkRate {
     boolean overflowing = deliveredPerSecond < FULLY_USED * lastSentPerSecond;
     drain = Math.clamp(queueMillis / 2000.0 / seconds, MIN_DRAIN, MAX_DRAIN);
     if (before == null || overflowing || fallMillis < -leastFallMillis) {
-      before = before == null ? new Before(linkBytesPerSecond, growth) : before;
+      before = before == null ? new Before(linkBytesPerSecond, growth, round) : before;
       linkBytesPerSecond = Math.min(linkBytesPerSecond, deliveredPerSecond);
       growth = FIRST_GROWTH;
       levelRounds = 0;

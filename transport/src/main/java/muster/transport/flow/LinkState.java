@@ -72,6 +72,16 @@ public record LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, H
     return squares / sum;
   }
 
+  /** 1 if all peers have the same room, and 3 if a third of them have all of it. */
+  public double concentration() {
+    double sum =
+        peers.values().stream()
+            .filter(HubLoad::takesPushes)
+            .mapToDouble(HubLoad::roomBytesPerSecond)
+            .sum();
+    return Math.max(1, keepingUp() * relaysRoomBytesPerSecond() / (1 + sum));
+  }
+
   /** How many peers take pushes. */
   public int keepingUp() {
     return (int) peers.values().stream().filter(HubLoad::takesPushes).count();

@@ -24,7 +24,7 @@ final class Broadcaster {
   /** Beyond a rate that costs little, they stay within this share of what every hub receives. */
   private static final double OWN_STREAMS = 1.3;
 
-  private static final double CHEAP_BYTES_PER_SECOND = 4e6;
+  private static final double CHEAP_BYTES_PER_SECOND = 12e6;
 
   /**
    * With more, the hubs that get a bundle second-hand would wait for what witnesses already list.

@@ -46,11 +46,11 @@ public final class Mesh {
   /**
    * An uplink that has never been full is thought the wider the more it sends. Offering all of that
    * would draw ever more to it. So no hub offers more than the largest of these: a rate, a multiple
-   * of what arrives at it, and a multiple of what it sends.
+   * of what a wide hub would have to send, and a multiple of what it sends.
    */
   private static final double AMPLE_BYTES_PER_SECOND = 12e6;
 
-  private static final double AMPLE_STREAMS = 5;
+  private static final double AMPLE_STREAMS = 2;
   private static final double AMPLE_USES = 1.3;
 
   /** A full uplink still offers this share, so that full relays share work by their sizes. */
@@ -277,7 +277,9 @@ public final class Mesh {
     double offered =
         Math.min(
             uplink,
-            Math.max(AMPLE_BYTES_PER_SECOND, Math.max(AMPLE_STREAMS * stream, AMPLE_USES * used)));
+            Math.max(
+                AMPLE_BYTES_PER_SECOND,
+                Math.max(AMPLE_STREAMS * state.concentration() * stream, AMPLE_USES * used)));
     double spare = Math.max(offered - used, LEAST_ROOM * offered);
     usualWaitMicros +=
         ((leastWaitMicros == Long.MAX_VALUE ? 0 : leastWaitMicros) - usualWaitMicros) / 4;

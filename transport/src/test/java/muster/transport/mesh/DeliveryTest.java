@@ -139,6 +139,21 @@ class DeliveryTest {
     assertThat(sender.circuits.get(1).isTunnelled()).isEqualTo(tunnelled);
   }
 
+  @ParameterizedTest
+  @CsvSource({"65000, 1472, 3000", "9000, 1280, 1300", "1472, 1280, 1260", "1472, 600, 700"})
+  void aMessageThatFillsNoPacketStillCrossesAPathThatHasShrunk(
+      int mostBytesBefore, int mostBytesAfter, int messageBytes) {
+    Runnable chatter = () -> send(TrafficClass.CONTROL, 20, false);
+    sender.mostDatagramBytes = mostBytesBefore;
+    cluster.run(5_000, 100, chatter);
+
+    sender.mostDatagramBytes = mostBytesAfter;
+    ByteBuffer message = send(TrafficClass.CONTROL, messageBytes, false);
+    cluster.run(3_000, 100, chatter);
+
+    assertThat(arrived(_ -> true)).contains(message);
+  }
+
   @Test
   void itGoesBackToDatagramsWhenTheyGetThroughAgain() {
     sender.mostDatagramBytes = 0;

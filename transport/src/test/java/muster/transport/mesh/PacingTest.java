@@ -53,6 +53,32 @@ class PacingTest {
   }
 
   @Test
+  void aHubThatMostlyAcknowledgesIsStillHeardWhenItsPathGrowsLonger() {
+    Runnable listening =
+        () ->
+            cluster.hubs.stream()
+                .skip(1)
+                .forEach(hub -> hub.send(0, TrafficClass.BULK, block, false));
+    Runnable chatting =
+        () -> {
+          listening.run();
+          sender
+              .circuits
+              .keySet()
+              .forEach(hub -> sender.send(hub, TrafficClass.CONTROL, cluster.bytes(20), false));
+        };
+    cluster.run(3_000, 100, chatting);
+    sender.delayMicros += 60_000;
+    cluster.run(1_000, 100, chatting);
+    cluster.run(3_000, 10, listening);
+
+    sender.send(3, TrafficClass.CONTROL, cluster.bytes(500), false);
+    cluster.run(1_000, 10, listening);
+
+    assertThat(cluster.hub(3).arrivals).anyMatch(arrival -> arrival.message().remaining() == 500);
+  }
+
+  @Test
   void controlPassesAFullQueueOfBulk() {
     sender.upBytesPerSecond = 500e3;
     flood(4_000);
