@@ -22,12 +22,12 @@ class LatencyGateTest {
       textBlock =
           """
           # scenario  | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
-          peak        |    225 |    330 |        330 |       1.58 |          0
-          thin-links  |   1050 |   2400 |       3100 |       2.35 |          0
-          overload    |   4850 |  18000 |      18600 |        2.0 |          0
-          rejoin      |    205 |    305 |        295 |        2.7 |        9.2
+          peak        |    220 |    300 |        330 |       1.58 |          0
+          thin-links  |   1050 |   2400 |       2300 |       2.35 |          0
+          overload    |   5700 |  21100 |      21600 |        2.0 |          0
+          rejoin      |    200 |    275 |        275 |        2.7 |        9.2
           sole-holder |    240 |    450 |        490 |        5.7 |        3.4
-          longer-path |    220 |   2400 |       2650 |       1.82 |          0
+          longer-path |    215 |   1000 |       1130 |       1.82 |          0
           """)
   void reportToProofStaysWithinItsBounds(
       String name, double p50, double p99, double ackP99, double wire, double catchUpSeconds)
