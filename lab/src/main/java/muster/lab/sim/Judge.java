@@ -46,6 +46,9 @@ final class Judge {
 
   private boolean suspended;
 
+  /** A proof speaks of the time of its evidence, which may still lie in the suspension. */
+  private long resumedAtMicros = Long.MIN_VALUE;
+
   Judge(World world) {
     this.world = world;
     this.checker = new Checker(world.cluster);
@@ -55,6 +58,7 @@ final class Judge {
   void suspendClaimTwo(boolean suspend) {
     if (suspended && !suspend) {
       savedAtMicros.keySet().forEach(this::noteIfLeftBehind);
+      resumedAtMicros = world.agenda.micros();
     }
     suspended = suspend;
   }
@@ -188,6 +192,9 @@ final class Judge {
     long asOfMicros = hub.trueMicros(Objects.requireNonNull(claim.asOf()));
     if (world.agenda.micros() - asOfMicros > claim.roster().maxAgeMillis() * 1000) {
       throw new BrokenPromise(hub + " is complete on evidence that is too old");
+    }
+    if (asOfMicros < resumedAtMicros) {
+      return;
     }
     savedAtMicros.forEach((entry, atMicros) -> {
       if (atMicros < asOfMicros && !included.contains(entry) && isOwed(claim.roster(), entry)) {
