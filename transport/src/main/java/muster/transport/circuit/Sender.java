@@ -21,6 +21,9 @@ final class Sender {
 
   private static final long STATUS_EVERY_MICROS = 20_000;
 
+  /** A busy hub often leaves packets unread for this long. */
+  private static final int HUB_PAUSE_MILLIS = 60;
+
   final RttEstimator rtt = new RttEstimator();
   final QueueDelay outward = new QueueDelay();
   final Arrivals arrivals = new Arrivals();
@@ -152,8 +155,12 @@ final class Sender {
       window.review(Math.max(0, roundTripMicros - 1000L * queueMillis), nowMicros);
       long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
       if (setup.betweenHubs() || endpoint.isUnit) {
-        // A unit has no other paths against which to tell jitter from a queue.
-        int jitterMillis = outward.jitterMillis() * (endpoint.isUnit ? 3 : 1) / 2;
+        // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
+        // queue.
+        int jitterMillis =
+            endpoint.isUnit
+                ? HUB_PAUSE_MILLIS + 3 * outward.jitterMillis() / 2
+                : outward.jitterMillis() / 2;
         endpoint.uplink.sample(
             uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
       }
