@@ -20,7 +20,7 @@ final class UnitShare {
   private static final long MADE_MEMORY_MILLIS = 2_000;
 
   /** What a unit makes between two batches counts up to this. A greater rush is a backlog. */
-  private static final long MAX_MADE_BYTES = 256 << 10;
+  private static final long MAX_MADE_BYTES = 128 << 10;
 
   /** While a unit is asked for patience, that is said again this often. */
   private static final long RENEW_MILLIS = 250;
