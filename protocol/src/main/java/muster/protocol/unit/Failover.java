@@ -3,7 +3,9 @@ package muster.protocol.unit;
 import static muster.protocol.unit.SendWindow.NEVER;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import muster.proof.roster.HubInfo;
@@ -37,6 +39,9 @@ final class Failover {
   private static final long MIN_AWAY_MILLIS = 10_000;
   private static final long MAX_AWAY_MILLIS = 300_000;
 
+  /** No quote draws a unit back this soon to a hub, other than its home, that has failed it. */
+  private static final long SHUN_MILLIS = 60_000;
+
   /** Starts a link. */
   interface Dialler {
     Session dial(HubInfo hub, Moment now);
@@ -47,6 +52,10 @@ final class Failover {
   private final SplittableRandom jitter;
   private final QuoteRound quotes;
   private final List<Session> dialling = new ArrayList<>();
+
+  /** A hub that saves nothing has no load, so its quote is always the best. */
+  private final Map<HubInfo, Long> shunnedUntilMillis = new HashMap<>();
+
   private List<HubInfo> hubs = List.of();
   private @Nullable Session active;
   private @Nullable Session parting;
@@ -89,6 +98,7 @@ final class Failover {
       return;
     }
     hubs = chosen;
+    shunnedUntilMillis.clear();
     open().stream().filter(session -> !chosen.contains(session.hub)).forEach(this::hangUp);
     cursor = 0;
     fruitlessDials = 0;
@@ -179,6 +189,9 @@ final class Failover {
     if (active == null) {
       return true;
     }
+    if (other.dialledAtMillis < shunnedUntilMillis.getOrDefault(other.hub, -NEVER)) {
+      return false;
+    }
     long saveMillis = active.window.saveMillis();
     return QuoteRound.isWorthMoving(saveMillis, other.window.saveMillis())
         || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);
@@ -249,6 +262,9 @@ final class Failover {
       left.window.abandon(nowMillis);
     }
     noteStay(left, nowMillis);
+    if (overdue) {
+      shunnedUntilMillis.put(left.hub, nowMillis + (isHome(left) ? awayMillis : SHUN_MILLIS));
+    }
     if (parting != null) {
       hangUp(parting);
     }
