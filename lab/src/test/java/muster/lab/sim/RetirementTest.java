@@ -37,7 +37,9 @@ class RetirementTest {
   @Test
   void aRetiredHubThatIsFetchedFromGetsNoRecords() {
     Stage stage = new Stage(4, 1, 0);
-    leaveRecordsBehind(stage);
+    SimUnit stuck = leaveRecordsBehind(stage);
+    // The old links must lapse, or answers that wait in them would close the gap after all.
+    stage.run(3 * Stage.MAX_AGE_MILLIS);
     stage.wipe(0);
     stage.world.destroy(stage.hub(1));
     stage.world.network.heal();
@@ -47,6 +49,7 @@ class RetirementTest {
     stage.add(other, 5);
     stage.awaitSaved(other);
 
+    assertThat(stuck.unsaved()).isEqualTo(1);
     stage.throughout(() -> isLinked(stage, 2, 0) && !stage.hub(0).hasWritten(other.id));
   }
 
