@@ -23,7 +23,7 @@ public record Batching(
   /** Timers fire this late on a healthy machine. */
   private static final long USUAL_LAG_MILLIS = 4;
 
-  /** A unit's wait for each millisecond of lag beyond that. */
+  /** A unit's least wait for each millisecond of lag beyond that. */
   private static final int UNIT_MILLIS_FOR_LAG = 12;
 
   /** Neither inventories nor units' receipts take more of the uplink than this. */
@@ -51,7 +51,9 @@ public record Batching(
    * @param receiptBytes what it takes to answer one batch of every busy unit
    */
   public long unitMillis(long receiptBytes) {
-    long strained = UNIT_MILLIS_FOR_LAG * (lagMillis - USUAL_LAG_MILLIS);
+    // It grows ever faster, so that busy processors are left time for the query index.
+    long excess = Math.max(0, lagMillis - USUAL_LAG_MILLIS);
+    long strained = excess * (UNIT_MILLIS_FOR_LAG + 2 * excess);
     return Math.clamp(Math.max(strained, toFit(receiptBytes)), UNIT_MILLIS, MAX_UNIT_MILLIS);
   }
 
