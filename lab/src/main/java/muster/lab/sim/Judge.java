@@ -44,6 +44,8 @@ final class Judge {
   /** Acknowledged records that a forced change may lose, since only the old hubs had saved them. */
   private final Set<Entry> leftBehind = new HashSet<>();
 
+  private final Set<Entry> safeWhenSuspended = new HashSet<>();
+
   private boolean suspended;
 
   /** A proof speaks of the time of its evidence, which may still lie in the suspension. */
@@ -59,6 +61,14 @@ final class Judge {
     if (suspended && !suspend) {
       savedAtMicros.keySet().forEach(this::noteIfLeftBehind);
       resumedAtMicros = world.agenda.micros();
+    }
+    if (suspend) {
+      Quorum quorum = world.authority.roster().quorum();
+      safeWhenSuspended.clear();
+      savedAtMicros.keySet().stream()
+          .filter(
+              entry -> copies(entry, world.hubsOf(quorum)) > quorum.crashes() + 2L * quorum.liars())
+          .forEach(safeWhenSuspended::add);
     }
     suspended = suspend;
   }
@@ -193,11 +203,12 @@ final class Judge {
     if (world.agenda.micros() - asOfMicros > claim.roster().maxAgeMillis() * 1000) {
       throw new BrokenPromise(hub + " is complete on evidence that is too old");
     }
-    if (asOfMicros < resumedAtMicros) {
-      return;
-    }
+    boolean early = asOfMicros < resumedAtMicros;
     savedAtMicros.forEach((entry, atMicros) -> {
-      if (atMicros < asOfMicros && !included.contains(entry) && isOwed(claim.roster(), entry)) {
+      if (atMicros < asOfMicros
+          && !included.contains(entry)
+          && isOwed(claim.roster(), entry)
+          && (!early || safeWhenSuspended.contains(entry))) {
         throw new BrokenPromise(
             "%s is complete as of %d ms without %s, saved at %d ms"
                 .formatted(hub, asOfMicros / 1000, entry, atMicros / 1000));

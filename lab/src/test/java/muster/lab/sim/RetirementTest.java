@@ -38,7 +38,7 @@ class RetirementTest {
   void aRetiredHubThatIsFetchedFromGetsNoRecords() {
     Stage stage = new Stage(4, 1, 0);
     SimUnit stuck = leaveRecordsBehind(stage);
-    // The old links must lapse, or answers that wait in them would close the gap after all.
+    // The old links must lapse, or pushes that wait in them would close the gap after all.
     stage.run(3 * Stage.MAX_AGE_MILLIS);
     stage.wipe(0);
     stage.world.destroy(stage.hub(1));
