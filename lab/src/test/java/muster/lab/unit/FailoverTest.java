@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import muster.protocol.unit.UnitEvent;
+import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,19 @@ class FailoverTest {
   void aHubThatAcceptsAndNeverSavesIsLeft() {
     rig.scripts.get(0).signers = List.of();
     assertThat(rig.saveOne()).isLessThan(1_000);
+  }
+
+  @Test
+  void aGoodQuoteDoesNotDrawTheUnitBackToAHubThatNeverSaves() {
+    rig.scripts.get(0).signers = List.of();
+    rig.scripts.subList(1, 5).forEach(script -> script.crowded = true);
+    rig.saveOne();
+    rig.sent.clear();
+
+    writeFor(9_500);
+
+    assertThat(rig.sent)
+        .noneMatch(sent -> sent.hub() == 0 && sent.message() instanceof UnitMessage.Append);
   }
 
   @Test
