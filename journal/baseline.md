@@ -47,3 +47,67 @@ In the worst run of `3f063ad` the cores waited 50 s in all for other tenants, ag
 
 [overload.md](overload.md) says why it collapsed, and [cpu-and-warm-up.md](cpu-and-warm-up.md) where the
 CPU went. [Performance](../docs/performance.md) has today's figures.
+
+## Release 0.1 on separate machines
+
+The manual gave these figures until [the transport was replaced](one-transport.md).
+
+```sh
+muster scenario run FILE --out out --hosts hosts --index I --start-at TIME --outside links
+```
+
+Sixty hubs ran on a virtual machine each, and the units on others (eleven at peak), all with four AMD EPYC cores. Delay, loss
+and the hubs' caps were real, with 1,500-byte packets; units had no cap. The virtual network took about one core
+of each hub's machine at peak, and some machines were much slower than others. Hubs started cold, but for two untimed reads each. Each
+figure is from a single run, and no run had a violation. Wire bytes include IP and UDP headers.
+
+**Peak.** 20,000 records a second, 80 ms, 1% loss, and the busiest hub killed for 30 s, at `a5adaed`. The run was `peak.json`
+**cut from 300 s to 200 s**, with the kill still half-way:
+
+```sh
+jq '.duration_s=200 | .settle_s=6 | .events[1].at_s=100' scenarios/peak.json > peak.json
+```
+
+| | Measured | Target |
+|---|---|---|
+| Records saved | 3.7 million: all but those of the 50 silent units | |
+| Report-to-proof, p50 / p99 | 311 / 467 ms | 500 ms at p99 |
+| Its p99 at the worst hub, and in the worst 10 s | 4,852 and 924 ms | |
+| Acknowledgment, p50 / p99 | 281 / 443 ms | 450 ms at p99 |
+| Reads that are `complete` | 100% | |
+| Set aside | 1.5% of records and 1.0% of reads; the killed hub took 67 s to catch up | |
+| Wire bytes for each payload byte | 1.297 | 1.3 |
+| Hub CPU for each record | 73 µs | 45, missed |
+| Most resident memory | 887 MB | 1 GB |
+| One-key query (the signed answer, without JSON), p50 / p99 | 6.3 / 47 ms | 20 ms at p99, missed |
+| The same at a past frontier | 9.0 / 63 ms | 20 ms at p99, missed |
+| Proof size, p50 / p99 | 351 / 375 kB; the largest, 1.9 MB | 400 kB |
+| Proof check, on the same busy machines, p50 / p99 | 59 / 170 ms | 100 ms, missed at p99 |
+
+**The margins are thinner than the difference between runs.** Two runs of nearly this design had a report-to-proof p99 of 479 ms (with no kill) and 672 ms
+(with the units on seven machines). The last run of all 300 s, at the older `2b46fbf`, had 759 ms.
+
+| Stage | p50, ms | p99, ms |
+|---|---|---|
+| Made to queued: the unit's sync | 2 | 20 |
+| Queued to accepted: batching, a round trip to the hub, and its sync | 89 | 205 |
+| Accepted to saved: batching, one or two hops to other hubs, their syncs and receipts | 186 | 301 |
+| Due to proved, alongside those three | 297 | 436 |
+
+![The stages, second by second](stages.svg)
+
+The kill costs two seconds with a p99 of 1.6 to 1.9 s. In the 672 ms run, an ordinary hub took 0.45 of a core to hash records and
+check heads, 0.27 for the protocol, 0.27 for datagrams, 0.13 for sampling and 0.11 for commits.
+
+**Blackout and thin links**, with settling cut short.
+
+| | Commit | Report-to-proof, p50 / p99 | Acknowledgment | `complete` | Target |
+|---|---|---|---|---|---|
+| `blackout.json`: 30% down, with liars | `97bfa34` | 433 / 2,642 ms | 199 / 1,666 ms | 99.86% | 2 s, missed; 99% |
+| `thin-links.json`: 300 ms, 5% loss, 5 Mbit/s up | `5e4aff1` | 1.2 / 5.9 s | 0.9 / 3.7 s | 100% | 5 s, missed |
+
+On two-core machines, where the virtual network left the hubs short of CPU, the blackout's p99 was 16 s at `d58f45c`.
+
+On thin links each hub was pinned to one core, and `tc` shaped its uplink. Hubs received 2.2 bytes for each of payload.
+Report-to-proof is 1.0 / 1.3 s when steady. The tail is the first 30 s, and the records of the 100 units that return with backlogs.
+

@@ -116,3 +116,9 @@ Seed 41484 already passed at 5585499. Its cause is in [late loss notices](late-l
 Hubs that a forced change retires, and that hear nothing of it, go on saving and proving among themselves, and must be stopped. A
 revoked log lists at most eight branches, and a hand-over carries only those. A unit still needs a new key if a declared loss took records that no hub,
 backup or outbox has: see [forced changes](forced-changes.md).
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 ran at `512ee7a`, 41484 among them, and one failed. In 83927 a fork of the roster undid every hub that held a record, the authority
+declared the loss, and the record was later brought back. The judge then held it against a proof whose evidence was from before that. The guarantees exempt such
+a record, so the judge was mended, and still holds that proof to every record that was safe when the change was forced. The other seeds were not run again.

@@ -55,5 +55,6 @@ Restoring the rate when a queue fell faster than the cut could explain changed n
 ## A gate that was luck
 
 The small overload gate was set 15% above one run. Seven seeds of that scenario gave a p99 of 13.5 to 21.4 s on the code that passed it,
-and 17.3 to 19.8 s after the last two stalls were mended. The gate is now 15% above the mean of seven, which is looser. The scenario
+and 17.3 to 19.8 s after the last two stalls were mended. The mean rose from 17.5 to 18.4 s. The old bound on the p99 broke on three of the first seven,
+and not four as `3774a31` says. The gate is now 15% above the later mean, which is 17% looser. The scenario
 saves about 70% of what we reckon its links carry, because the rate swings.

@@ -78,6 +78,20 @@ Two streams was best at the peak, and worst on draws, where a few wide hubs must
 So it is two streams, times how concentrated the room is. The limit on own copies has a floor for the same reason. Raising that from
 4 to 12 MB/s took d4 from 2,111 to 1,370, d6 from 1,081 to 449 and d24 from 2,849 to 942.
 
+## The last runs
+
+At `512ee7a`, 300 new small draws had no violation in the simulator, and 287 a p99 under 1.5 s. Real machines were far less kind.
+
+| Run | p50/p99 | Cause |
+|---|---|---|
+| `peak.json`, whole | 379/971, against 0.1's 320/502 | Not found. The busiest unit has 38% of the slowest saves. Units now allow for 60 ms of their hub's pauses; that is not measured |
+| `one-machine-peak.json`, three runs | 574/4,245, against 354/1,765; 85% complete | Cores at 100% seem to leave nothing for the index. Gathering that grows with the square of the lag gave 99.95% in one run. Parity is 7% of the bytes on links that lose nothing |
+| Draw 32467 | 371/13,885 | One unit's home withheld, and its other hubs were thin. **A hub that saves nothing has no load, so it gives the best quote,** and the unit kept going back. A hub that has failed a unit is now passed over |
+| Draw 32469, uplinks shaped by `tc` | 3,607/never | The estimates of most thin hubs were within 15% of their links. The wide ones had to send 300 Mbit/s, which took all of their machines. Late relays were then replaced and pulled from as well: 11 GB of records came twice. **A lack of CPU at the relays still collapses it** |
+| `blackout.json` | 269/1,081, against 433/2,642 | The tail is the return of the 18 hubs |
+
+A sweep of 30 full-size draws was stopped before any had finished. `rejoin.json` was not run.
+
 ## Wrong guesses
 
 - **That the simulator's noise was enough.** It has cold starts and pauses, but every machine is equally fast, and a full link always queues first.
