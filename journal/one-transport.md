@@ -86,7 +86,7 @@ At `512ee7a`, 300 new small draws had no violation in the simulator, and 287 a p
 |---|---|---|
 | `peak.json`, whole | 379/971, against 0.1's 320/502 | Not found. The busiest unit has 38% of the slowest saves. Units now allow for 60 ms of their hub's pauses; that is not measured |
 | `one-machine-peak.json`, three runs | 574/4,245, against 354/1,765; 85% complete | Cores at 100% seem to leave nothing for the index. Gathering that grows with the square of the lag gave 99.95% in one run. Parity is 7% of the bytes on links that lose nothing |
-| Draw 32467 | 371/13,885 | One unit's home withheld, and its other hubs were thin. **A hub that saves nothing has no load, so it gives the best quote,** and the unit kept going back. A hub that has failed a unit is now passed over |
+| Draw 32467 | 371/13,885 | One unit's home withheld, and its other hubs were thin. **A hub that saves nothing has no load, so it gives the best quote,** and the unit kept going back. A hub that has failed a unit is now passed over, and the same draw then gave 349/3,211 (`1636230`) |
 | Draw 32469, uplinks shaped by `tc` | 3,607/never | The estimates of most thin hubs were within 15% of their links. The wide ones had to send 300 Mbit/s, which took all of their machines. Late relays were then replaced and pulled from as well: 11 GB of records came twice. **A lack of CPU at the relays still collapses it** |
 | `blackout.json` | 269/1,081, against 433/2,642 | The tail is the return of the 18 hubs |
 
