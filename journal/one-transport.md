@@ -88,6 +88,7 @@ At `512ee7a`, 300 new small draws had no violation in the simulator, and 287 a p
 | `one-machine-peak.json`, three runs | 574/4,245, against 354/1,765; 85% complete | Cores at 100% seem to leave nothing for the index. Gathering that grows with the square of the lag gave 99.95% in one run. Parity is 7% of the bytes on links that lose nothing |
 | Draw 32467 | 371/13,885 | One unit's home withheld, and its other hubs were thin. **A hub that saves nothing has no load, so it gives the best quote,** and the unit kept going back. A hub that has failed a unit is now passed over, and the same draw then gave 349/3,211 (`1636230`) |
 | Draw 32469, uplinks shaped by `tc` | 3,607/never | The estimates of most thin hubs were within 15% of their links. The wide ones had to send 300 Mbit/s, which took all of their machines. Late relays were then replaced and pulled from as well: 11 GB of records came twice. **A lack of CPU at the relays still collapses it** |
+| `thin-links.json`, at `1636230` | 1,063/3,981, against 1,200/5,900 | The tail is the return of 100 units with backlogs |
 | `blackout.json` | 269/1,081, against 433/2,642 | The tail is the return of the 18 hubs |
 
 A sweep of 30 full-size draws was stopped before any had finished. `rejoin.json` was not run.
