@@ -70,6 +70,13 @@
       <version>6.1.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail, which marks the test of a known bug. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
