@@ -29,6 +29,7 @@ final class CheckedRows {
   private final RowMapping mapping;
   private final Spool spool;
   private final Totals totals;
+  private final JoinedKeys joinedKeys = new JoinedKeys();
   private final List<SetRow> setRows = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
   private Fingerprint fingerprint = Fingerprint.NONE;
@@ -42,7 +43,7 @@ final class CheckedRows {
     this.table = table;
     this.mapping = mapping;
     this.spool = spool;
-    this.totals = mapping.totals();
+    this.totals = mapping.totals(table.rowNoun());
     for (Row row; problems.size() < MAX_PROBLEMS && (row = table.next()) != null; ) {
       try {
         take(row);
@@ -55,10 +56,11 @@ final class CheckedRows {
       counted.accept(spool.count());
     }
 
-    String total = totals.unlabelled(table.rowNoun());
+    String total = totals.problem();
     if (total != null && problems.isEmpty()) {
       problems.add(total);
     }
+    joinedKeys.clash().ifPresent(this::refuseKey);
     // A unit's latest record for a key is the one appended last, so the latest must come last.
     setRows.sort((a, b) -> Long.compare(a.timeMillis, b.timeMillis));
     for (int from = 0, to = 1; to <= setRows.size(); to++) {
@@ -91,6 +93,11 @@ final class CheckedRows {
 
   long skipped() {
     return skipped;
+  }
+
+  /** The numbers of the rows that were left out as totals. */
+  List<Long> skippedTotals() {
+    return totals.skipped();
   }
 
   /** The sum of the values, if they are to be added. */
@@ -126,8 +133,20 @@ final class CheckedRows {
     }
     fingerprint = fingerprint.with(record, row.json());
     long offset = spool.add(record);
+    joinedKeys.add(mapping.keyParts(row), keyHash(record));
     if (record.op() == Op.SET) {
       setRows.add(new SetRow(keyHash(record), record.timeMillis(), offset, row.number()));
+    }
+  }
+
+  private void refuseKey(long hash) {
+    for (FieldRecord record : spool) {
+      if (keyHash(record) == hash) {
+        problems.add(
+            "rows with different cells all make the key \"%s\"; take the / out of those cells"
+                .formatted(record.key()));
+        return;
+      }
     }
   }
 

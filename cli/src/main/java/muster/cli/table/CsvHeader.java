@@ -3,6 +3,8 @@ package muster.cli.table;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -16,11 +18,14 @@ final class CsvHeader {
   private final List<String> headings;
   private final List<String> hashtags;
   private final List<String> names = new ArrayList<>();
+  private final Set<String> knownHeadings = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   /** {@code below} is the row under the header, whatever it holds. */
   CsvHeader(List<String> headings, List<String> below) {
     this.headings = headings;
     this.hashtags = areHashtags(below) ? below : List.of();
+    knownHeadings.addAll(headings);
+    knownHeadings.remove("");
     for (int i = 0; i < headings.size(); i++) {
       String heading = headings.get(i);
       if (heading.isEmpty()) {
@@ -37,8 +42,24 @@ final class CsvHeader {
     return !hashtags.isEmpty();
   }
 
+  /** Whether a row is this header again, as in files that were joined together. */
   boolean isHeader(List<String> cells) {
-    return cells.equals(headings) || cells.equals(hashtags);
+    return saysAgain(cells, headings) || saysAgain(cells, hashtags);
+  }
+
+  /** Whether most of a row's cells, and more than one, are headings of this header. */
+  boolean resembles(List<String> cells) {
+    long known = cells.stream().filter(knownHeadings::contains).distinct().count();
+    return known > 1 && 2 * known > cells.stream().filter(cell -> !cell.isEmpty()).count();
+  }
+
+  private static boolean saysAgain(List<String> cells, List<String> known) {
+    return IntStream.range(0, Math.max(cells.size(), known.size()))
+        .allMatch(i -> cellAt(cells, i).equalsIgnoreCase(cellAt(known, i)));
+  }
+
+  static String cellAt(List<String> cells, int index) {
+    return index < cells.size() ? cells.get(index) : "";
   }
 
   List<String> headings() {
@@ -75,15 +96,11 @@ final class CsvHeader {
         ? exact
         : where(i ->
             headings.get(i).equalsIgnoreCase(wanted)
-                || hashtag(i).replace(" ", "").equalsIgnoreCase(wanted.replace(" ", "")));
+                || cellAt(hashtags, i).replace(" ", "").equalsIgnoreCase(wanted.replace(" ", "")));
   }
 
   private List<Integer> where(IntPredicate test) {
     return IntStream.range(0, names.size()).filter(test).boxed().toList();
-  }
-
-  private String hashtag(int index) {
-    return index < hashtags.size() ? hashtags.get(index) : "";
   }
 
   /** One hashtag alone could as well be data, such as the name of a road. */

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
@@ -20,19 +19,20 @@ import org.jspecify.annotations.Nullable;
 /** The rows of a CSV file that are not blank, each with its line number. */
 public final class CsvLines implements Closeable {
   private static final int MAX_COLUMNS = 4096;
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   /** Read after the file. The parser lets an open quote swallow all the rest, and so this too. */
   private static final String END = "\uFFFF";
 
   private final Reader text;
   private final Iterator<CsvRecord> records;
+  private final char delimiter;
   private long lineNumber;
 
   public record Line(long number, List<String> cells) {}
 
   public CsvLines(Path file, Charset encoding, char delimiter) throws IOException {
-    text = new Framed(Files.newBufferedReader(file, encoding));
+    text = new TextFile(file, encoding, "\n" + END);
+    this.delimiter = delimiter;
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
@@ -61,6 +61,9 @@ public final class CsvLines implements Closeable {
               last.equals(END), "line " + lineNumber + ": a quote is opened and never closed");
           return null;
         }
+        for (int i = 0; i < record.getFieldCount(); i++) {
+          requireNoRowsIn(record.getField(i), i, record.getFieldCount());
+        }
         List<String> cells = record.getFields().stream().map(Table::tidy).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
           return new Line(lineNumber, cells);
@@ -80,32 +83,23 @@ public final class CsvLines implements Closeable {
     text.close();
   }
 
-  /** The file's text without a byte-order mark, and then a line that holds {@link #END}. */
-  private static final class Framed extends Reader {
-    private final Reader file;
-    private final Reader end = Reader.of("\n" + END);
-    private boolean started;
-
-    Framed(Reader file) {
-      this.file = file;
+  /**
+   * A stray quote, such as an inch mark or a ditto, opens a cell that runs to the next one. Taken
+   * as plain text, such a cell falls into whole rows.
+   */
+  private void requireNoRowsIn(String cell, int column, int width) {
+    if (width == 1 || (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0)) {
+      return;
     }
-
-    @Override
-    public int read(char[] into, int offset, int length) throws IOException {
-      if (!started) {
-        started = true;
-        file.mark(1);
-        if (file.read() != BYTE_ORDER_MARK) {
-          file.reset();
-        }
-      }
-      int count = file.read(into, offset, length);
-      return count >= 0 ? count : end.read(into, offset, length);
-    }
-
-    @Override
-    public void close() throws IOException {
-      file.close();
-    }
+    String marks = String.valueOf(delimiter);
+    String text = marks.repeat(column) + cell + marks.repeat(width - column - 1);
+    List<String> rows = text.lines().filter(row -> !row.isBlank()).toList();
+    MalformedException.require(
+        rows.size() < 2
+            || rows.stream()
+                .anyMatch(row -> row.chars().filter(c -> c == delimiter).count() != width - 1),
+        ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if that"
+                + " is one cell, its line breaks")
+            .formatted(lineNumber));
   }
 }

@@ -1,5 +1,7 @@
 package muster.cli.table;
 
+import static muster.cli.table.CsvHeader.cellAt;
+
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
 import muster.cli.table.CsvLines.Line;
 import muster.cli.table.Table.Row;
 import muster.io.json.CanonicalJson;
@@ -26,10 +29,17 @@ import org.jspecify.annotations.Nullable;
 final class CsvTable implements Table {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROWS_TO_HEADER = 30;
+  private static final Pattern SPLIT_NUMBER = Pattern.compile("-?[1-9][0-9]{0,2},[0-9]{3}");
 
   private final CsvLines lines;
   private final Header header;
   private final Map<String, Integer> indexes;
+
+  /** The first column of the key. */
+  private final int keyIndex;
+
+  /** The first row under the latest header. */
+  private @Nullable Line firstRow;
 
   /** A row that may be the header, and how many of the named columns it has. */
   private record Header(char delimiter, CsvHeader columns, long lastLine, long found) {
@@ -49,15 +59,18 @@ final class CsvTable implements Table {
         Set.copyOf(names).size() == names.size(), "two columns cannot be told apart; rename one");
     indexes = new HashMap<>();
     wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
+    keyIndex = header.columns.indexOf(wanted.getFirst());
     lines = new CsvLines(file, encoding, header.delimiter);
   }
 
   @Override
   public @Nullable Row next() throws IOException {
     for (Line line = lines.next(); line != null; line = lines.next()) {
-      // Files that were joined together repeat their header.
-      if (line.number() > header.lastLine && !header.columns.isHeader(line.cells())) {
-        return new CsvRow(line);
+      if (line.number() <= header.lastLine || header.columns.isHeader(line.cells())) {
+        firstRow = null;
+      } else {
+        firstRow = firstRow == null ? line : firstRow;
+        return new CsvRow(line, problemOf(line.cells(), firstRow));
       }
     }
     return null;
@@ -71,6 +84,44 @@ final class CsvTable implements Table {
   @Override
   public void close() throws IOException {
     lines.close();
+  }
+
+  /** Why a row's cells may be under the wrong headings, or null. */
+  private @Nullable String problemOf(List<String> cells, Line first) {
+    List<String> headings = header.columns.headings();
+    if (header.columns.resembles(cells) || repeatsHeading(cells, keyIndex)) {
+      return "it is the header of another table; import each table by itself";
+    }
+    List<String> longer = cells.size() > headings.size() ? cells : headings;
+    int shared = Math.min(cells.size(), headings.size());
+    if (!longer.subList(shared, longer.size()).stream().allMatch(String::isEmpty)) {
+      return "it has %d cells, and the header has %d".formatted(cells.size(), headings.size());
+    }
+    // Blank cells past the header are harmless only if every row has them.
+    int width = Math.max(cells.size(), headings.size());
+    if (width != Math.max(first.cells().size(), headings.size())) {
+      return "it has %d cells, line %d has %d and the header has %d; quote any cell with a \"%s\" in it"
+          .formatted(
+              cells.size(),
+              first.number(),
+              first.cells().size(),
+              headings.size(),
+              header.delimiter);
+    }
+    for (int index : indexes.values()) {
+      String joined = cellAt(cells, index) + header.delimiter + cellAt(cells, index + 1);
+      if ((width > headings.size() || cellAt(headings, index + 1).isEmpty())
+          && SPLIT_NUMBER.matcher(joined).matches()) {
+        return "%s may be one number in two cells; quote it, or give each column a heading"
+            .formatted(joined);
+      }
+    }
+    return null;
+  }
+
+  private boolean repeatsHeading(List<String> cells, int index) {
+    String heading = cellAt(header.columns.headings(), index);
+    return !heading.isEmpty() && heading.equals(cellAt(cells, index));
   }
 
   private static Header findHeader(Path file, Charset encoding, List<String> wanted)
@@ -110,10 +161,12 @@ final class CsvTable implements Table {
 
   private final class CsvRow implements Row {
     private final Line line;
+    private final @Nullable String problem;
     private @Nullable String json;
 
-    CsvRow(Line line) {
+    CsvRow(Line line, @Nullable String problem) {
       this.line = line;
+      this.problem = problem;
     }
 
     @Override
@@ -123,8 +176,7 @@ final class CsvTable implements Table {
 
     @Override
     public String text(String column) {
-      int index = Objects.requireNonNull(indexes.get(column));
-      return index < cells().size() ? cells().get(index) : "";
+      return cellAt(cells(), Objects.requireNonNull(indexes.get(column)));
     }
 
     @Override
@@ -161,18 +213,11 @@ final class CsvTable implements Table {
       return CanonicalJson.object(members);
     }
 
-    /** A row of another width has a stray delimiter, and its cells may be under wrong headings. */
     private List<String> cells() {
-      List<String> cells = line.cells();
-      List<String> headings = header.columns.headings();
-      List<String> longer = cells.size() > headings.size() ? cells : headings;
-      for (int i = Math.min(cells.size(), headings.size()); i < longer.size(); i++) {
-        if (!longer.get(i).isEmpty()) {
-          throw new MalformedException(
-              "it has %d cells, and the header has %d".formatted(cells.size(), headings.size()));
-        }
+      if (problem != null) {
+        throw new MalformedException(problem);
       }
-      return cells;
+      return line.cells();
     }
   }
 }

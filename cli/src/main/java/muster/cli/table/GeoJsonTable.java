@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
@@ -21,8 +22,8 @@ final class GeoJsonTable implements Table {
   private boolean inFeatures;
   private long number;
 
-  GeoJsonTable(Path file) throws IOException {
-    parser = CanonicalJson.PARSERS.createParser(file.toFile());
+  GeoJsonTable(Path file, Charset encoding) throws IOException {
+    parser = CanonicalJson.PARSERS.createParser(new TextFile(file, encoding, ""));
   }
 
   @Override
@@ -133,6 +134,18 @@ final class GeoJsonTable implements Table {
               ? numerals.json(column, text(column))
               : json;
       return number.startsWith("\"") ? json : number;
+    }
+
+    /** The point in a JSON number is never a mark between thousands. */
+    @Override
+    public String whole(String column, Numerals numerals) {
+      String json = cell(members, column);
+      if (json.startsWith("\"")) {
+        return numerals.whole(column, text(column));
+      }
+      MalformedException.require(
+          !json.contains("."), column + " is " + json + ", not a whole number; use a smaller unit");
+      return new Numerals(null).whole(column, json);
     }
 
     @Override

@@ -61,7 +61,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--encoding",
-      description = "A CSV file's encoding, such as windows-1252 (default: UTF-8).")
+      description = "The file's encoding, such as windows-1252 (default: UTF-8).")
   private @Nullable Charset encoding;
 
   @Option(
@@ -138,20 +138,25 @@ public final class ImportCommand implements Callable<Integer> {
     }
     InputTooLargeException.check(Files.size(file), 0);
     boolean geoJson = file.toString().toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
-    RowMapping.requireUse("--encoding", encoding != null, "a CSV file", !geoJson);
     Charset charset = Objects.requireNonNullElse(encoding, UTF_8);
     try (Table table =
-        geoJson ? new GeoJsonTable(file) : new CsvTable(file, charset, mapping.columns())) {
+        geoJson
+            ? new GeoJsonTable(file, charset)
+            : new CsvTable(file, charset, mapping.columns())) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, new ReadProgress(output));
       if (!rows.problems().isEmpty()) {
         throw refusal(rows.problems());
       }
       MalformedException.require(rows.count() > 0, "it has no rows to import");
+      if (!rows.skippedTotals().isEmpty()) {
+        output.progress(
+            "Left out as totals, by %s: %s".formatted(table.rowNoun(), rows.skippedTotals()));
+      }
       return rows;
     } catch (CharacterCodingException e) {
       throw CommandFailure.badInput(
           file + " is not " + charset + " text.",
-          "Save it as CSV in UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
+          "Save it in UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
     }
   }
 

@@ -18,7 +18,7 @@ record Numerals(@Nullable Character thousands) {
   static final String MARKS = ",. '’_";
 
   /** Three zeros after a mark could be thousands, so they are not taken for a fraction. */
-  private static final Pattern WHOLE = Pattern.compile("([-+]?[0-9]{1,100})(?:[.,]00?)?");
+  private static final Pattern WHOLE = Pattern.compile("([-+]?[0-9]{1,100})(?:([.,])00?)?");
 
   /** What loses nothing by becoming a number, unlike 007 or the version 1.10. */
   private static final Pattern PLAIN =
@@ -37,6 +37,10 @@ record Numerals(@Nullable Character thousands) {
   private static final Pattern SCIENTIFIC =
       Pattern.compile("-?[1-9](?:\\.[0-9]{1,50})?[eE][-+][0-9]{2}");
 
+  /** How a spreadsheet saves twelve digits or more, such as a telephone number, losing most. */
+  private static final Pattern ROUNDED =
+      Pattern.compile("-?[1-9](?:\\.[0-9]{1,5})?E\\+(?:1[1-9]|[2-9][0-9])");
+
   private static final Pattern OTHER_DIGIT = Pattern.compile("[^\\P{Nd}0-9]");
 
   /** The amount of an {@code add}. */
@@ -48,7 +52,7 @@ record Numerals(@Nullable Character thousands) {
     }
     String marked = declared(text);
     Matcher whole = WHOLE.matcher(marked == null ? text : marked);
-    if (!whole.matches()) {
+    if (!whole.matches() || String.valueOf(thousands).equals(whole.group(2))) {
       throw new MalformedException(
           "%s is \"%s\", not a whole number; if it has a mark between thousands, give --thousands"
               .formatted(column, text));
@@ -72,7 +76,7 @@ record Numerals(@Nullable Character thousands) {
               .formatted(column, text));
     }
     boolean plain = PLAIN.matcher(text).matches() && !(hasFraction && thousands != null);
-    return plain || SCIENTIFIC.matcher(text).matches()
+    return plain || (SCIENTIFIC.matcher(text).matches() && !ROUNDED.matcher(text).matches())
         ? CanonicalJson.of(text)
         : CanonicalJson.string(cell);
   }

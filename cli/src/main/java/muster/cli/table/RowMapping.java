@@ -49,7 +49,7 @@ final class RowMapping {
   @Option(
       names = "--time",
       paramLabel = "COLUMN",
-      description = "The time's column (default: now).")
+      description = "The time's column (default: when the file was saved).")
   private @Nullable String timeColumn;
 
   @Option(
@@ -119,8 +119,12 @@ final class RowMapping {
     }
   }
 
-  Totals totals() {
-    return new Totals(totals);
+  Totals totals(String rowNoun) {
+    return new Totals(totals, rowNoun);
+  }
+
+  List<String> keyParts(Row row) {
+    return keyColumns.stream().map(row::text).toList();
   }
 
   String kind() {
@@ -170,9 +174,7 @@ final class RowMapping {
     if (valueColumn == null) {
       return thousands == null ? row.json() : row.json(numerals);
     }
-    return op == Op.ADD
-        ? numerals.whole(valueColumn, row.text(valueColumn))
-        : row.json(valueColumn, numerals);
+    return op == Op.ADD ? row.whole(valueColumn, numerals) : row.json(valueColumn, numerals);
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
@@ -207,6 +209,8 @@ final class RowMapping {
   private long parse(String column, String text) {
     try {
       return times.millis(text);
+    } catch (Times.UnclearZoneException e) {
+      throw new MalformedException(column + ": " + e.getMessage());
     } catch (MalformedException e) {
       throw new MalformedException(
           column

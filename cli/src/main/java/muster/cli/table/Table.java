@@ -39,6 +39,11 @@ interface Table extends Closeable {
     /** A cell as canonical JSON. One that the file gives no type is left to the numerals. */
     String json(String column, Numerals numerals);
 
+    /** A cell as the amount of an {@code add}. */
+    default String whole(String column, Numerals numerals) {
+      return numerals.whole(column, text(column));
+    }
+
     /** The whole row as canonical JSON, with each cell as it is written. */
     String json();
 

@@ -1,28 +1,24 @@
 package muster.cli.table;
 
 import java.math.BigInteger;
-import java.util.regex.Pattern;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import muster.cli.table.Table.Row;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** Adds up a file's rows, and finds those that are themselves a total of others. */
+/**
+ * Adds up a file's rows, and finds those that are themselves a total of others. A row is left out
+ * only if its label and its amount both say that it is one.
+ */
 final class Totals {
   /** In a shorter file, an unlabelled row may equal the rest by chance. */
   private static final int FEW_ROWS = 10;
 
-  private static final String WORDS =
-      "(?:grand |sub[- ]?|sous[- ])?(?:total(?:s|es?|i)?|totaux|totaal)|^sum$|(?:gesamt|zwischen)?summe"
-          + "|(?:ins)?gesamt|toplam|jumlah|итого|всего|[ув]сього|разом|(?:ال)?مجموع"
-          + "|(?:ال)?[إا]جمالي|जम्मा|कुल|মোট|[合总總小][计計]";
-
-  private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE;
-
-  /** At the start or end of a cell, or of a part of a key. */
-  private static final Pattern LABEL =
-      Pattern.compile(
-          "(?:^|/)[(*]*(?:%1$s)(?![\\p{L}\\p{M}])|[ (_-](?:%1$s)[):*]*(?:$|/)".formatted(WORDS),
-          FLAGS);
+  /** How deep totals that head their rows may nest. */
+  private static final int MAX_LEVELS = 100;
 
   /** What the user has said of rows that look like totals. */
   enum Treatment {
@@ -30,98 +26,174 @@ final class Totals {
     KEEP
   }
 
-  private record Largest(BigInteger amount, long number, String key) {}
+  /** A row, and what had been added before it. */
+  private record Seen(long number, String key, BigInteger amount, Tally before) {}
 
-  private final @Nullable Treatment treatment;
-  private BigInteger sum = BigInteger.ZERO;
-  private long rows;
-  private @Nullable Largest largest;
-
-  /** The sums of the rows since the last total, and of the latest rows that share a key. */
-  private final Subtotal sinceTotal = new Subtotal();
-
-  private final Subtotal ofKey = new Subtotal();
-  private String lastKey = "";
-  private @Nullable Row lastAdded;
-
-  private static final class Subtotal {
-    private BigInteger sum = BigInteger.ZERO;
-    private long rows;
-
-    void add(BigInteger amount) {
-      sum = sum.add(amount);
-      rows++;
+  private record Tally(BigInteger sum, long rows) {
+    Tally with(BigInteger amount) {
+      return new Tally(sum.add(amount), rows + 1);
     }
 
-    void clear() {
-      sum = BigInteger.ZERO;
-      rows = 0;
+    Tally since(Tally earlier) {
+      return new Tally(sum.subtract(earlier.sum), rows - earlier.rows);
     }
 
-    boolean is(BigInteger amount) {
+    boolean isSeveralMaking(BigInteger amount) {
       return rows > 1 && sum.equals(amount);
     }
   }
 
-  Totals(@Nullable Treatment treatment) {
+  private final @Nullable Treatment treatment;
+  private final String rowNoun;
+  private Tally all = new Tally(BigInteger.ZERO, 0);
+
+  /** The tally at the last total, at the last change of key, and of a key's first part. */
+  private Tally atTotal = all;
+
+  private Tally atKey = all;
+  private Tally atGroup = all;
+
+  /** The sums at which earlier totals stood, since a total may span several subtotals. */
+  private final Set<BigInteger> sumsAtTotals = new HashSet<>();
+
+  /** Skipped rows that are no sum of the rows above, and so must head the rows below. */
+  private final List<Seen> unexplained = new ArrayList<>();
+
+  private final List<Long> skipped = new ArrayList<>();
+  private String lastKey = "";
+  private @Nullable Row lastAdded;
+  private @Nullable Seen largest;
+
+  /** The first row of the present key, if it alone says "total" in another cell. */
+  private @Nullable Seen heading;
+
+  private @Nullable Seen countedTotal;
+
+  Totals(@Nullable Treatment treatment, String rowNoun) {
     this.treatment = treatment;
+    this.rowNoun = rowNoun;
   }
 
   BigInteger sum() {
-    return sum;
+    return all.sum();
+  }
+
+  /** The numbers of the rows that were left out. */
+  List<Long> skipped() {
+    return skipped;
   }
 
   /** Adds a row unless it is a total to skip, and says whether it did. */
   boolean add(Row row, String key, BigInteger amount) {
-    if (!key.equals(lastKey)) {
-      ofKey.clear();
+    Seen seen = new Seen(row.number(), key, amount, all);
+    if (treatment != Treatment.KEEP) {
+      if (!key.equals(lastKey)) {
+        startKey(key);
+      }
+      if (isTotal(row, seen)) {
+        return false;
+      }
+      if (TotalLabel.isIn(row)) {
+        heading = all.equals(atKey) ? seen : null;
+      }
     }
-    lastKey = key;
-    if (treatment != Treatment.KEEP
-        && (LABEL.matcher(key).find() || isLabelledSubtotal(row, amount))) {
-      sinceTotal.clear();
-      ofKey.clear();
-      MalformedException.require(
-          treatment == Treatment.SKIP,
-          "\""
-              + key
-              + "\" looks like a total of other rows; give --totals skip, or --totals keep if it is not");
-      return false;
-    }
-    sum = sum.add(amount);
-    rows++;
+    all = all.with(amount);
     lastAdded = row;
-    sinceTotal.add(amount);
-    ofKey.add(amount);
     if (largest == null || amount.abs().compareTo(largest.amount().abs()) > 0) {
-      largest = new Largest(amount, row.number(), key);
+      largest = seen;
     }
     return true;
   }
 
-  /** Once all rows are added: what is wrong if one of them is the sum of all the others. */
-  @Nullable String unlabelled(String rowNoun) {
-    return treatment != Treatment.KEEP
-            && largest != null
-            && rows > FEW_ROWS
-            && sum.signum() != 0
-            && sum.equals(largest.amount().shiftLeft(1))
-        ? "%s %d: \"%s\" is the sum of the other rows; remove it, or give --totals keep if it is no total"
-            .formatted(rowNoun, largest.number(), largest.key())
-        : null;
+  /** Once all rows are added: what is wrong, if a total was counted or a real row left out. */
+  @Nullable String problem() {
+    startKey("");
+    explainHeadings();
+    if (!unexplained.isEmpty()) {
+      return describe(
+          unexplained.getFirst(),
+          "is labelled as a total, but is not the sum of the rows above or below it; correct or"
+              + " remove it, or if it is no total, remove the true ones and give --totals keep");
+    }
+    boolean halfOfAll =
+        largest != null && sum().signum() != 0 && sum().equals(largest.amount().shiftLeft(1));
+    Seen counted = halfOfAll && all.rows() > FEW_ROWS ? largest : countedTotal;
+    return treatment == Treatment.KEEP || counted == null
+        ? null
+        : describe(
+            counted,
+            "is the sum of other rows; remove it, or give --totals keep if it is no total");
   }
 
-  /**
-   * Other cells say "total" for many reasons, so there the amount must agree, and the row above not
-   * say it.
-   */
-  private boolean isLabelledSubtotal(Row row, BigInteger amount) {
-    return (sinceTotal.is(amount) || ofKey.is(amount) || (rows > 1 && sum.equals(amount)))
-        && hasLabel(row)
-        && !hasLabel(lastAdded);
+  private void startKey(String key) {
+    if (heading != null
+        && all.since(atKey.with(heading.amount())).isSeveralMaking(heading.amount())) {
+      countedTotal = heading;
+    }
+    heading = null;
+    atKey = all;
+    if (!firstPart(key).equals(firstPart(lastKey)) && !TotalLabel.isIn(firstPart(key))) {
+      explainHeadings();
+      atGroup = all;
+    }
+    lastKey = key;
   }
 
-  private static boolean hasLabel(@Nullable Row row) {
-    return row != null && row.texts().stream().anyMatch(LABEL.asPredicate());
+  /** Cells outside the key say "total" for many reasons, so there the amount must agree too. */
+  private boolean isTotal(Row row, Seen seen) {
+    boolean outright = TotalLabel.isIn(seen.key()) || TotalLabel.isOutrightIn(row);
+    if (!outright && (!TotalLabel.isIn(row) || lastAdded == null || TotalLabel.isIn(lastAdded))) {
+      return false;
+    }
+    boolean explained = sumsRowsAbove(row, seen.amount());
+    if (!outright && !explained) {
+      return false;
+    }
+    MalformedException.require(
+        treatment == Treatment.SKIP,
+        "\"%s\" looks like a total of other rows; give --totals skip, or --totals keep if it is not"
+            .formatted(seen.key()));
+    explainHeadings();
+    if (!explained) {
+      MalformedException.require(
+          unexplained.size() < MAX_LEVELS, "too many totals above it are not the sum of any rows");
+      unexplained.add(seen);
+    }
+    skipped.add(seen.number());
+    sumsAtTotals.add(atTotal.sum());
+    atTotal = all;
+    atKey = all;
+    return true;
+  }
+
+  /** One row is equal to another by chance too often, so its total must also be named after it. */
+  private boolean sumsRowsAbove(Row row, BigInteger amount) {
+    for (Tally start : List.of(atTotal, atKey, atGroup)) {
+      Tally group = all.since(start);
+      if (group.isSeveralMaking(amount)
+          || (group.rows() == 1
+              && group.sum().equals(amount)
+              && lastAdded != null
+              && TotalLabel.namesOnly(row, lastAdded))) {
+        return true;
+      }
+    }
+    return sumsAtTotals.contains(sum().subtract(amount));
+  }
+
+  private void explainHeadings() {
+    unexplained.removeIf(total -> {
+      Tally below = all.since(total.before());
+      return below.rows() > 0 && below.sum().equals(total.amount());
+    });
+  }
+
+  private String describe(Seen row, String trouble) {
+    return "%s %d: \"%s\" %s".formatted(rowNoun, row.number(), row.key(), trouble);
+  }
+
+  private static String firstPart(String key) {
+    int slash = key.indexOf('/');
+    return slash < 0 ? key : key.substring(0, slash);
   }
 }

@@ -1,22 +1,26 @@
 package muster.client.input;
 
 import java.time.DateTimeException;
-import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads times in one stated form. It never guesses the order of day and month.
@@ -42,8 +46,23 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
   private static final Pattern USUAL =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d(?:[T ]\\d\\d:\\d\\d:\\d\\d(?:\\.\\d{3})?Z?)?");
 
+  private static final Pattern UNIVERSAL = Pattern.compile("(?i)(?:UTC|GMT)(?![-+\\p{L}])");
+  private static final List<DateTimeFormatter> ZONE_NAMES =
+      List.of(
+          DateTimeFormatter.ofPattern("z", Locale.ENGLISH),
+          DateTimeFormatter.ofPattern("zzzz", Locale.ENGLISH));
+
   /** ISO 8601 dates and times, in UTC unless they name an offset. */
   public static final Times ISO_UTC = iso(ZoneOffset.UTC);
+
+  /** A time that is well written, and yet could be more than one instant. */
+  public static final class UnclearZoneException extends MalformedException {
+    private static final long serialVersionUID = 1;
+
+    UnclearZoneException(String message) {
+      super(message);
+    }
+  }
 
   public static Times iso(ZoneId zone) {
     return new Times(ISO, zone, false);
@@ -73,12 +92,22 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
       MalformedException.require(
           time != null || !parts.isSupported(ChronoField.HOUR_OF_AMPM),
           "the format has a 12-hour clock with no AM or PM; write H for the hour");
-      Instant instant =
-          inFull(LocalDate.from(parts), text)
-              .atTime(Objects.requireNonNullElse(time, LocalTime.MIDNIGHT))
-              .atZone(Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), zone))
-              .toInstant();
-      return instant.toEpochMilli();
+      MalformedException.require(
+          time != null
+              || Arrays.stream(ChronoField.values())
+                  .noneMatch(field -> field.isTimeBased() && parts.isSupported(field)),
+          "the format's parts make no time of day; write HH:mm:ss, with small letters for seconds");
+      LocalDate date = inFull(LocalDate.from(parts), text);
+      ZoneId named =
+          Objects.requireNonNullElse(
+              parts.query(TemporalQueries.offset()),
+              Objects.requireNonNullElse(parts.query(TemporalQueries.zone()), zone));
+      if (parts.query(TemporalQueries.zone()) == null || isPlain(named, text)) {
+        return millis(date, time, named, text);
+      }
+      return UNIVERSAL.matcher(text).find()
+          ? millis(date, time, ZoneOffset.UTC, text)
+          : underZoneName(date.atTime(Objects.requireNonNullElse(time, LocalTime.MIDNIGHT)), text);
     } catch (DateTimeException | ArithmeticException e) {
       String wanted =
           format.equals(ISO)
@@ -94,10 +123,48 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
     LocalTime time =
         text.length() > 10
             ? LocalTime.of(digits(text, 11, 13), digits(text, 14, 16), digits(text, 17, 19))
-            : LocalTime.MIDNIGHT;
+            : null;
     int millis = text.startsWith(".", 19) ? digits(text, 20, 23) : 0;
-    ZoneId named = text.endsWith("Z") ? ZoneOffset.UTC : zone;
-    return date.atTime(time).atZone(named).toEpochSecond() * 1000 + millis;
+    return millis(date, time, text.endsWith("Z") ? ZoneOffset.UTC : zone, text) + millis;
+  }
+
+  private static long millis(LocalDate date, @Nullable LocalTime time, ZoneId zone, String text) {
+    if (time == null) {
+      return date.atStartOfDay(zone).toInstant().toEpochMilli();
+    }
+    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(date.atTime(time));
+    if (offsets.size() != 1) {
+      throw new UnclearZoneException(
+          "%s %s in %s, as the clocks change; write its offset, or use UTC"
+              .formatted(
+                  CanonicalJson.string(text),
+                  offsets.isEmpty() ? "never comes" : "comes twice",
+                  zone));
+    }
+    return date.atTime(time).toInstant(offsets.getFirst()).toEpochMilli();
+  }
+
+  /** Whether the text gives its zone by an offset or an id, and not by a name such as IST. */
+  private static boolean isPlain(ZoneId named, String text) {
+    return named instanceof ZoneOffset || text.contains(named.getId());
+  }
+
+  /**
+   * Many zones share a name, so it is believed only if it is what {@link #zone} was then called.
+   */
+  private long underZoneName(LocalDateTime local, String text) {
+    for (ZoneOffset offset : zone.getRules().getValidOffsets(local)) {
+      ZonedDateTime time = ZonedDateTime.ofStrict(local, offset, zone);
+      for (DateTimeFormatter name : ZONE_NAMES) {
+        String word = "(?i)(?<!\\p{L})" + Pattern.quote(name.format(time)) + "(?!\\p{L})";
+        if (Pattern.compile(word).matcher(text).find()) {
+          return time.toInstant().toEpochMilli();
+        }
+      }
+    }
+    throw new UnclearZoneException(
+        "the zone's name in %s is not that of %s at the time; give the right --zone, such as Asia/Kolkata"
+            .formatted(CanonicalJson.string(text), zone.equals(ZoneOffset.UTC) ? "UTC" : zone));
   }
 
   private LocalDate inFull(LocalDate date, String text) {

@@ -51,6 +51,35 @@ class TimesTest {
         .isInstanceOf(MalformedException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "5/1/2025 14:30 IST, Asia/Kolkata, 2025-01-05T09:00:00Z",
+    "5/7/2025 14:30 IST, Europe/Dublin, 2025-07-05T13:30:00Z",
+    "2/11/2025 01:30 EST, America/New_York, 2025-11-02T06:30:00Z",
+    "2/11/2025 01:30 EDT, America/New_York, 2025-11-02T05:30:00Z",
+    "5/7/2025 14:30 UTC, Asia/Kolkata, 2025-07-05T14:30:00Z",
+    "5/7/2025 14:30 GMT, Europe/London, 2025-07-05T14:30:00Z",
+    "5/7/2025 14:30 GMT+05:30, UTC, 2025-07-05T09:00:00Z",
+    "5/7/2025 14:30 Asia/Kathmandu, UTC, 2025-07-05T08:45:00Z"
+  })
+  void aZonesNameIsReadAsThatOfTheGivenZone(String text, ZoneId zone, Instant expected) {
+    assertThat(Times.pattern("d/M/yyyy HH:mm z", zone).millis(text))
+        .isEqualTo(expected.toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "d/M/yyyy HH:mm z, 5/1/2025 14:30 IST, UTC, give the right --zone",
+    "d/M/yyyy HH:mm z, 5/7/2025 14:30 EST, America/New_York, give the right --zone",
+    "d/M/yyyy HH:mm, 26/10/2025 02:30, Europe/Berlin, comes twice",
+    "d/M/yyyy HH:mm, 30/3/2025 02:30, Europe/Berlin, never comes",
+    "d/M/yyyy HH:mm:SS, 5/1/2025 18:30:00, UTC, no time of day",
+    "d/M/yyyy HH:ss, 5/1/2025 18:30, UTC, no time of day"
+  })
+  void anInstantIsNeverGuessed(String pattern, String text, ZoneId zone, String cause) {
+    assertThatThrownBy(() -> Times.pattern(pattern, zone).millis(text)).hasMessageContaining(cause);
+  }
+
   @Test
   void aShortYearIsOfTheNearCenturyOrIsRefused() {
     assertThat(Times.pattern("d/M/yy", NEPAL).millis("5/1/99"))

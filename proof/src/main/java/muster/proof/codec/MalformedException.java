@@ -1,7 +1,7 @@
 package muster.proof.codec;
 
 /** Bytes or values that break a format's rules. The only exception that a parser throws. */
-public final class MalformedException extends IllegalArgumentException {
+public class MalformedException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   public MalformedException(String problem) {

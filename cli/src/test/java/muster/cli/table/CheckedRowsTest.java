@@ -1,0 +1,124 @@
+package muster.cli.table;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.StringJoiner;
+import muster.cli.write.Spool;
+import muster.proof.codec.MalformedException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** A file gives the right records, or is refused with its row. In these, ~ ends a line. */
+class CheckedRowsTest {
+  @TempDir private Path temp;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k,n,note~A,70,dry~B,1,420,       | add | line 3: it has 4 cells
+          k,n,note~B,1,420,~A,70,dry       | add | line 2: 1,420 may be one number
+          k,n,note~A,shut,x~B, south,open, | set | line 3: it has 4 cells
+          k,n,~A,70,~B,1,420               | add | line 3: 1,420 may be one number
+          k,n,x~A,1,5~k,x,n~B,9,2          | set | line 3: it is the header of another table
+          k,n,x~A,1,5~\uFEFFN,K,x~B,9,2    | set | line 3: it is the header of another table
+          k,n~A,1~k,amount~B,9             | set | line 3: it is the header of another table
+          k,n,note~A,1,"~B,2,x~C,3,"       | add | line 2: a stray quote
+          k,x,n~A,"5 in,1~B,pipe 2",2      | add | line 2: a stray quote
+          k;n~A;1,00                       | add --thousands , | line 2: n is "1,00", not a whole number
+          k,j,n~A/1,2,5~A,1/2,6            | add --key j | all make the key "A/1/2"
+          k,n~A,100~B,250~Total fuel station,900~C,40~Total,1290 | add --totals skip | line 4: "Total fuel station" is labelled
+          k,n~A,900~Total fuel station,900~C,40 | add --totals skip | line 3: "Total fuel station" is labelled
+          k,i,n~N,x,1~N,y,2~N,Subtotal,4   | add --totals skip | line 4: "N" is labelled
+          k,i,n~N,x,30~N,Subtotal,30       | add | line 3: "N" looks like a total
+          k,i,n~N,Total,3~N,x,1~N,y,2~S,x,7 | add | line 2: "N" is the sum of other rows
+          """)
+  void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
+    assertThat(csv(text, options)).startsWith("refused").contains(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          k,n~A,1,~B,2,                    | add | A=1 B=2
+          k,n,,~A,1~B,2,,                  | add | A=1 B=2
+          k,n,m~A,1,420                    | add | A=1
+          k,n~A,1~\uFEFF"K","N"~B,2,       | set | A=1 B=2
+          k,n~A,k~B,n                      | set | A="k" B="n"
+          k,n,note~A,1,"wet,~and torn"~B,2, | add | A=1 B=2
+          k,n~A,1.23457E+11~B,2.75E+02     | set | A="1.23457E+11" B=275
+          k,j,n~A/1,2,5~A/1,2,6~A,1/3,7    | add --key j | A/1/2=5 A/1/2=6 A/1/3=7
+          k,i,n~N,x,30~N,Subtotal,30~S,x,5~S,y,7~S,Subtotal,12 | add --totals skip | N=30 S=5 S=7
+          k,i,n~N,x,30~N,Total,30~S,x,5~S,y,7~S,Total,12~All,Total,42 | add --totals skip | N=30 S=5 S=7
+          k,n~N,30~N total,30~Grand total,30 | add --totals skip | N=30
+          k,n~Total,6~N total,3~A,1~B,2~S total,3~C,3 | add --totals skip | A=1 B=2 C=3
+          k,i,n~W,x,9~N,x,1~N,y,2~N,Total,3 | add --key i --totals skip | W/x=9 N/x=1 N/y=2
+          k,i,n~A,,100~B,total loss,100    | add | A=100 B=100
+          """)
+  void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {
+    assertThat(csv(text, options)).isEqualTo(rows);
+  }
+
+  @Test
+  void aMapInAnotherEncodingIsNotGarbled() throws IOException {
+    Path file = Files.writeString(temp.resolve("map"), map("Pré", "5"), ISO_8859_1);
+    assertThatThrownBy(() -> read(new GeoJsonTable(file, UTF_8), mapping("add")))
+        .isInstanceOf(CharacterCodingException.class);
+    assertThat(read(new GeoJsonTable(file, ISO_8859_1), mapping("add"))).isEqualTo("Pré=5");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"2.125 | n is 2.125, not a whole number", "\"2.125\" | A=2125", "2.000 | A=2"})
+  void theMarkBetweenThousandsIsNoPartOfAJsonNumber(String json, String result) throws IOException {
+    Path file = Files.writeString(temp.resolve("map"), "\uFEFF" + map("A", json));
+    assertThat(read(new GeoJsonTable(file, UTF_8), mapping("add --thousands ."))).contains(result);
+  }
+
+  private static String map(String key, String json) {
+    return "{\"features\": [{\"properties\": {\"k\": \"%s\", \"n\": %s}}]}".formatted(key, json);
+  }
+
+  private String csv(String text, String options) throws IOException {
+    RowMapping mapping = mapping(options);
+    Path file = Files.writeString(temp.resolve("sheet"), text.replace('~', '\n'));
+    return read(new CsvTable(file, UTF_8, mapping.columns()), mapping);
+  }
+
+  private static RowMapping mapping(String options) {
+    RowMapping mapping = new RowMapping();
+    new CommandLine(mapping)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(("--kind any --key k --value n --op " + options).split(" "));
+    mapping.prepare();
+    return mapping;
+  }
+
+  private String read(Table table, RowMapping mapping) throws IOException {
+    try (table;
+        Spool spool = new Spool(temp)) {
+      CheckedRows rows = new CheckedRows(table, mapping, spool, _ -> {});
+      StringJoiner text = new StringJoiner(" ");
+      spool.forEach(record -> text.add(record.key() + "=" + record.valueText()));
+      return rows.problems().isEmpty() ? text.toString() : "refused: " + rows.problems();
+    } catch (MalformedException e) {
+      return "refused: " + e.getMessage();
+    }
+  }
+}
