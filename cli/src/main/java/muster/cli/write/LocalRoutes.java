@@ -5,8 +5,10 @@ import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -30,6 +32,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -41,14 +44,19 @@ import muster.cli.Exit;
 import muster.cli.write.LocalConnection.AppGoneException;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
+import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiJson;
 import muster.client.read.ReadOptions;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
 /** What a unit's HTTP API answers. Every request needs the token. */
@@ -58,6 +66,9 @@ final class LocalRoutes {
 
   /** Takes a {@link Spool} from another command, and answers with the log just before it. */
   static final String RECORDS = "/v1/records";
+
+  /** Tells another command where the log ends, or where an entry lies against it. */
+  static final String LOG = "/v1/log";
 
   private static final String OPENAPI = "/v1/openapi.json";
 
@@ -74,6 +85,8 @@ final class LocalRoutes {
           "POST",
           DispatchRoutes.RESOLVE,
           "POST",
+          LOG,
+          "GET",
           OPENAPI,
           "GET");
 
@@ -83,6 +96,7 @@ final class LocalRoutes {
   private static final Duration TURN = Duration.ofMillis(250);
 
   private static final int CHUNK_CHARS = 64 << 10;
+  private static final String BYTES = "application/octet-stream";
   private static final String JSON = "application/json";
 
   private final Path folder;
@@ -121,6 +135,10 @@ final class LocalRoutes {
           (e.getMessage() + " " + e.wayOut()).strip());
     } catch (IdInUseException e) {
       refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
+    } catch (LogMovedException e) {
+      refuse(app, HTTP_PRECON_FAILED, String.valueOf(e.getMessage()));
+    } catch (AppendInDoubtException e) {
+      refuse(app, HTTP_INTERNAL_ERROR, String.valueOf(e.getMessage()));
     } catch (InputTooLargeException e) {
       refuse(app, HTTP_ENTITY_TOO_LARGE, String.valueOf(e.getMessage()));
     } catch (UncheckedIOException e) {
@@ -167,10 +185,12 @@ final class LocalRoutes {
       try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
         app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
       }
+    } else if (target.path().equals(LOG)) {
+      ownLog(app, entryOf(parameters(target, "place").get("place")));
     } else if (!target.path().equals(RECORDS)) {
       dispatch(app, target.path(), parameters(target, "fresh", "wait"));
     } else {
-      takeRecords(app);
+      takeRecords(app, entryOf(parameters(target, "after").get("after")));
     }
   }
 
@@ -180,7 +200,7 @@ final class LocalRoutes {
     try (Spool spool = new Spool(folder)) {
       spool.addAll(new JsonLines(app.body())::next, _ -> {});
       warnings = nearMisses.in(spool);
-      span = handle.append(spool);
+      span = handle.append(null, spool);
     }
     Sent sent = sent(app, span.from(), span.to(), wait);
     var code = HttpResponseStatus.valueOf(sent.saved() ? HTTP_OK : HTTP_ACCEPTED);
@@ -222,13 +242,35 @@ final class LocalRoutes {
     }
   }
 
-  private void takeRecords(LocalConnection app) throws IOException {
+  private void takeRecords(LocalConnection app, @Nullable Entry after) throws IOException {
     Encoder before = new Encoder();
     try (Spool spool = new Spool(folder)) {
       spool.addAll(Spool.source(app.body()), _ -> {});
-      handle.append(spool).before().write(before);
+      handle.append(after, spool).before().write(before);
     }
-    app.send(whole(HTTP_OK, "application/octet-stream", before.toByteArray()));
+    app.send(whole(HTTP_OK, BYTES, before.toByteArray()));
+  }
+
+  private void ownLog(LocalConnection app, @Nullable Entry asked) throws IOException {
+    app.send(
+        asked == null
+            ? whole(HTTP_OK, BYTES, bytes(handle.end()))
+            : whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(handle.place(asked))));
+  }
+
+  /** An entry as a parameter. */
+  static String text(Entry entry) {
+    return HexFormat.of().formatHex(bytes(entry));
+  }
+
+  private static @Nullable Entry entryOf(@Nullable String text) {
+    return text == null ? null : Decoder.whole(HexFormat.of().parseHex(text), Entry::read);
+  }
+
+  private static byte[] bytes(Entry entry) {
+    Encoder out = new Encoder();
+    entry.write(out);
+    return out.toByteArray();
   }
 
   private void status(LocalConnection app, Map<String, String> parameters) throws IOException {
@@ -240,7 +282,7 @@ final class LocalRoutes {
     app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(status)));
   }
 
-  /** It polls, because an interrupt would close the outbox's files. */
+  /** It polls, to see whether the app has gone. */
   private UnitStatus awaitSaved(LocalConnection app, long size, Duration wait) throws IOException {
     long deadlineNanos = System.nanoTime() + wait.toNanos();
     while (true) {

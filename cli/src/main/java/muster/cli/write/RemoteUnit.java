@@ -9,12 +9,16 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.Placement;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Decoder;
+import muster.proof.log.Entry;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +46,20 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   }
 
   @Override
-  public Span append(Spool records) throws IOException {
-    HttpURLConnection http = request(LocalRoutes.RECORDS, APPEND_WAIT);
+  public Entry end() throws IOException {
+    return Decoder.whole(answer(request(LocalRoutes.LOG, APPEND_WAIT)), Entry::read);
+  }
+
+  @Override
+  public Placement place(Entry entry) throws IOException {
+    String target = LocalRoutes.LOG + "?place=" + LocalRoutes.text(entry);
+    return ApiJson.MAPPER.readValue(answer(request(target, APPEND_WAIT)), Placement.class);
+  }
+
+  @Override
+  public Span append(@Nullable Entry after, Spool records) throws IOException {
+    String query = after == null ? "" : "?after=" + LocalRoutes.text(after);
+    HttpURLConnection http = request(LocalRoutes.RECORDS + query, APPEND_WAIT);
     http.setDoOutput(true);
     // Streaming also keeps the JDK from repeating the request when its answer is lost.
     http.setFixedLengthStreamingMode(records.bytes());
@@ -54,14 +70,16 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
       Peaks before = Decoder.whole(answer(http), Peaks::read);
       return new Span(before, before.size() + records.count());
     } catch (ApiException refused) {
-      throw refused.httpStatus() == HttpURLConnection.HTTP_CONFLICT
-          ? new IdInUseException(String.valueOf(refused.getMessage()))
-          : refused;
+      throw switch (refused.httpStatus()) {
+        case HttpURLConnection.HTTP_CONFLICT ->
+            new IdInUseException(String.valueOf(refused.getMessage()));
+        case HttpURLConnection.HTTP_PRECON_FAILED -> new LogMovedException();
+        case HttpURLConnection.HTTP_INTERNAL_ERROR ->
+            new AppendInDoubtException("`muster unit` could not sync", refused);
+        default -> refused;
+      };
     } catch (IOException e) {
-      throw new IOException(
-          "`muster unit` stopped while it took the records, so it has queued all of them or none."
-              + " See `muster status` before you append them again.",
-          e);
+      throw new AppendInDoubtException("`muster unit` stopped while it took the records", e);
     }
   }
 

@@ -10,12 +10,15 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
+import muster.proof.log.Entry;
 import muster.proof.roster.HubInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +54,26 @@ public final class Submitter implements Closeable {
 
   /** Queues all of the records or none. */
   public Span append(Spool records) throws IOException {
-    return handle().append(records);
+    return append(null, records);
+  }
+
+  /**
+   * The same, but only if the log still ends at {@code after}, where that is given.
+   *
+   * @throws LogMovedException if it has another {@link #end}
+   */
+  public Span append(@Nullable Entry after, Spool records) throws IOException {
+    return handle().append(after, records);
+  }
+
+  /** See {@link Unit#end}. */
+  public Entry end() throws IOException {
+    return handle().end();
+  }
+
+  /** See {@link Unit#place}. */
+  public Placement place(Entry entry) throws IOException {
+    return handle().place(entry);
   }
 
   /** Waits until the records {@code [from, to)} are saved, or the time is up. */
@@ -80,7 +102,7 @@ public final class Submitter implements Closeable {
     boolean told = false;
     while (true) {
       try {
-        return open();
+        return requireFit(open());
       } catch (UnitBusyException busy) {
         if (since(startNanos).compareTo(MAX_BUSY) > 0) {
           throw busy;
@@ -139,14 +161,26 @@ public final class Submitter implements Closeable {
       if (running == null) {
         throw busy;
       }
-      if (via != null && !via.equals(running.access().via())) {
+      handle = running;
+    }
+    return handle;
+  }
+
+  /** Only before anything is written: any running unit will do to wait for what is queued. */
+  private UnitHandle requireFit(UnitHandle unit) {
+    if (unit instanceof RemoteUnit(UnitAccess running)) {
+      if (running.version() != UnitAccess.VERSION) {
+        throw CommandFailure.failed(
+            "The `muster unit` that is running on " + folder + " is of another release.",
+            "Nothing was written. Restart it with this one.");
+      }
+      if (via != null && !via.equals(running.via())) {
         throw CommandFailure.badInput(
             "`muster unit` is running on " + folder + ", and it chooses the hubs.",
             "Leave out --via, or stop it first.");
       }
-      handle = running;
     }
-    return handle;
+    return unit;
   }
 
   private HubInfo hubNamed(String name) {

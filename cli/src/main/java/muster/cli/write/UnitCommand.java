@@ -81,7 +81,7 @@ public final class UnitCommand implements Callable<Integer> {
     DispatchRoutes dispatch = new DispatchRoutes(folder, handle.unit(), hub);
     try (UnitServer server =
         new UnitServer(new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
-      PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via));
+      PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via, UnitAccess.VERSION));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handle, accessFile)));
       String name = handle.unit().name();
       output.result(

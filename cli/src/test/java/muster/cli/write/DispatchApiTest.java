@@ -71,7 +71,7 @@ class DispatchApiTest {
   @Test
   void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
-    List<String> paths = new ArrayList<>(List.of(LocalRoutes.RECORDS));
+    List<String> paths = new ArrayList<>(List.of(LocalRoutes.RECORDS, LocalRoutes.LOG));
     for (var path : description.path("paths").properties()) {
       paths.add(path.getKey());
       String method = LocalRoutes.METHODS.get(path.getKey());

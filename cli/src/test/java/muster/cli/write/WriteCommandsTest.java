@@ -6,6 +6,7 @@ import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -33,14 +34,20 @@ import muster.cli.Jvm;
 import muster.cli.Main;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.input.JsonLines;
 import muster.client.input.RecordJson;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.LogMovedException;
+import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
+import muster.proof.log.Entry;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The writing commands, against real hubs. */
 class WriteCommandsTest {
@@ -282,6 +289,33 @@ class WriteCommandsTest {
         StandardCopyOption.REPLACE_EXISTING);
     assertThat(muster("carry", unit, cluster.folder.unit(1)).exitedWith(2).err())
         .contains("no revocation");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void entriesArePlacedByRootAndAnAppendCanInsistOnTheEnd(boolean running) throws Exception {
+    Process process = running ? startUnit() : null;
+    try (Submitter submitter = new Submitter(unit, null, _ -> {});
+        Spool one = new Spool(unit)) {
+      one.addAll(new JsonLines(new ByteArrayInputStream(ONE.getBytes(UTF_8)))::next, _ -> {});
+      Entry empty = submitter.end();
+      submitter.append(empty, one);
+      Entry first = submitter.end();
+      Entry rival = new Entry(first.unit(), 1, empty.root());
+
+      assertThatThrownBy(() -> submitter.append(empty, one)).isInstanceOf(LogMovedException.class);
+      assertThatThrownBy(() -> submitter.append(rival, one)).isInstanceOf(LogMovedException.class);
+      assertThat(submitter.append(first, one).to()).isEqualTo(2);
+      assertThat(submitter.place(empty)).isEqualTo(Placement.ON_LOG);
+      assertThat(submitter.place(first)).isEqualTo(Placement.ON_LOG);
+      assertThat(submitter.place(rival)).isEqualTo(Placement.OFF_LOG);
+      assertThat(submitter.place(new Entry(first.unit(), 3, first.root())))
+          .isEqualTo(Placement.BEYOND_END);
+    } finally {
+      if (process != null) {
+        process.destroyForcibly().waitFor();
+      }
+    }
   }
 
   @Test

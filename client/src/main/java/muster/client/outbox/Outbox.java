@@ -13,6 +13,7 @@ import muster.client.outbox.Frame.Marks;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * appending}, {@code syncing}, {@code this}, and {@code this} is never held during a sync.
  */
 public final class Outbox implements UnitLog, Closeable {
+  private static final String CLOSED = "The unit is closed.";
   private static final int FRAME_BYTES = 32 << 10;
   private static final int SEGMENT_BYTES = 2 << 20;
   private static final int MAX_OPEN_FILES = 8;
@@ -48,6 +50,7 @@ public final class Outbox implements UnitLog, Closeable {
   private volatile long saved;
   private Marks written;
   private boolean dirty = true;
+  private volatile boolean closing;
   private volatile @Nullable IOException failure;
 
   /** The positions {@code [from, to)} of one append, and the log just before it. */
@@ -126,32 +129,47 @@ public final class Outbox implements UnitLog, Closeable {
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
+    return append(null, records, ids);
+  }
+
+  /**
+   * The same, but only if the log ends at {@code after}, where that is given.
+   *
+   * @throws LogMovedException if it ends elsewhere
+   */
+  public Span append(
+      @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
+      throws IOException {
     appending.lock();
     try {
       Checkpoint start = checkpoint();
-      Peaks log = start.place.log();
-      try {
-        while (records.hasNext()) {
-          List<FieldRecord> frame = nextFrame(records);
-          idCheck.admit(frame, log.size(), start.place.log().size());
-          log = grow(log, frame, ids);
-          boolean last = !records.hasNext();
-          int openFiles = write(frame, last, log);
-          if (!last && openFiles > MAX_OPEN_FILES) {
-            sync();
-          }
-        }
-      } catch (IdInUseException | RuntimeException e) {
-        undo(start);
-        throw e;
-      } catch (IOException e) {
-        undo(start);
-        throw failure == null ? new DiskRefusedException(disk.toString(), e) : e;
+      if (after != null && !after.equals(Entry.of(unit, start.place.log()))) {
+        throw new LogMovedException();
       }
-      return new Span(start.place.log(), log.size());
+      return writeOrUndo(start, records, ids);
+    } catch (IdInUseException | LogMovedException e) {
+      throw e;
+    } catch (IOException e) {
+      throw failure == null && !closing ? new DiskRefusedException(disk.toString(), e) : e;
     } finally {
       appending.unlock();
     }
+  }
+
+  /** Compares an entry, by its root, with the queued log. */
+  public Placement place(Entry entry) throws IOException {
+    if (entry.unit() != unit) {
+      return Placement.OFF_LOG;
+    }
+    if (entry.size() > queued.size()) {
+      return Placement.BEYOND_END;
+    }
+    Peaks own = entry.size() == 0 ? Peaks.EMPTY : peaksAt(entry.size());
+    if (own == null) {
+      requireUsable();
+      return Placement.NOT_KEPT;
+    }
+    return own.root().equals(entry.root()) ? Placement.ON_LOG : Placement.OFF_LOG;
   }
 
   /** Queues all complete appends. If it fails, the outbox refuses all use until it is reopened. */
@@ -181,6 +199,18 @@ public final class Outbox implements UnitLog, Closeable {
     } catch (IOException e) {
       failure = failure == null ? e : failure;
       throw e;
+    } finally {
+      syncing.unlock();
+    }
+  }
+
+  /** Syncs unless the first {@code size} records are queued, as a close may have seen to. */
+  public void syncUpTo(long size) throws IOException {
+    syncing.lock();
+    try {
+      if (queued.size() < size) {
+        sync();
+      }
     } finally {
       syncing.unlock();
     }
@@ -256,9 +286,12 @@ public final class Outbox implements UnitLog, Closeable {
     return failure;
   }
 
-  /** Syncs and closes. */
+  /** Queues every append that has ended, fails those that have not, and closes. */
   @Override
   public void close() throws IOException {
+    synchronized (this) {
+      closing = true;
+    }
     try {
       if (failure == null) {
         sync();
@@ -276,7 +309,7 @@ public final class Outbox implements UnitLog, Closeable {
     syncing.lock();
     try (idCheck) {
       synchronized (this) {
-        failure = failure == null ? new IOException("The unit is closed.") : failure;
+        failure = failure == null ? new IOException(CLOSED) : failure;
         segments.close();
       }
     } finally {
@@ -289,6 +322,32 @@ public final class Outbox implements UnitLog, Closeable {
   private synchronized Checkpoint checkpoint() throws IOException {
     requireUsable();
     return new Checkpoint(segments.end(), written);
+  }
+
+  private Span writeOrUndo(
+      Checkpoint start, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
+      throws IOException {
+    Peaks before = start.place.log();
+    Peaks log = before;
+    boolean ended = false;
+    try {
+      for (boolean more = records.hasNext(); more; ) {
+        List<FieldRecord> frame = nextFrame(records);
+        idCheck.admit(frame, log.size(), before.size());
+        log = grow(log, frame, ids);
+        more = records.hasNext();
+        int openFiles = write(frame, !more, log);
+        if (more && openFiles > MAX_OPEN_FILES) {
+          sync();
+        }
+      }
+      ended = true;
+    } finally {
+      if (!ended) {
+        undo(start);
+      }
+    }
+    return new Span(before, log.size());
   }
 
   private static List<FieldRecord> nextFrame(Iterator<FieldRecord> records) {
@@ -316,6 +375,9 @@ public final class Outbox implements UnitLog, Closeable {
   private synchronized int write(List<FieldRecord> records, boolean endsAppend, Peaks after)
       throws IOException {
     requireUsable();
+    if (closing) {
+      throw new IOException(CLOSED);
+    }
     dirty = true;
     Marks marks = new Marks(queued.size(), saved);
     Place end = segments.end();

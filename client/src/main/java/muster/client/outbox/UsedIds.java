@@ -125,6 +125,7 @@ final class UsedIds implements Closeable {
       file.sync();
     }
     write(0, VERSION, size, Math.max(size, ceiling), 0);
+    changed = false;
   }
 
   @Override

@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.Placement;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
@@ -41,7 +44,7 @@ public final class Unit implements Closeable {
   private final FolderLock lock;
   private final Outbox outbox;
   private final Driver driver;
-  private volatile boolean hasAppended;
+  private volatile boolean hasAwaitedHubs;
 
   private Unit(UnitFolder folder, FolderLock lock, Outbox outbox, UnitOptions options) {
     this.folder = folder;
@@ -95,6 +98,23 @@ public final class Unit implements Closeable {
     return new Entry(id(), log.size(), log.root());
   }
 
+  /**
+   * Where the log ends, all of it queued. Like the first append, the first call waits briefly for a
+   * hub.
+   */
+  public Entry end() throws IOException {
+    awaitHubsOnce();
+    Entry end = entry();
+    awaitQueued(end.size());
+    return end;
+  }
+
+  /** Compares an entry, from a proof or a note, with this unit's own log by its root. */
+  public Placement place(Entry entry) throws IOException {
+    awaitQueued(entry().size());
+    return outbox.place(entry);
+  }
+
   public RecordId append(FieldRecord record) throws IOException {
     return append(List.of(record)).getFirst();
   }
@@ -113,19 +133,32 @@ public final class Unit implements Closeable {
    *
    * @param ids told each record's id in turn, which is void if this throws
    * @throws IdInUseException if a different record has the request id of one of these
+   * @throws AppendInDoubtException if the sync failed; after any other failure, none is queued
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
-    if (!hasAppended) {
-      awaitHubs();
-      hasAppended = true;
-    }
+    return append(null, records, ids);
+  }
+
+  /**
+   * The same, but only if the log still ends at {@code after}, where that is given.
+   *
+   * @throws LogMovedException if it has another {@link #end}
+   */
+  public Span append(
+      @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
+      throws IOException {
+    awaitHubsOnce();
     if (driver.ask(this::isRevoked)) {
       throw new IOException(
           name() + " has been revoked, so hubs take no more of its records. Enrol a new key.");
     }
-    Span span = write(records, ids, true);
-    driver.await(_ -> driver.progress().queued() >= span.to(), ChronoUnit.FOREVER.getDuration());
+    Span span = outbox.append(after, records, ids);
+    try {
+      awaitQueued(span.to());
+    } catch (IOException e) {
+      throw new AppendInDoubtException("The unit could not sync (" + e.getMessage() + ")", e);
+    }
     return span;
   }
 
@@ -139,7 +172,8 @@ public final class Unit implements Closeable {
    */
   public List<RecordId> submit(List<FieldRecord> records) throws IOException {
     List<RecordId> ids = new ArrayList<>(records.size());
-    write(records.iterator(), ids::add, false);
+    outbox.append(records.iterator(), ids::add);
+    driver.requestSync(false);
     return ids;
   }
 
@@ -224,12 +258,24 @@ public final class Unit implements Closeable {
     }
   }
 
-  private Span write(
-      Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean awaited)
-      throws IOException {
-    Span span = outbox.append(records, ids);
-    driver.requestSync(awaited);
-    return span;
+  private void awaitHubsOnce() throws IOException {
+    if (!hasAwaitedHubs) {
+      awaitHubs();
+      hasAwaitedHubs = true;
+    }
+  }
+
+  /** What is written cannot be called off, so neither an interrupt nor a close ends the wait. */
+  private void awaitQueued(long size) throws IOException {
+    if (progress().queued() >= size) {
+      return;
+    }
+    driver.requestSync(true);
+    try {
+      driver.await(_ -> progress().queued() >= size, ChronoUnit.FOREVER.getDuration());
+    } catch (IOException interruptedOrClosed) {
+      outbox.syncUpTo(size);
+    }
   }
 
   private boolean isRevoked(UnitNode node) {
