@@ -11,7 +11,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster flush}. */
-@Command(name = "flush", description = "Send a unit's outbox, and wait until it is saved.")
+@Command(
+    name = "flush",
+    description = "Send a unit's outbox, and wait until a current hub shows all of its log saved.")
 public final class FlushCommand implements Callable<Integer> {
   @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.")
   private Path folder;
@@ -23,17 +25,30 @@ public final class FlushCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Submitter submitter = delivery.submitter(folder, output)) {
       UnitStatus before = UnitStatus.stored(submitter.folder());
-      if (submitter.handle() instanceof UnitHandle.Local local && before.unsaved() == 0) {
-        local.unit().awaitHubs();
-        if (!local.unit().awaitGivenBack(delivery.patience())) {
-          String trouble = local.unit().status().trouble();
-          output.progress(
-              "NOT DONE: since a forced change, the hub lacks records that were saved. "
-                  + (trouble == null ? "Run `muster flush` again." : "Last trouble: " + trouble));
-          return Exit.NOT_YET;
-        }
+      long startNanos = System.nanoTime();
+      submitter.handle();
+      Sent sent = delivery.await(submitter, before.saved(), before.queued());
+      if (!sent.saved()) {
+        return sent.print(output);
       }
-      return delivery.await(submitter, before.saved(), before.queued()).print(output);
+      UnitHandle.Settled settled =
+          submitter.settle(delivery.patience().minusNanos(System.nanoTime() - startNanos));
+      int code = sent.print(output);
+      return settled.obstacle() == null ? code : warn(settled);
     }
+  }
+
+  private int warn(UnitHandle.Settled settled) {
+    UnitStatus status = settled.status();
+    if (status.trouble() != null) {
+      output.progress("Last trouble: " + status.trouble());
+    }
+    output.progress(
+        "NOT DONE: %s is not known to stand at the end of its saved log: %s.%s"
+            .formatted(
+                status.unit(),
+                settled.obstacle(),
+                status.revoked() ? "" : " Run `muster flush` again."));
+    return status.revoked() ? Exit.FAILED : Exit.NOT_YET;
   }
 }

@@ -70,6 +70,9 @@ final class LocalRoutes {
   /** Tells another command where the log ends, or where an entry lies against it. */
   static final String LOG = "/v1/log";
 
+  /** Does for another command what {@code muster flush} asks. */
+  static final String SETTLE = "/v1/settle";
+
   private static final String OPENAPI = "/v1/openapi.json";
 
   /** By path. */
@@ -87,10 +90,12 @@ final class LocalRoutes {
           "POST",
           LOG,
           "GET",
+          SETTLE,
+          "POST",
           OPENAPI,
           "GET");
 
-  private static final Duration MAX_WAIT = Duration.ofHours(1);
+  static final Duration MAX_WAIT = Duration.ofHours(1);
 
   /** How often a waiting request looks whether its app is still there. */
   private static final Duration TURN = Duration.ofMillis(250);
@@ -185,6 +190,9 @@ final class LocalRoutes {
       try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
         app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
       }
+    } else if (target.path().equals(SETTLE)) {
+      var settled = handle.settle(waitOf(parameters(target, "wait"), "30s"), app::gone);
+      app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(settled)));
     } else if (target.path().equals(LOG)) {
       ownLog(app, entryOf(parameters(target, "place").get("place")));
     } else if (!target.path().equals(RECORDS)) {

@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.LogMovedException;
@@ -86,6 +87,15 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   @Override
   public UnitStatus awaitSaved(long size, Duration wait) throws IOException {
     return status("?size=" + size + "&wait=" + wait.toMillis() + "ms", wait);
+  }
+
+  @Override
+  public Settled settle(Duration wait, BooleanSupplier wanted) throws IOException {
+    long millis = Math.min(wait.toMillis(), LocalRoutes.MAX_WAIT.toMillis());
+    HttpURLConnection http =
+        request(LocalRoutes.SETTLE + "?wait=" + millis + "ms", Duration.ofMillis(millis));
+    http.setRequestMethod("POST");
+    return ApiJson.MAPPER.readValue(answer(http), Settled.class);
   }
 
   @Override

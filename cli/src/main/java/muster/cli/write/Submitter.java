@@ -96,6 +96,20 @@ public final class Submitter implements Closeable {
     }
   }
 
+  /** Waits until the unit is {@linkplain Unit#settle settled} or revoked, or the time is up. */
+  UnitHandle.Settled settle(Duration wait) throws IOException {
+    long startNanos = System.nanoTime();
+    while (true) {
+      Duration left = wait.minus(since(startNanos));
+      UnitHandle.Settled settled = settleTurn(left.isNegative() ? Duration.ZERO : left);
+      if (settled.obstacle() == null
+          || settled.status().revoked()
+          || since(startNanos).compareTo(wait) >= 0) {
+        return settled;
+      }
+    }
+  }
+
   /** The unit, once it is free or is served by {@code muster unit}. */
   UnitHandle handle() throws IOException {
     long startNanos = System.nanoTime();
@@ -130,11 +144,8 @@ public final class Submitter implements Closeable {
     Duration wait = turn.isNegative() ? Duration.ZERO : turn;
     try {
       UnitStatus status = open().awaitSaved(size, wait);
-      if (handle instanceof UnitHandle.Local
-          && status.saved() < size
-          && Files.deleteIfExists(folder.path().resolve(KNOCK))) {
-        close();
-        sleep(POLL.multipliedBy(4));
+      if (status.saved() < size) {
+        answerKnock();
       }
       return status;
     } catch (IOException e) {
@@ -145,6 +156,34 @@ public final class Submitter implements Closeable {
       handle = null;
       sleep(wait);
       return UnitStatus.stored(folder);
+    }
+  }
+
+  private UnitHandle.Settled settleTurn(Duration wait) throws IOException {
+    try {
+      UnitHandle.Settled settled =
+          open().settle(wait, () -> Files.exists(folder.path().resolve(KNOCK)));
+      if (settled.obstacle() != null) {
+        answerKnock();
+      }
+      return settled;
+    } catch (UnitBusyException e) {
+      sleep(POLL);
+      return new UnitHandle.Settled("another program has it open", UnitStatus.stored(folder));
+    } catch (IOException e) {
+      if (!(handle instanceof RemoteUnit)) {
+        throw e;
+      }
+      handle = null;
+      sleep(POLL);
+      return new UnitHandle.Settled("`muster unit` has stopped", UnitStatus.stored(folder));
+    }
+  }
+
+  private void answerKnock() throws IOException {
+    if (handle instanceof UnitHandle.Local && Files.deleteIfExists(folder.path().resolve(KNOCK))) {
+      close();
+      sleep(POLL.multipliedBy(4));
     }
   }
 

@@ -3,6 +3,7 @@ package muster.cli.write;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
@@ -23,6 +24,16 @@ interface UnitHandle extends Closeable {
 
   /** Waits until the first {@code size} records are saved, or the time is up. */
   UnitStatus awaitSaved(long size, Duration wait) throws IOException;
+
+  /** See {@link Unit#settle}. A unit in this process gives up early once it is {@code wanted}. */
+  Settled settle(Duration wait, BooleanSupplier wanted) throws IOException;
+
+  /**
+   * How a unit stood when an attempt to settle it ended.
+   *
+   * @param obstacle why it is not settled, or null if it is
+   */
+  record Settled(@Nullable String obstacle, UnitStatus status) {}
 
   /** The unit, opened by this process. */
   record Local(Unit unit) implements UnitHandle {
@@ -45,6 +56,11 @@ interface UnitHandle extends Closeable {
     public UnitStatus awaitSaved(long size, Duration wait) throws IOException {
       unit.awaitSaved(size, wait);
       return unit.status(size);
+    }
+
+    @Override
+    public Settled settle(Duration wait, BooleanSupplier wanted) throws IOException {
+      return new Settled(unit.settle(wait, wanted), unit.status());
     }
 
     @Override

@@ -71,7 +71,8 @@ class DispatchApiTest {
   @Test
   void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
-    List<String> paths = new ArrayList<>(List.of(LocalRoutes.RECORDS, LocalRoutes.LOG));
+    List<String> paths =
+        new ArrayList<>(List.of(LocalRoutes.RECORDS, LocalRoutes.LOG, LocalRoutes.SETTLE));
     for (var path : description.path("paths").properties()) {
       paths.add(path.getKey());
       String method = LocalRoutes.METHODS.get(path.getKey());

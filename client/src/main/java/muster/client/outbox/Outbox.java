@@ -231,9 +231,18 @@ public final class Outbox implements UnitLog, Closeable {
     return saved;
   }
 
-  @Override
+  /** The first position that has not been trimmed. It is at most {@link #saved}. */
   public synchronized long keptFrom() {
     return keptBytes == 0 ? saved : Math.min(saved, segments.firstStart());
+  }
+
+  @Override
+  public synchronized long keptFrom(long position) {
+    long first = Math.max(position, keptFrom());
+    while (first < saved && read(first, first + 1, 1) == null) {
+      first = Math.min(saved, segments.startAfter(first));
+    }
+    return first;
   }
 
   @Override

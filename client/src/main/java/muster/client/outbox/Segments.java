@@ -54,6 +54,11 @@ final class Segments implements Closeable {
     return bytesByStart.floorKey(position);
   }
 
+  /** The start of the next segment, or the greatest position if there is none. */
+  long startAfter(long position) {
+    return Objects.requireNonNullElse(bytesByStart.higherKey(position), Long.MAX_VALUE);
+  }
+
   /** The file that is being written, if it is that one. It must not be closed. */
   @Nullable Segment current(long start) {
     return start == end.segment() ? open.getLast() : null;

@@ -8,6 +8,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class Unit implements Closeable {
   private static final Duration ASK_HUBS_WAIT = Duration.ofSeconds(5);
   private static final Duration MOVE_UP_WAIT = Duration.ofSeconds(10);
+  private static final Duration SETTLE_TURN = Duration.ofMillis(250);
 
   private final UnitFolder folder;
   private final FolderLock lock;
@@ -185,9 +189,37 @@ public final class Unit implements Closeable {
     driver.await(node -> !node.isBehind(), MOVE_UP_WAIT);
   }
 
-  /** Waits until the hub has the saved records that a forced change lost, and says if it does. */
-  public boolean awaitGivenBack(Duration timeout) throws IOException {
-    return driver.await(node -> !node.owesRecords(), timeout);
+  /**
+   * Waits until all that has been appended is saved at today's hubs, and a current hub has shown
+   * that the unit stands at the end of its saved log. A restored unit moves up to that end.
+   *
+   * @return why that is not so when the time is up, or null if it is
+   */
+  public @Nullable String settle(Duration timeout) throws IOException {
+    return settle(timeout, () -> false);
+  }
+
+  /** The same, but it also ends soon after {@code calledOff} is true. */
+  public @Nullable String settle(Duration timeout, BooleanSupplier calledOff) throws IOException {
+    awaitQueued(entry().size());
+    long startNanos = System.nanoTime();
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    driver.handle(new UnitEvent.Settle(TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    while (true) {
+      long leftNanos = timeoutNanos - (System.nanoTime() - startNanos);
+      Duration turn = Duration.ofNanos(Math.min(leftNanos, SETTLE_TURN.toNanos()));
+      if (driver.await(node -> node.unsettled() == null, turn)) {
+        return null;
+      }
+      if (driver.ask(this::isRevoked)) {
+        return "it has been revoked";
+      }
+      if (leftNanos <= SETTLE_TURN.toNanos() || calledOff.getAsBoolean()) {
+        return driver
+            .<Optional<String>>ask(node -> Optional.ofNullable(node.unsettled()))
+            .orElse(null);
+      }
+    }
   }
 
   /** Waits until all that has been appended is saved, or the time is up. */

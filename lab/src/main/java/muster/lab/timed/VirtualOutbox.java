@@ -60,8 +60,8 @@ final class VirtualOutbox implements UnitLog {
   }
 
   @Override
-  public long keptFrom() {
-    return saved;
+  public long keptFrom(long position) {
+    return Math.max(position, saved);
   }
 
   @Override

@@ -8,7 +8,10 @@ import java.util.List;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.protocol.wire.HubMessage;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A unit that loses power, or is restored from a backup taken at record 100 of 150. */
 class RestoreTest {
@@ -95,6 +98,80 @@ class RestoreTest {
       assertThat(fresh.branches).hasSize(1);
       assertThat(fresh.holds(after.entry())).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsSettledOnlyAtTheEndOfItsSavedLog(boolean savedBeforeBackup) throws IOException {
+    UnitRig rig = restored(savedBeforeBackup);
+
+    assertThat(rig.settle()).isNull();
+    assertThat(rig.entry().size()).isEqualTo(150);
+  }
+
+  @Test
+  void silenceSettlesNothing() throws IOException {
+    UnitRig rig = restored(true);
+    rig.scripts.forEach(script -> script.down = true);
+
+    assertThat(rig.settle()).contains("no hub has shown that it is current");
+  }
+
+  @Test
+  void aHubThatIsBehindSettlesNothingAndIsLeftForACurrentOne() throws IOException {
+    UnitRig rig = restored(true);
+    rig.scripts.forEach(script -> script.behind = true);
+    assertThat(rig.settle()).contains("no hub has shown that it is current");
+
+    rig.scripts.get(2).behind = false;
+    assertThat(rig.settle()).isNull();
+    assertThat(rig.entry().size()).isEqualTo(150);
+  }
+
+  @Test
+  void itIsNotSettledWhileItCannotMoveUp() throws IOException {
+    UnitRig rig = restored(true);
+    rig.scripts.forEach(script -> script.signers = List.of(0, 1, 2));
+
+    assertThat(rig.settle()).contains("a hub holds 150 of its records");
+  }
+
+  @Test
+  void receiptsFromBeforeTheAttemptDoNotSettleIt() throws IOException {
+    UnitRig rig = new UnitRig();
+    rig.saveOne();
+    rig.scripts.forEach(script -> script.signers = List.of(0));
+    assertThat(rig.settle()).contains("too few hubs hold");
+
+    rig.scripts.forEach(script -> script.signers = List.of(0, 1, 2, 3));
+    assertThat(rig.settle()).isNull();
+  }
+
+  @Test
+  void itGoesOnFromTheBranchThatWasWrittenLastAndNotTheLongest() throws IOException {
+    UnitRig second = restored(true);
+    MemoryDisk backup = second.disk.afterPowerCut();
+    second.nowMillis = 3_600_000;
+    second.append(NEW);
+    second.runUntilSaved();
+
+    UnitRig third = new UnitRig(hubs, backup);
+    assertThat(third.settle()).isNull();
+    assertThat(third.entry()).isEqualTo(second.entry());
+  }
+
+  @Test
+  void aFillPassesOverWhatARestoreSkipped() throws IOException {
+    UnitRig rig = restored(true);
+    rig.settle();
+    rig.append(NEW);
+    rig.runUntilSaved();
+    rig.sent.clear();
+
+    rig.deliver(new HubMessage.Fill(90, 153));
+    rig.runFor(1_000);
+
+    assertThat(rig.appends()).extracting(append -> append.run().start()).containsExactly(90L, 150L);
   }
 
   private UnitRig restored(boolean savedBeforeBackup) throws IOException {

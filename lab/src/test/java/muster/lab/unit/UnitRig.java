@@ -26,6 +26,7 @@ import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Hello;
 import muster.protocol.wire.Wire;
@@ -42,7 +43,7 @@ final class UnitRig {
     boolean refuses;
     boolean crowded;
 
-    /** Whether its welcome shows none of the log. */
+    /** Whether its welcome shows none of the log, and it never becomes current. */
     boolean behind;
 
     /** How long it takes over each message. */
@@ -112,6 +113,15 @@ final class UnitRig {
   long saveOne() {
     append(Records.of("at" + nowMillis, 1, 700));
     return runUntilSaved();
+  }
+
+  /** Tries for a minute, and returns why the unit is not settled, or null. */
+  String settle() {
+    long endMillis = nowMillis + 60_000;
+    at(endMillis, () -> {});
+    handle(new UnitEvent.Settle(60_000));
+    runUntil(() -> node.unsettled() == null || nowMillis >= endMillis);
+    return node.unsettled();
   }
 
   long runUntilSaved() {
@@ -228,7 +238,10 @@ final class UnitRig {
               ? new HubMessage.Welcome(List.of(), List.of(), List.of())
               : hubs.welcome(hello.log()));
       reply(id, nowMillis, new Message.StandingBody(ScriptedHubs.SOUND));
-
+    } else if (message instanceof UnitMessage.Inquiry(long number, Entry log)) {
+      if (!script.behind) {
+        reply(id, nowMillis, new HubMessage.Finding(number, hubs.welcome(log).ahead()));
+      }
     } else if (message instanceof Append(Run run, boolean wantsReceipts, long _)) {
       Peaks before = run.before() == null ? link.peaks : run.before();
       hubs.store(run, before);

@@ -147,7 +147,10 @@ public final class HubNode implements Node {
         new HeadChecks(
             ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
     Admission admission = new Admission(ledger, intake, bundler, peers, monitor, turn);
-    desk = new UnitDesk(ledger, intake, bundler, gatherer, admission, monitor, turn);
+    publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
+    desk =
+        new UnitDesk(
+            ledger, intake, bundler, gatherer, admission, monitor, publisher::isCurrentSince, turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
     release = new BacklogPush(ledger, listing, peers, witnesses, admission, monitor, turn);
     donations = new Donations(monitor, release::covers, turn);
@@ -156,7 +159,6 @@ public final class HubNode implements Node {
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
     peerSelection =
         new PeerSelection(self, identity.oldestNeededEpoch(ledger.holdings()), now.millis());
-    publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
     choresAtMillis = now.millis();
     slowChoresAtMillis = now.millis();
     busyUntilMillis = now.millis();

@@ -2,6 +2,7 @@ package muster.protocol.hub;
 
 import java.util.List;
 import java.util.Map;
+import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.inventory.InventoryAnnouncer;
@@ -9,6 +10,7 @@ import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.prove.Prover;
 import muster.protocol.repair.CatchUpMeter;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.view.Heard;
@@ -63,6 +65,14 @@ final class Publisher {
             intake.keptBytes(),
             waitingUnits);
     return status;
+  }
+
+  /** Whether readers now see all that was saved before that moment. */
+  boolean isCurrentSince(Moment asked) {
+    HubView view = published;
+    return view != null
+        && Prover.seemsCurrentSince(view, asked)
+        && Prover.currentSince(view, asked);
   }
 
   /** Parts replace what they change, so comparing references finds any change at no cost. */

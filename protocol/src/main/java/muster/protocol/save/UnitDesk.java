@@ -1,7 +1,6 @@
 package muster.protocol.save;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -11,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -19,6 +20,7 @@ import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
+import muster.protocol.Moment;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
@@ -46,6 +48,9 @@ public final class UnitDesk {
 
   private record Unsynced(long mark, UnitSession session, Entry entry) {}
 
+  private record Asked(UnitMessage.Inquiry inquiry, Moment at) {}
+
+  private final Predicate<Moment> currentSince;
   private final Ledger ledger;
   private final Intake intake;
   private final Bundler bundler;
@@ -55,6 +60,9 @@ public final class UnitDesk {
   private final Turn turn;
   private final Map<Long, UnitSession> sessions = new LinkedHashMap<>();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
+
+  /** Those that wait for this hub to be current, oldest first. */
+  private final SequencedMap<UnitSession, Asked> inquiries = new LinkedHashMap<>();
 
   /** By unit, so that a new connection brings no new share. */
   private final Map<Long, WorkShare> shares = new HashMap<>();
@@ -66,7 +74,9 @@ public final class UnitDesk {
       ReceiptGatherer gatherer,
       Admission admission,
       LinkMonitor monitor,
+      Predicate<Moment> currentSince,
       Turn turn) {
+    this.currentSince = currentSince;
     this.admission = admission;
     this.ledger = ledger;
     this.intake = intake;
@@ -84,6 +94,7 @@ public final class UnitDesk {
     UnitSession session = sessions.remove(id);
     if (session != null) {
       session.closed = true;
+      inquiries.remove(session);
     }
   }
 
@@ -147,7 +158,8 @@ public final class UnitDesk {
       case UnitMessage.Hello hello -> welcome(session, hello);
       case UnitMessage.Append append when session.roster != null -> append(session, append);
       case UnitMessage.Doubt doubt when session.roster != null -> gatherer.doubt(doubt.hub());
-
+      case UnitMessage.Inquiry inquiry when session.roster != null ->
+          inquiries.putLast(session, new Asked(inquiry, turn.now()));
       default -> session.refuse(Cause.MALFORMED, "expected a hello, and then appends");
     }
   }
@@ -182,6 +194,27 @@ public final class UnitDesk {
         session.askAtMillis = turn.millis() + session.patienceMillis;
       }
     }
+    answerInquiries();
+  }
+
+  private void answerInquiries() {
+    while (!inquiries.isEmpty() && currentSince.test(inquiries.firstEntry().getValue().at())) {
+      Map.Entry<UnitSession, Asked> oldest = inquiries.pollFirstEntry();
+      UnitSession session = oldest.getKey();
+      UnitMessage.Inquiry inquiry = oldest.getValue().inquiry();
+      session.send(new HubMessage.Finding(inquiry.number(), ahead(session, inquiry.log())));
+      if (inquiry.log().unit() == session.unit && inquiry.log().size() > 0) {
+        askToFill(session, inquiry.log());
+      }
+    }
+  }
+
+  /** For each branch that goes on from a log, a seal at that log's size. */
+  private List<Seal> ahead(UnitSession session, Entry log) {
+    return ledger.holdings().branches(session.unit).stream()
+        .filter(branch -> log.size() < branch.size() && branch.holds(log.size(), log.root()))
+        .map(branch -> branch.seal().at(branch, log.size()))
+        .toList();
   }
 
   /** Whoever has had least lately goes next. */
@@ -218,15 +251,8 @@ public final class UnitDesk {
       session.refuse(Cause.BUSY, "this hub has been retired; use another hub");
       return;
     }
-    List<Entry> tips = new ArrayList<>();
-    List<Seal> ahead = new ArrayList<>();
-    Entry log = hello.log();
-    for (Branch branch : held.branches(session.unit)) {
-      tips.add(branch.entry());
-      if (log.size() < branch.size() && branch.holds(log.size(), log.root())) {
-        ahead.add(branch.seal().at(branch, log.size()));
-      }
-    }
+    List<Entry> tips = held.branches(session.unit).stream().map(Branch::entry).toList();
+    List<Seal> ahead = ahead(session, hello.log());
     admission.welcome(session);
     session.send(new HubMessage.Welcome(tips, ahead, intake.kept(session.unit)));
   }
@@ -258,7 +284,7 @@ public final class UnitDesk {
     } else if (intake.kept(session.unit).stream().anyMatch(kept -> kept.tip().equals(entry))) {
       acknowledge(session, entry);
       askToFill(session, entry);
-    } else if (!wantsReceipts && ledger.roster().lastForcedEpoch() > 0) {
+    } else if (ledger.roster().lastForcedEpoch() > 0) {
       // A forced change may have left the unit with the only copy of records that were saved.
       askToFill(session, entry);
     }

@@ -135,7 +135,7 @@ final class HubSession {
 
   /** A hub asks again while a fill is under way, which must not send it back to its start. */
   void fill(Fill fill) {
-    fillFrom = Math.max(fill.from(), fillFrom < fillTo ? fillFrom : log.keptFrom());
+    fillFrom = log.keptFrom(Math.max(fill.from(), fillFrom < fillTo ? fillFrom : 0));
     fillTo = Math.min(fill.to(), log.queued().size());
   }
 
@@ -202,7 +202,7 @@ final class HubSession {
         send(new Append(signer.run(stretch, false, now), false));
         runEnd = -1;
       }
-      fillFrom = stretch == null ? fillTo : stretch.after().size();
+      fillFrom = stretch == null ? fillTo : log.keptFrom(stretch.after().size());
       fillAtMillis = now.millis() + Math.max(window.batchMillis(), window.roundTripMillis());
     }
     return fillFrom < fillTo ? fillAtMillis : NEVER;

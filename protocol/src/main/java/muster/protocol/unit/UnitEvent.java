@@ -13,6 +13,9 @@ public sealed interface UnitEvent {
   /** The link could not be made, or has ended. */
   record Closed(long link, String reason) implements UnitEvent {}
 
+  /** For that long, try to learn that the unit stands at the end of its saved log. */
+  record Settle(long forMillis) implements UnitEvent {}
+
   /** Use only these hubs from now on, home first. With none, the unit only queues. */
   record UseHubs(List<Integer> hubs) implements UnitEvent {}
 }

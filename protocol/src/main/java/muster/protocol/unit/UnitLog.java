@@ -13,8 +13,11 @@ public interface UnitLog {
   /** How many records are saved. */
   long saved();
 
-  /** The first position that may be sent again. It is at most {@link #saved}. */
-  long keptFrom();
+  /**
+   * The first position, from this one on, that may be sent again. Only saved records can be
+   * lacking: the oldest, and any that a restore skipped.
+   */
+  long keptFrom(long position);
 
   /**
    * Reads from {@code from}, stopping at {@code to} or after the record that reaches {@code

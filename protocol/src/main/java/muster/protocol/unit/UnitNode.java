@@ -2,6 +2,7 @@ package muster.protocol.unit;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -63,8 +64,8 @@ public final class UnitNode {
   private long links;
   private long accepted;
 
-  /** While the hub in use lacks saved records after a forced change, where those end. */
-  private long owedUpTo;
+  private @Nullable Settling settling;
+  private long inquiries;
 
   private Hash savedRoot;
   private Copies copies;
@@ -102,6 +103,7 @@ public final class UnitNode {
         chosenHubs = List.copyOf(hubs);
         hubsStale = true;
       }
+      case UnitEvent.Settle(long forMillis) -> settle(now.millis() + forMillis);
       case UnitEvent.Closed(long link, String reason) -> fail(failover.session(link), reason, now);
       case UnitEvent.Received(long link, Message message) -> {
         HubSession session = failover.session(link);
@@ -158,9 +160,16 @@ public final class UnitNode {
     return ahead != null;
   }
 
-  /** Whether the hub has yet to get saved records that a forced change may have lost. */
-  public boolean owesRecords() {
-    return owedUpTo > 0;
+  /**
+   * Why the unit is not known to stand at the end of its saved log, as of the last {@link
+   * UnitEvent.Settle}. It is null if it is.
+   */
+  public @Nullable String unsettled() {
+    if (ahead != null) {
+      return "a hub holds %d of its records, and too few have signed for those to go on from them"
+          .formatted(ahead.tip.size());
+    }
+    return settling == null ? "no hub has been asked" : settling.obstacle();
   }
 
   /** Whether a hub has said where the unit's log ends, or every hub has failed to. */
@@ -176,9 +185,9 @@ public final class UnitNode {
     if (ahead != null && ahead.fromSize != log.queued().size()) {
       ahead = null;
     }
+    long wakeAtMillis = pumpSettling(now);
     HubSession active = failover.active();
-
-    long wakeAtMillis = active == null ? SendWindow.NEVER : active.pump(now);
+    wakeAtMillis = Math.min(wakeAtMillis, active == null ? SendWindow.NEVER : active.pump(now));
     wakeAtMillis = Math.min(wakeAtMillis, failover.advance(now));
     Progress progress = progress();
     if (!progress.equals(reported)) {
@@ -186,6 +195,24 @@ public final class UnitNode {
       effects.add(new UnitEffect.Report(progress));
     }
     effects.add(new UnitEffect.WakeAt(Math.min(wakeAtMillis, now.millis() + 60_000)));
+  }
+
+  /** Whoever still waits for an earlier attempt is served by this one. */
+  private void settle(long untilMillis) {
+    long latest = settling == null ? untilMillis : Math.max(untilMillis, settling.untilMillis());
+    settling = new Settling(log, signer, checks, () -> ++inquiries, latest);
+  }
+
+  private long pumpSettling(Moment now) {
+    HubSession active = failover.active();
+    if (settling == null || active == null) {
+      return SendWindow.NEVER;
+    }
+    if (settling.givesUpOn(active, now)) {
+      fail(active, "did not show where this unit's saved log ends", now);
+      return SendWindow.NEVER;
+    }
+    return settling.pump(active, ahead != null, now);
   }
 
   private List<HubInfo> hubsInOrder() {
@@ -242,6 +269,7 @@ public final class UnitNode {
       case Message.StandingBody body -> session.learn(body.standing());
       case RosterUpdate update -> follow(update.run(), now);
       case Welcome welcome -> welcome(session, welcome, now);
+      case HubMessage.Finding finding -> find(session, finding, now);
       case Accepted answer -> accept(session, answer.entry().size(), now);
       case Receipts receipts -> count(session, receipts, now);
       case HubMessage.Credit credit -> session.window.credit(credit, now.millis());
@@ -263,9 +291,7 @@ public final class UnitNode {
 
   private void fill(HubSession session, Fill fill) {
     session.fill(fill);
-    if (fill.from() < log.keptFrom() && roster().lastForcedEpoch() > 0) {
-      // What the hub accepts beyond that gap settles nothing.
-      owedUpTo = Long.MAX_VALUE;
+    if (fill.from() < log.keptFrom(fill.from()) && roster().lastForcedEpoch() > 0) {
       refusal =
           session.hub.name()
               + " lacks earlier records that this unit no longer keeps; if the forced change of"
@@ -279,6 +305,11 @@ public final class UnitNode {
     if (whole != null) {
       effects.add(new UnitEffect.StoreRoster(whole));
       hubsStale = true;
+      if (settling != null
+          && now.millis() < settling.untilMillis()
+          && settling.obstacle() != null) {
+        settle(settling.untilMillis());
+      }
       // Receipts that came before their roster count only now, and would be no news if sent again.
       tally(null, now);
       if (ahead != null) {
@@ -293,7 +324,6 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
-    owedUpTo = roster().lastForcedEpoch() > 0 && heldSize < log.saved() ? log.saved() : 0;
     Peaks queued = log.queued();
     Peaks tip = tipAhead(welcome.ahead(), queued);
     Peaks held = tip != null ? queued : longestPrefix(welcome.tips());
@@ -304,20 +334,44 @@ public final class UnitNode {
     }
 
     if (tip != null) {
-      ahead = new Ahead(queued.size(), tip, new ReceiptBook(checks));
-      session.sendHead(tip, true, now);
+      aimAt(tip, session, now);
+      if (settling != null) {
+        settling.inquireAgain();
+      }
     }
   }
 
-  private @Nullable Peaks tipAhead(List<Seal> seals, Peaks own) {
-    Seal best = null;
-    for (Seal seal : seals) {
-      long longest = best == null ? own.size() : best.head().size();
-      if (seal.head().size() > longest && seal.seals(own) && signer.signed(seal.head())) {
-        best = seal;
-      }
+  /** A tip that a current hub lacks was never saved, so there is no need to go on from it. */
+  private void find(HubSession session, HubMessage.Finding finding, Moment now) {
+    if (settling == null || !settling.awaits(finding)) {
+      return;
     }
-    return best == null ? null : own.extend(best.head().size(), best.tail());
+    Peaks tip = tipAhead(finding.ahead(), log.queued());
+    if (tip == null) {
+      ahead = null;
+      settling.foundEnd();
+    } else {
+      aimAt(tip, session, now);
+    }
+  }
+
+  private void aimAt(Peaks tip, HubSession session, Moment now) {
+    if (ahead == null || !ahead.tip.equals(tip)) {
+      ahead = new Ahead(log.queued().size(), tip, new ReceiptBook(checks));
+    }
+    session.sendHead(tip, true, now);
+  }
+
+  /** Of several branches, the one that was written last. A longer one may be long dead. */
+  private @Nullable Peaks tipAhead(List<Seal> seals, Peaks own) {
+    return seals.stream()
+        .filter(seal -> seal.head().size() > own.size())
+        .filter(seal -> seal.seals(own) && signer.signed(seal.head()))
+        .max(
+            Comparator.comparingLong((Seal seal) -> seal.head().timeMillis())
+                .thenComparingLong(seal -> seal.head().size()))
+        .map(seal -> own.extend(seal.head().size(), seal.tail()))
+        .orElse(null);
   }
 
   /** The most of this log's unsaved records that the hub shows, so that none is sent twice. */
@@ -350,13 +404,16 @@ public final class UnitNode {
     if (size <= session.sent()) {
       session.window.answered(size, now.millis());
       accepted = Math.max(accepted, size);
-      owedUpTo = size < owedUpTo ? owedUpTo : 0;
     }
   }
 
   private void count(HubSession session, Receipts receipts, Moment now) {
     if (ahead != null && receipts.size() == ahead.tip.size()) {
       countAhead(ahead, session, receipts, now);
+      return;
+    }
+    if (settling != null && receipts.size() == log.saved()) {
+      countAgain(settling, session, receipts, now);
       return;
     }
     Peaks own = receipts.size() > log.saved() ? log.peaksAt(receipts.size()) : null;
@@ -394,6 +451,15 @@ public final class UnitNode {
     copies = copies(log.saved() + 1);
   }
 
+  private void countAgain(Settling attempt, HubSession session, Receipts receipts, Moment now) {
+    Peaks own = log.peaksAt(receipts.size());
+    if (own != null
+        && check(receipts, own, attempt.book, session, now)
+        && attempt.book.copies(own.size(), roster()).saved()) {
+      noteSaved(own, now);
+    }
+  }
+
   private void countAhead(Ahead known, HubSession session, Receipts receipts, Moment now) {
     check(receipts, known.tip, known.book, session, now);
     tallyAhead(known, now);
@@ -402,6 +468,9 @@ public final class UnitNode {
   private void tallyAhead(Ahead known, Moment now) {
     if (known.book.copies(known.tip.size(), roster()).saved()) {
       ahead = null;
+      if (settling != null) {
+        settling.inquireAgain();
+      }
       if (log.moveUp(known.fromSize, known.tip)) {
         noteSaved(known.tip, now);
         copies = copies(log.saved() + 1);
@@ -410,6 +479,9 @@ public final class UnitNode {
   }
 
   private void noteSaved(Peaks saved, Moment now) {
+    if (settling != null) {
+      settling.saved(saved.size());
+    }
     savedRoot = saved.root();
     trouble = "";
     refusal = "";

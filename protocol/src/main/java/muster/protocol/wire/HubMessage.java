@@ -41,6 +41,18 @@ public sealed interface HubMessage extends Message {
     }
   }
 
+  /**
+   * The answer to an inquiry, from a hub that holds all that was saved before it came.
+   *
+   * @param ahead as in a {@link Welcome}
+   */
+  record Finding(long number, List<Seal> ahead) implements HubMessage {
+    @Override
+    public void write(Encoder out) {
+      out.varint(number).list(ahead, Seal::write);
+    }
+  }
+
   /** A log's records from a position up to an entry. */
   record Kept(long from, Entry tip) {
     static Kept read(Decoder in) {

@@ -71,6 +71,17 @@ public sealed interface UnitMessage extends Message {
   }
 
   /**
+   * Asks what goes on from the unit's log. The hub answers with a {@link HubMessage.Finding} once
+   * it is current as of this message, which may be never. A later inquiry takes this one's place.
+   */
+  record Inquiry(long number, Entry log) implements UnitMessage {
+    @Override
+    public void write(Encoder out) {
+      log.write(out.varint(number));
+    }
+  }
+
+  /**
    * A receipt from this hub had a bad signature. The hub that passed it on should check that hub's
    * receipts itself from now on.
    */

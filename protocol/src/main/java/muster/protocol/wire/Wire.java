@@ -121,6 +121,8 @@ public final class Wire {
       case Ask _ -> 37;
       case Cells _ -> 38;
       case Declined _ -> 39;
+      case UnitMessage.Inquiry _ -> 40;
+      case HubMessage.Finding _ -> 41;
     };
   }
 
@@ -163,6 +165,8 @@ public final class Wire {
       case 37 -> Ask.read(in);
       case 38 -> Cells.read(in);
       case 39 -> new Declined(in.varint());
+      case 40 -> new UnitMessage.Inquiry(in.varint(), Entry.read(in));
+      case 41 -> new HubMessage.Finding(in.varint(), in.list(MAX_ITEMS, Seal::read));
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }

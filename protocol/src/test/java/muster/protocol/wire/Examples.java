@@ -72,6 +72,8 @@ final class Examples {
         new HubMessage.Welcome(
             List.of(ENTRY), List.of(SEAL), List.of(new HubMessage.Kept(1, ENTRY))),
         new HubMessage.Accepted(ENTRY),
+        new UnitMessage.Inquiry(2, ENTRY),
+        new HubMessage.Finding(2, List.of(SEAL)),
         new HubMessage.Receipts(300, null, 1, 4, PATH, List.of(RECEIPT)),
         new HubMessage.Receipts(300, -7L, 1, 4, PATH, List.of(RECEIPT, RECEIPT, other)),
         new HubMessage.Fill(3, Long.MAX_VALUE),
