@@ -28,6 +28,8 @@ We imported three real CSV files, and then tried 187 rewritings of them with oth
   count across logs would let any unit cancel another's records by writing their ids first. So both count, and
   [readers are told](doubts.md).
 
+[The log, and not the book, now says what was imported.](imports-and-the-log.md)
+
 ## Found on the way
 
 - `--replaces` switched the check off, so the wrong id took back one import and doubled another.

@@ -3,6 +3,7 @@ package muster.cli.table;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.fasterxml.jackson.core.JacksonException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.cli.write.Spool;
@@ -19,83 +19,18 @@ import muster.client.read.ApiJson;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What a unit has imported: {@code imports/ID.json} and a copy of the records in {@code
- * imports/ID.records}. One import at a time has it open.
+ * A unit's notes on its imports: {@code imports/ID.json}, and a copy of the records in {@code
+ * imports/ID.records}. They outlast the outbox's own copy, but may be older or newer than the log,
+ * so {@link Imports} checks them against it. One import at a time has the book open.
  */
 final class ImportBook implements Closeable {
-  static final int VERSION = 1;
-
   private final Path folder;
   private final Disk disk;
   private final FileChannel lock;
-
-  /**
-   * One import.
-   *
-   * @param content the {@link Fingerprint} of its rows
-   * @param cells the fingerprint of its cells alone
-   * @param timed whether its times came from a column
-   * @param starts the log, encoded, just before each attempt to append the rows
-   * @param from the first position of the attempt that is known to have been queued
-   * @param to the position after it, or 0 while there is none
-   */
-  record Entry(
-      int version,
-      String id,
-      String content,
-      String cells,
-      String file,
-      String kind,
-      Op op,
-      boolean timed,
-      long rows,
-      List<byte[]> starts,
-      long from,
-      long to,
-      @Nullable String replacedBy) {
-    boolean queued() {
-      return to > 0;
-    }
-
-    boolean isLike(Entry other) {
-      return kind.equals(other.kind) && op == other.op;
-    }
-
-    Entry attempted(byte[] start) {
-      List<byte[]> all = new ArrayList<>(starts);
-      all.removeIf(known -> Arrays.equals(known, start));
-      all.add(start);
-      return new Entry(
-          version, id, content, cells, file, kind, op, timed, rows, all, from, to, replacedBy);
-    }
-
-    Entry queuedAt(long newFrom, long newTo) {
-      return new Entry(
-          version,
-          id,
-          content,
-          cells,
-          file,
-          kind,
-          op,
-          timed,
-          rows,
-          starts,
-          newFrom,
-          newTo,
-          replacedBy);
-    }
-
-    Entry replaced(String successor) {
-      return new Entry(
-          version, id, content, cells, file, kind, op, timed, rows, starts, from, to, successor);
-    }
-  }
 
   ImportBook(Path unitFolder) throws IOException {
     folder = unitFolder.resolve("imports");
@@ -104,26 +39,28 @@ final class ImportBook implements Closeable {
     lock.lock();
   }
 
-  List<Entry> entries() throws IOException {
-    List<Entry> entries = new ArrayList<>();
+  List<ImportEntry> entries() throws IOException {
+    List<ImportEntry> entries = new ArrayList<>();
     for (String name : disk.list()) {
       if (name.endsWith(".json")) {
-        entries.add(ApiJson.MAPPER.readValue(disk.readAll(name), Entry.class));
-        if (entries.getLast().version != VERSION) {
-          throw new IOException(folder.resolve(name) + " needs another version of Muster.");
-        }
+        entries.add(read(name));
       }
     }
     return entries;
   }
 
-  void put(Entry entry) throws IOException {
-    disk.replace(entry.id + ".json", ApiJson.MAPPER.writeValueAsBytes(entry));
+  void put(ImportEntry entry) throws IOException {
+    disk.replace(entry.id() + ".json", ApiJson.MAPPER.writeValueAsBytes(entry));
+  }
+
+  void remove(ImportEntry entry) throws IOException {
+    Files.delete(folder.resolve(entry.id() + ".json"));
+    Files.deleteIfExists(copyOf(entry));
   }
 
   /** Keeps the records. The next {@link #put} makes the file's name durable. */
-  void keep(String id, Spool.Source records) throws IOException {
-    String name = id + ".records";
+  void keep(ImportEntry entry, Spool.Source records) throws IOException {
+    String name = entry.id() + ".records";
     try (Spool spool = new Spool(folder);
         OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) {
       spool.addAll(records, _ -> {});
@@ -135,38 +72,59 @@ final class ImportBook implements Closeable {
     disk.rename(name + ".tmp", name);
   }
 
-  /** Gives every attempt at an import the very same records, times included. */
-  void restore(String id, Spool into) throws IOException {
-    try (InputStream in = records(id)) {
+  /** Adds the copy to a spool. */
+  void restore(ImportEntry entry, Spool into) throws IOException {
+    try (InputStream in = Files.newInputStream(copyOf(entry))) {
       into.addAll(Spool.source(in), _ -> {});
     }
   }
 
-  boolean hasRecords(String id) {
-    return Files.exists(folder.resolve(id + ".records"));
-  }
-
-  void forEachRecord(String id, Consumer<FieldRecord> action) throws IOException {
-    try (InputStream in = records(id)) {
+  /** Goes through the copy, and says whether it was there and could be read to its end. */
+  boolean forEachRecord(ImportEntry entry, Consumer<FieldRecord> action) throws IOException {
+    if (!hasCopy(entry)) {
+      return entry.rows() == 0;
+    }
+    long count = 0;
+    try (InputStream in = Files.newInputStream(copyOf(entry))) {
       Spool.Source source = Spool.source(in);
-      for (FieldRecord record; (record = source.next()) != null; ) {
+      for (FieldRecord record; (record = source.next()) != null; count++) {
         action.accept(record);
       }
+    } catch (MalformedException damaged) {
+      return false;
     }
+    return count == entry.rows();
   }
 
-  /** The id of the import that a record is a row of, or "". */
-  static String importOf(FieldRecord record) {
-    String[] parts = record.requestId().split(":", -1);
-    return parts.length == 3 && parts[0].equals("import") ? parts[1] : "";
+  boolean hasCopy(ImportEntry entry) {
+    return Files.exists(copyOf(entry));
   }
 
-  InputStream records(String id) throws IOException {
-    return Files.newInputStream(folder.resolve(id + ".records"));
+  /** Whether the file has not been saved since it was imported. */
+  boolean isAsImported(ImportEntry entry, long savedMillis) throws IOException {
+    return hasCopy(entry) && savedMillis <= Files.getLastModifiedTime(copyOf(entry)).toMillis();
   }
 
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private Path copyOf(ImportEntry entry) {
+    return folder.resolve(entry.id() + ".records");
+  }
+
+  private ImportEntry read(String name) throws IOException {
+    ImportEntry entry;
+    try {
+      entry = ApiJson.MAPPER.readValue(disk.readAll(name), ImportEntry.class);
+    } catch (JacksonException e) {
+      throw new IOException(
+          folder.resolve(name) + " is damaged. Delete it, and it is made again from the log.", e);
+    }
+    if (entry.version() > ImportEntry.VERSION) {
+      throw new IOException(folder.resolve(name) + " needs another version of Muster.");
+    }
+    return entry;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
-import muster.cli.table.ImportBook.Entry;
+import muster.cli.read.Hubs;
 import muster.cli.write.Delivery;
 import muster.cli.write.NearMisses;
 import muster.cli.write.ReadProgress;
@@ -26,7 +27,7 @@ import muster.cli.write.Sent;
 import muster.cli.write.Spool;
 import muster.cli.write.Submitter;
 import muster.client.input.InputTooLargeException;
-import muster.client.unit.UnitFolder;
+import muster.client.outbox.Outbox.Span;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -75,8 +76,16 @@ public final class ImportCommand implements Callable<Integer> {
       description = "These rows are new, although they look like a version of an earlier import.")
   private boolean separate;
 
-  @Option(names = "--undo", description = "Take back this unit's import of these rows.")
+  @Option(
+      names = "--undo",
+      description = "Take back this unit's import of these rows, or the one that --replaces names.")
   private boolean undo;
+
+  @Option(
+      names = "--hub",
+      paramLabel = "HUB",
+      description = "Where to read what this unit's outbox no longer has. " + Hubs.DESCRIPTION)
+  private @Nullable Path hub;
 
   @Option(names = "--dry-run", description = "Check the file and show the result. Write nothing.")
   private boolean dryRun;
@@ -97,39 +106,92 @@ public final class ImportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     mapping.prepare();
-    if (undo && (replaces != null || separate)) {
-      throw CommandFailure.badInput("--undo goes with neither --replaces nor --separate.", "");
+    if (undo && separate) {
+      throw CommandFailure.badInput("--undo does not go with --separate.", "");
     }
     try (Submitter submitter = delivery.submitter(folder, output);
         Spool unnamed = new Spool(folder)) {
-      CheckedRows rows = check(unnamed);
+      Sheet sheet = undo ? null : Sheet.of(check(unnamed), file);
       NearMisses.after(submitter.folder()).warn(unnamed, output);
       ImportPlan plan;
-      Entry queued;
+      long from;
+      long to;
       try (ImportBook book = new ImportBook(folder)) {
-        plan =
-            undo
-                ? ImportPlan.undoing(book, rows)
-                : ImportPlan.of(book, rows, file.toRealPath().toString(), replaces);
-        if (!undo && !separate && !plan.entry().queued()) {
-          guard(plan, rows, book, submitter.folder());
+        if (!dryRun) {
+          // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
+          submitter.end();
         }
+        Imports imports = new Imports(book, new OwnHistory(submitter.folder(), hub));
+        plan = sheet == null ? ImportPlan.undoing(toUndo(imports, unnamed)) : plan(imports, sheet);
         if (dryRun) {
-          preview(rows);
-          report(plan, rows, null);
+          report(plan, sheet, null);
           return Exit.DONE;
         }
-        queued =
-            plan.changesNothing()
-                ? plan.entry()
-                : new ImportWriter(book, submitter).queue(plan, undo ? () -> null : rows.records());
+        Span span =
+            plan.changesNothing() ? null : new ImportWriter(imports, submitter).queue(plan, sheet);
+        to = span == null ? Math.min(plan.entry().to(), imports.history().size()) : span.to();
+        from = span == null ? Math.min(plan.entry().from(), to) : span.from();
       }
-      Sent sent = delivery.await(submitter, queued.from(), queued.to());
-      report(plan, rows, sent);
+      Sent sent = delivery.await(submitter, from, to);
+      report(plan, sheet, sent);
       return sent.warnUnlessSaved(output);
     } catch (MalformedException e) {
       throw refusal(List.of(e.getMessage() == null ? "it is malformed" : e.getMessage()));
     }
+  }
+
+  private ImportPlan plan(Imports imports, Sheet sheet) throws IOException {
+    ImportPlan plan = ImportPlan.of(imports, sheet, replaces, separate);
+    ImportEntry entry = plan.entry();
+    // Rows that the outbox has only ceased to keep were checked when they first came.
+    boolean outOfSight = entry.to() > 0 && entry.to() <= imports.reach().from();
+    if (separate || !plan.appendsRows() || outOfSight) {
+      return plan;
+    }
+    if (entry.op() == Op.SET) {
+      LaterReports later = new LaterReports(sheet);
+      later.requireNoneIn(plan.rivals(imports), imports.book());
+      later.requireNoneIn(imports.history());
+    } else {
+      Repeats repeats = new Repeats(sheet.rows(), entry, imports.book());
+      for (ImportEntry earlier : plan.rivals(imports)) {
+        repeats.requireApartFrom(earlier);
+      }
+    }
+    return plan;
+  }
+
+  /** An earlier release made other records of some files, so its imports also go by their path. */
+  private ImportEntry toUndo(Imports imports, Spool spool) throws IOException {
+    List<ImportEntry> entries = imports.entries();
+    if (replaces != null) {
+      return ImportPlan.named(entries, replaces);
+    }
+    List<ImportEntry> earlier = new ArrayList<>();
+    for (ImportEntry entry : entries) {
+      if (entry.version() < ImportEntry.VERSION
+          && entry.rows() > 0
+          && entry.kind().equals(mapping.kind())
+          && entry.op() == mapping.op()
+          && entry.file().equals(file.toRealPath().toString())
+          && imports.book().isAsImported(entry, Sheet.savedMillis(file))) {
+        earlier.add(entry);
+      }
+    }
+    ImportEntry found =
+        earlier.size() == 1 && earlier.getFirst().replacedBy() == null
+            ? earlier.getFirst()
+            : ImportPlan.standing(imports, check(spool).fingerprint().rows());
+    if (found == null) {
+      throw CommandFailure.badInput(
+          "No import of these rows stands at this unit, so there is nothing to undo.",
+          "Give the file and the options that it was imported with, or its id with --replaces."
+              + (imports.reach().from() > 0
+                  ? " If the unit has no note of it, give --hub.\n"
+                  : "\n")
+              + ImportPlan.listing(entries));
+    }
+    return found;
   }
 
   private CheckedRows check(Spool spool) throws IOException {
@@ -160,20 +222,6 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void guard(ImportPlan plan, CheckedRows rows, ImportBook book, UnitFolder unit)
-      throws IOException {
-    if (rows.op() == Op.SET) {
-      LaterReports later = new LaterReports(rows, plan.entry(), file);
-      later.requireNoneIn(plan.rivals(book), book);
-      later.requireNoneIn(unit, book);
-      return;
-    }
-    Repeats repeats = new Repeats(rows, plan.entry(), book);
-    for (Entry earlier : plan.rivals(book)) {
-      repeats.requireApartFrom(earlier);
-    }
-  }
-
   private void preview(CheckedRows rows) throws IOException {
     Spool.Source records = rows.records();
     FieldRecord record;
@@ -192,16 +240,24 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private void report(ImportPlan plan, CheckedRows rows, @Nullable Sent sent) {
-    Entry entry = plan.entry();
-    String replaced = plan.withdrawn() == null ? null : plan.withdrawn().id();
+  private void report(ImportPlan plan, @Nullable Sheet sheet, @Nullable Sent sent)
+      throws IOException {
+    ImportEntry entry = plan.entry();
+    ImportEntry old = plan.withdrawn();
+    CheckedRows rows = sheet == null ? null : sheet.rows();
+    if (rows != null && sent == null) {
+      preview(rows);
+    }
+    long count = rows != null ? rows.count() : Objects.requireNonNull(old).rows();
+    long skipped = rows == null ? 0 : rows.skipped();
+    BigInteger total = rows == null ? null : rows.total();
     String text =
-        "Import %s: %,d rows".formatted(entry.id(), rows.count())
-            + (rows.total() == null ? "" : ", adding up to %,d".formatted(rows.total()))
-            + (rows.skipped() == 0 ? "" : ", and %,d left out".formatted(rows.skipped()))
-            + (replaced == null
+        "Import %s: %,d rows".formatted(entry.id(), count)
+            + (total == null ? "" : ", adding up to %,d".formatted(total))
+            + (skipped == 0 ? "" : ", and %,d left out".formatted(skipped))
+            + (old == null
                 ? ""
-                : (undo ? ", taken back from import " : ", in place of import ") + replaced)
+                : (undo ? ", taken back from import " : ", in place of import ") + old.id())
             + (plan.changesNothing() ? "\nAlready imported, so nothing changes." : "")
             + (entry.replacedBy() == null ? "" : " Import " + entry.replacedBy() + " replaced it.")
             + "\n"
@@ -209,10 +265,10 @@ public final class ImportCommand implements Callable<Integer> {
     output.result(
         new Report(
             entry.id(),
-            rows.count(),
-            rows.skipped(),
-            rows.total(),
-            replaced,
+            count,
+            skipped,
+            total,
+            old == null ? null : old.id(),
             !plan.changesNothing(),
             sent == null ? "dry-run" : sent.state(),
             sent == null ? 0 : sent.status().copies()),

@@ -1,170 +1,166 @@
 package muster.cli.table;
 
 import static java.util.Comparator.comparing;
-import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
-import muster.cli.table.ImportBook.Entry;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What importing some rows has to do, given what the unit has imported before.
  *
- * @param entry the import that has these rows; it is queued already if they need no appending
+ * @param entry the import that has these rows
+ * @param appendsRows false if the log has them, or they were replaced
  * @param withdrawn the import to take back, if any
+ * @param twin a {@code set} import of the same rows, which these only say again
  */
-record ImportPlan(Entry entry, @Nullable Entry withdrawn) {
-  private static final int SUCCESSOR_DIGITS = 8;
-
-  static ImportPlan of(ImportBook book, CheckedRows rows, String file, @Nullable String replaces)
+record ImportPlan(
+    ImportEntry entry,
+    boolean appendsRows,
+    @Nullable ImportEntry withdrawn,
+    @Nullable ImportEntry twin) {
+  static ImportPlan of(Imports imports, Sheet sheet, @Nullable String replaces, boolean separate)
       throws IOException {
-    Hash content = rows.fingerprint().rows();
-    List<Entry> entries = book.entries();
-    Entry old = replaces == null ? null : named(entries, replaces);
-    Entry same = withContent(entries, content, old != null);
-    Entry overtaker = same == null ? null : overtaker(entries, same, file, old);
-    if (overtaker != null) {
-      same = null;
-    }
-    if (same != null && (old == null || old.id().equals(same.id()) || old.replacedBy() != null)) {
-      return new ImportPlan(same, null);
+    List<ImportEntry> entries = imports.entries();
+    ImportEntry old = replaces == null ? null : named(entries, replaces);
+    ImportEntry same = withContent(entries, sheet.content(), old != null);
+    if (same != null && old != null && !same.id().equals(old.id()) && old.replacedBy() == null) {
+      // Under set the last record wins, so rows that an import has overtaken must come again.
+      if (same.op() != Op.SET || same.to() > old.to()) {
+        return new ImportPlan(same, !imports.isQueued(same), old, null);
+      }
+    } else if (same != null) {
+      return old == null ? repeating(imports, sheet, same, separate) : again(imports, same);
     }
     if (old != null) {
-      requireReplaceable(old, book);
+      requireStanding(old);
+      return fresh(sheet, ImportEntry.suffixOf(old.id()), old, null);
     }
-    if (same != null) {
-      return new ImportPlan(same, old);
-    }
-    // A request id counts once for good, so rows that come back need another id.
-    Entry before = old == null ? overtaker : old;
-    String id = idOf(content, before);
-    Entry fresh =
-        new Entry(
-            ImportBook.VERSION,
-            id,
-            content.hex(),
-            rows.fingerprint().cells().hex(),
-            file,
-            rows.kind(),
-            rows.op(),
-            rows.hasTimes(),
-            rows.count(),
-            List.of(),
-            0,
-            0,
-            null);
-    return new ImportPlan(
-        entries.stream().filter(entry -> entry.id().equals(id)).findAny().orElse(fresh), old);
+    // A report may be in a part of the log that cannot be seen, and this one must count all the
+    // same.
+    boolean mayReturn = sheet.isReport() && imports.reach().from() > 0;
+    return fresh(sheet, mayReturn ? sheet.occasion() : "", null, null);
   }
 
-  /** The plan that puts an import of no rows in place of the one that has these. */
-  static ImportPlan undoing(ImportBook book, CheckedRows rows) throws IOException {
-    List<Entry> entries = book.entries();
-    Entry old = withContent(entries, rows.fingerprint().rows(), true);
-    if (old == null) {
+  /** The plan that puts an import of no rows in place of another. */
+  static ImportPlan undoing(ImportEntry old) {
+    requireStanding(old);
+    if (old.rows() == 0) {
       throw CommandFailure.badInput(
-          "No import of these rows stands at this unit, so there is nothing to undo.",
-          "Give the file and the options that it was imported with.");
+          "Import " + old.id() + " is itself an undo.",
+          "To bring rows back, import their file with --replaces " + old.id() + ".");
     }
-    requireReplaceable(old, book);
-    String none = Hash.ZERO.hex();
-    Entry empty =
-        new Entry(
-            ImportBook.VERSION,
-            idOf(Hash.ZERO, old),
-            none,
-            none,
-            old.file(),
-            old.kind(),
-            old.op(),
-            old.timed(),
-            0,
-            List.of(),
-            0,
-            0,
-            null);
-    return new ImportPlan(empty, old);
+    return new ImportPlan(old.undo(), false, old, null);
   }
 
-  /** It starts alike for the same rows at any unit, so that readers can tell if two have them. */
-  private static String idOf(Hash content, @Nullable Entry before) {
-    String first = Hash.of(new Encoder().hash(content).text("")).hex();
-    String id = first.substring(0, SharedIds.CONTENT_DIGITS);
-    return before == null
-        ? id
-        : id + Hash.of(new Encoder().text(before.id())).hex().substring(0, SUCCESSOR_DIGITS);
+  /** The standing import that has these rows, or null. */
+  static @Nullable ImportEntry standing(Imports imports, Hash content) {
+    return withContent(imports.entries(), content, true);
+  }
+
+  /** The import of this id, or the latest that only said its rows again. */
+  static ImportEntry named(List<ImportEntry> entries, String id) {
+    for (ImportEntry entry : entries) {
+      if (entry.id().equals(id)) {
+        ImportEntry next = successorOf(entries, entry);
+        return next != null && next.hasRowsOf(entry) ? named(entries, next.id()) : entry;
+      }
+    }
+    throw CommandFailure.badInput(
+        "This unit has made no import " + id + ".",
+        "Give the id that `muster import` printed.\n" + listing(entries));
+  }
+
+  static String listing(List<ImportEntry> entries) {
+    return entries.stream()
+        .filter(entry -> entry.replacedBy() == null)
+        .sorted(Comparator.comparingLong(ImportEntry::to).reversed())
+        .limit(20)
+        .map(entry -> "  " + entry.id() + "  " + entry.file())
+        .collect(Collectors.joining("\n"));
   }
 
   boolean changesNothing() {
-    return entry.queued() && withdrawn == null;
+    return !appendsRows && withdrawn == null;
   }
 
   /** The imports that would count beside these rows. One that was cut short may be in the log. */
-  List<Entry> rivals(ImportBook book) throws IOException {
-    return book.entries().stream()
+  List<ImportEntry> rivals(Imports imports) {
+    return imports.entries().stream()
         .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
         .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
         .toList();
   }
 
+  /** Rows that were imported before. A sheet that was saved since may be a new report. */
+  private static ImportPlan repeating(
+      Imports imports, Sheet sheet, ImportEntry same, boolean separate) throws IOException {
+    if (sheet.isReport() && sheet.isNewerThan(same, imports.book())) {
+      boolean stands = same.replacedBy() == null;
+      boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
+      if (overtaken || separate || !same.file().equals(sheet.path())) {
+        return fresh(sheet, sheet.occasion(), null, overtaken ? null : same);
+      }
+    }
+    ImportEntry successor = successorOf(imports.entries(), same);
+    if (successor != null && successor.rows() == 0 && successor.replacedBy() == null) {
+      throw CommandFailure.badInput(
+          "These rows were import " + same.id() + ", which was taken back. Nothing was written.",
+          "To have them count again, give --replaces " + successor.id() + ".");
+    }
+    return again(imports, same);
+  }
+
+  /** Finishes an import that the log may lack, with the taking back that went with it. */
+  private static ImportPlan again(Imports imports, ImportEntry same) {
+    if (same.replacedBy() != null) {
+      return new ImportPlan(same, false, null, null);
+    }
+    boolean queued = imports.isQueued(same);
+    ImportEntry before = imports.predecessorOf(same);
+    boolean withdrawn =
+        before == null
+            || before.rows() == 0
+            || imports.traceOf(before).isWithdrawn()
+            || (queued && before.from() < imports.reach().from());
+    return new ImportPlan(same, !queued, withdrawn ? null : before, null);
+  }
+
+  /** A request id counts once for good, so rows that come back need a suffix to their id. */
+  private static ImportPlan fresh(
+      Sheet sheet, String suffix, @Nullable ImportEntry withdrawn, @Nullable ImportEntry twin) {
+    String id = ImportEntry.idOf(sheet.content()) + suffix;
+    return new ImportPlan(ImportEntry.of(id, sheet.rows(), sheet.path()), true, withdrawn, twin);
+  }
+
   /** A file that was replaced comes back only in place of another, never by being run again. */
-  private static @Nullable Entry withContent(List<Entry> entries, Hash content, boolean replacing) {
+  private static @Nullable ImportEntry withContent(
+      List<ImportEntry> entries, Hash content, boolean onlyStanding) {
     return entries.stream()
-        .filter(entry -> entry.queued() && entry.content().equals(content.hex()))
-        .filter(entry -> entry.replacedBy() == null || !replacing)
-        .max(comparing((Entry entry) -> entry.replacedBy() == null).thenComparingLong(Entry::to))
+        .filter(entry -> entry.has(content) && (entry.replacedBy() == null || !onlyStanding))
+        .max(
+            comparing((ImportEntry entry) -> entry.replacedBy() == null)
+                .thenComparingLong(ImportEntry::to))
         .orElse(null);
   }
 
-  /**
-   * Under {@code set} the last record wins, so values that return must be appended again. This is
-   * the last import since {@code same}, unless the user is only running the same old file again.
-   */
-  private static @Nullable Entry overtaker(
-      List<Entry> entries, Entry same, String file, @Nullable Entry old) {
-    List<Entry> later =
-        entries.stream()
-            .filter(other -> other.isLike(same) && other.to() > same.to())
-            .sorted(comparingLong(Entry::to))
-            .toList();
-    boolean rewritten =
-        !same.file().equals(file) || later.stream().anyMatch(other -> other.file().equals(file));
-    boolean returns = old == null ? rewritten && !same.timed() : old.replacedBy() == null;
-    return same.op() == Op.SET && returns && !later.isEmpty() ? later.getLast() : null;
+  private static @Nullable ImportEntry successorOf(List<ImportEntry> entries, ImportEntry entry) {
+    return entries.stream()
+        .filter(other -> other.id().equals(entry.replacedBy()))
+        .findAny()
+        .orElse(null);
   }
 
-  private static Entry named(List<Entry> entries, String id) {
-    for (Entry entry : entries) {
-      if (entry.id().equals(id)) {
-        return entry;
-      }
-    }
-    throw CommandFailure.badInput(
-        "This unit has made no import " + id + ".",
-        entries.stream()
-            .filter(entry -> entry.replacedBy() == null)
-            .limit(20)
-            .map(entry -> "  " + entry.id() + "  " + entry.file())
-            .collect(Collectors.joining("\n", "Give the id that `muster import` printed.\n", "")));
-  }
-
-  private static void requireReplaceable(Entry old, ImportBook book) {
+  private static void requireStanding(ImportEntry old) {
     if (old.replacedBy() != null) {
       throw CommandFailure.badInput(
           "Import " + old.id() + " has been replaced by " + old.replacedBy() + ".",
           "Give --replaces " + old.replacedBy() + ".");
-    }
-    if (!book.hasRecords(old.id())) {
-      throw CommandFailure.failed(
-          "The unit's copy of import " + old.id() + " is gone, so it cannot be taken back.",
-          "Restore imports/" + old.id() + ".records in the unit's folder.");
     }
   }
 }

@@ -1,21 +1,15 @@
 package muster.cli.table;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
-import muster.cli.table.ImportBook.Entry;
 import muster.cli.write.Spool;
-import muster.client.outbox.KeptRecords;
-import muster.client.unit.UnitFolder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -30,8 +24,7 @@ final class LaterReports {
   /** Later reports that are kept in mind, in case a record further on supersedes some. */
   private static final int MAX_HELD = 64;
 
-  private final Entry fresh;
-  private final Path file;
+  private final Sheet sheet;
 
   /** Hashes of the rows' keys, sorted, and the time and value of each key's latest row. */
   private final long[] keys;
@@ -39,10 +32,9 @@ final class LaterReports {
   private final long[] millis;
   private final long[] values;
 
-  /** With no time column, a row is no later than the last change to its file. */
-  LaterReports(CheckedRows rows, Entry fresh, Path file) throws IOException {
-    this.fresh = fresh;
-    this.file = file;
+  LaterReports(Sheet sheet) throws IOException {
+    this.sheet = sheet;
+    CheckedRows rows = sheet.rows();
     keys = new long[Math.toIntExact(rows.count())];
     Spool.Source own = rows.records();
     for (int i = 0; i < keys.length; i++) {
@@ -51,26 +43,38 @@ final class LaterReports {
     Arrays.sort(keys);
     millis = new long[keys.length];
     values = new long[keys.length];
-    long savedMillis = Files.getLastModifiedTime(file).toMillis();
     // They come in order of time, and a search finds the same one of equal keys every time.
     own = rows.records();
     for (FieldRecord row; (row = own.next()) != null; ) {
       int index = Arrays.binarySearch(keys, CheckedRows.keyHash(row));
-      millis[index] = fresh.timed() ? row.timeMillis() : savedMillis;
+      millis[index] = sheet.timeOf(row);
       values[index] = Hash.of(row.value()).w0();
     }
   }
 
-  /**
-   * Checks the unit's other imports. Of two with no times, the later import is the later report.
-   */
-  void requireNoneIn(List<Entry> imports, ImportBook book) throws IOException {
-    for (Entry earlier : imports) {
-      if (earlier.isLike(fresh)
-          && (earlier.timed() || fresh.timed())
-          && book.hasRecords(earlier.id())) {
+  /** Whether the unit has said anything else of these keys since that import, or may have. */
+  boolean haveOvertaken(ImportEntry earlier, OwnHistory history) throws IOException {
+    AtomicBoolean overtaken = new AtomicBoolean();
+    OwnHistory.Reach reach =
+        history.visit((record, id, superseded) -> {
+          boolean own = RowId.importOf(record).equals(earlier.id());
+          boolean later = id.position() >= earlier.to();
+          if ((own && superseded)
+              || (later && differs(record) >= 0)
+              || (later
+                  && record.supersedes().stream().anyMatch(target -> isIn(earlier, target, id)))) {
+            overtaken.set(true);
+          }
+        });
+    return overtaken.get() || reach.from() > earlier.to();
+  }
+
+  /** Checks the copies of other imports, which outlast the outbox. */
+  void requireNoneIn(List<ImportEntry> rivals, ImportBook book) throws IOException {
+    for (ImportEntry earlier : rivals) {
+      if (earlier.op() == Op.SET && earlier.kind().equals(sheet.rows().kind())) {
         book.forEachRecord(
-            earlier.id(),
+            earlier,
             record -> {
               if (wouldBeHidden(record)) {
                 throw refusal(
@@ -84,47 +88,49 @@ final class LaterReports {
   }
 
   /** Checks what was written in any other way, and that the unit has not itself superseded. */
-  void requireNoneIn(UnitFolder unit, ImportBook book) throws IOException {
-    Set<String> imports = book.entries().stream().map(Entry::id).collect(Collectors.toSet());
-    TreeMap<Long, FieldRecord> hidden = new TreeMap<>();
-    KeptRecords.visit(
-        unit.disk(),
-        0,
-        Long.MAX_VALUE,
-        (record, position) -> {
-          for (RecordId id : record.supersedes()) {
-            if (id.unit() == unit.self().id()) {
-              hidden.remove(id.position());
-            }
-          }
-          if (wouldBeHidden(record) && !imports.contains(ImportBook.importOf(record))) {
-            hidden.put(position, record);
-            if (hidden.size() > MAX_HELD) {
-              hidden.pollFirstEntry();
-            }
-          }
-        });
+  void requireNoneIn(OwnHistory history) throws IOException {
+    TreeMap<RecordId, FieldRecord> hidden = new TreeMap<>();
+    history.visit((record, id, superseded) -> {
+      record.supersedes().forEach(hidden::remove);
+      if (!superseded && wouldBeHidden(record) && RowId.importOf(record).isEmpty()) {
+        hidden.put(id, record);
+        if (hidden.size() > MAX_HELD) {
+          hidden.pollFirstEntry();
+        }
+      }
+    });
     if (!hidden.isEmpty()) {
-      throw refusal(hidden.lastEntry().getValue(), "seq " + hidden.lastKey(), "--separate");
+      throw refusal(
+          hidden.lastEntry().getValue(), "seq " + hidden.lastKey().position(), "--separate");
     }
   }
 
+  private static boolean isIn(ImportEntry entry, RecordId target, RecordId own) {
+    return target.unit() == own.unit()
+        && entry.from() <= target.position()
+        && target.position() < entry.to();
+  }
+
   private boolean wouldBeHidden(FieldRecord record) {
-    if (record.op() != Op.SET || !record.kind().equals(fresh.kind())) {
-      return false;
+    int index = differs(record);
+    return index >= 0 && millis[index] < record.timeMillis();
+  }
+
+  /** The index of the row to whose key this record gives another value, or else -1. */
+  private int differs(FieldRecord record) {
+    if (record.op() != Op.SET || !record.kind().equals(sheet.rows().kind())) {
+      return -1;
     }
     int index = Arrays.binarySearch(keys, CheckedRows.keyHash(record));
-    return index >= 0
-        && millis[index] < record.timeMillis()
-        && values[index] != Hash.of(record.value()).w0();
+    return index >= 0 && values[index] != Hash.of(record.value()).w0() ? index : -1;
   }
 
   private CommandFailure refusal(FieldRecord later, String where, String option) {
     return CommandFailure.badInput(
         "%s%s would hide a later report of \"%s\", from %s, in %s."
             .formatted(
-                file,
-                fresh.timed() ? "" : " has no --time and was saved earlier, so it",
+                sheet.path(),
+                sheet.isReport() ? " has no --time and was saved earlier, so it" : "",
                 Output.plain(later.key()),
                 Instant.ofEpochMilli(later.timeMillis()),
                 where),

@@ -6,7 +6,6 @@ import java.util.EnumMap;
 import java.util.Map;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
-import muster.cli.table.ImportBook.Entry;
 import muster.cli.write.Spool;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -20,7 +19,7 @@ import muster.proof.log.Op;
  */
 final class Repeats {
   private final CheckedRows rows;
-  private final Entry fresh;
+  private final ImportEntry fresh;
   private final ImportBook book;
   private final Map<Likeness, long[]> marks = new EnumMap<>(Likeness.class);
 
@@ -42,14 +41,14 @@ final class Repeats {
     }
   }
 
-  Repeats(CheckedRows rows, Entry fresh, ImportBook book) {
+  Repeats(CheckedRows rows, ImportEntry fresh, ImportBook book) {
     this.rows = rows;
     this.fresh = fresh;
     this.book = book;
   }
 
   /** Throws unless the rows are plainly not a version of that import's. */
-  void requireApartFrom(Entry earlier) throws IOException {
+  void requireApartFrom(ImportEntry earlier) throws IOException {
     if (!earlier.isLike(fresh)) {
       return;
     }
@@ -58,8 +57,6 @@ final class Repeats {
       throw repeat(earlier, "it has the same name");
     } else if (earlier.cells().equals(fresh.cells())) {
       throw repeat(earlier, "it has the same cells");
-    } else if (!book.hasRecords(earlier.id())) {
-      throw repeat(earlier, "the unit's copy of that is gone");
     } else if (timed) {
       requireUnlike(earlier, Likeness.KEY_AND_MINUTE, " at one time");
     } else if (fresh.op() == Op.ADD) {
@@ -69,15 +66,20 @@ final class Repeats {
     }
   }
 
-  private void requireUnlike(Entry earlier, Likeness likeness, String how) throws IOException {
+  private void requireUnlike(ImportEntry earlier, Likeness likeness, String how)
+      throws IOException {
     long[] own = marks(likeness);
-    book.forEachRecord(
-        earlier.id(),
-        record -> {
-          if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
-            throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
-          }
-        });
+    boolean whole =
+        book.forEachRecord(
+            earlier,
+            record -> {
+              if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
+                throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
+              }
+            });
+    if (!whole) {
+      throw repeat(earlier, "the unit's copy of that is gone or damaged");
+    }
   }
 
   private long[] marks(Likeness likeness) throws IOException {
@@ -95,7 +97,7 @@ final class Repeats {
     return sorted;
   }
 
-  private CommandFailure repeat(Entry earlier, String cause) {
+  private CommandFailure repeat(ImportEntry earlier, String cause) {
     return CommandFailure.badInput(
         "%s may be a version of import %s (%s), since %s. Both would count."
             .formatted(fresh.file(), earlier.id(), earlier.file(), cause),

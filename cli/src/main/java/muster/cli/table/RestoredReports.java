@@ -1,81 +1,126 @@
 package muster.cli.table;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import muster.cli.table.ImportBook.Entry;
 import muster.cli.write.Spool;
-import muster.client.outbox.KeptRecords;
-import muster.client.unit.UnitFolder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says again what a unit had reported before a {@code set} import that it takes back. Superseding
  * brings no earlier record back, so those keys would otherwise have no value from this unit.
  */
 final class RestoredReports {
-  /** A key's last record outside the imports that no longer count, and whether it is hidden. */
-  private record Word(long offset, boolean hidden) {}
+  /** A key's last record outside the imports that no longer count. */
+  private static final class Word {
+    private final long offset;
+    private final RecordId id;
+    private boolean superseded;
 
-  private final Entry withdrawn;
+    /** Whether a row of the import that is being taken back came after it. */
+    private boolean hidden;
+
+    Word(long offset, RecordId id, boolean superseded) {
+      this.offset = offset;
+      this.id = id;
+      this.superseded = superseded;
+    }
+  }
+
+  private final Imports imports;
+  private final ImportEntry withdrawn;
 
   /** Hashes of the keys that the import had, and its successor lacks. */
   private final Set<Long> orphans = new HashSet<>();
 
   private final Set<String> voidImports = new HashSet<>();
+  private final Restatements ofVoid = new Restatements();
+  private final Restatements ofWithdrawn = new Restatements();
+  private final Set<String> usedIds = new HashSet<>();
+  private final Map<Long, Word> words = new LinkedHashMap<>();
+  private final Map<RecordId, Word> wordsById = new HashMap<>();
 
-  RestoredReports(Entry withdrawn, Entry successor, ImportBook book) throws IOException {
+  RestoredReports(Imports imports, ImportEntry withdrawn, @Nullable Sheet successor)
+      throws IOException {
+    this.imports = imports;
     this.withdrawn = withdrawn;
-    book.forEachRecord(withdrawn.id(), record -> orphans.add(CheckedRows.keyHash(record)));
-    if (successor.isLike(withdrawn) && book.hasRecords(successor.id())) {
-      book.forEachRecord(successor.id(), record -> orphans.remove(CheckedRows.keyHash(record)));
+    imports
+        .history()
+        .visit((record, _, _) -> {
+          if (RowId.importOf(record).equals(withdrawn.id())) {
+            orphans.add(CheckedRows.keyHash(record));
+          }
+        });
+    if (successor != null
+        && successor.rows().op() == Op.SET
+        && successor.rows().kind().equals(withdrawn.kind())) {
+      Spool.Source rows = successor.rows().records();
+      for (FieldRecord row; (row = rows.next()) != null; ) {
+        orphans.remove(CheckedRows.keyHash(row));
+      }
     }
     voidImports.add(withdrawn.id());
-    for (Entry entry : book.entries()) {
+    for (ImportEntry entry : imports.entries()) {
       if (entry.replacedBy() != null) {
         voidImports.add(entry.id());
       }
     }
   }
 
-  void write(UnitFolder unit, Spool out) throws IOException {
+  void write(Spool out) throws IOException {
     if (orphans.isEmpty()) {
       return;
     }
-    Map<Long, Word> words = new LinkedHashMap<>();
-    try (Spool held = new Spool(unit.path())) {
-      KeptRecords.visit(unit.disk(), 0, Long.MAX_VALUE, (record, _) -> note(record, words, held));
+    try (Spool held = imports.history().newSpool()) {
+      imports.history().visit((record, id, superseded) -> note(record, id, superseded, held));
+      long seenFrom = imports.reach().from();
+      if (seenFrom > 0
+          && words.values().stream().filter(word -> word.id.position() >= seenFrom).count()
+              < orphans.size()) {
+        throw OwnHistory.hubNeeded("what it had reported before import " + withdrawn.id());
+      }
       for (Word word : words.values()) {
-        if (word.hidden()) {
-          FieldRecord said = held.at(word.offset());
-          out.add(
-              FieldRecord.of(
-                  said.kind(),
-                  said.key(),
-                  Op.SET,
-                  said.timeMillis(),
-                  "",
-                  List.of(),
-                  said.value(),
-                  said.blob()));
+        if (word.hidden && !word.superseded) {
+          out.add(Restatements.of(held.at(word.offset)));
         }
       }
     }
   }
 
-  private void note(FieldRecord record, Map<Long, Word> words, Spool held) throws IOException {
+  private void note(FieldRecord record, RecordId id, boolean superseded, Spool held)
+      throws IOException {
+    for (RecordId target : record.supersedes()) {
+      Word word = wordsById.get(target);
+      if (word != null) {
+        word.superseded = true;
+      }
+    }
     if (record.op() != Op.SET || !record.kind().equals(withdrawn.kind())) {
       return;
     }
     long key = CheckedRows.keyHash(record);
-    if (voidImports.contains(ImportBook.importOf(record))) {
-      words.computeIfPresent(key, (_, word) -> new Word(word.offset(), true));
-    } else if (orphans.contains(key)) {
-      words.put(key, new Word(held.add(record), false));
+    if (!orphans.contains(key)
+        || (!record.requestId().isEmpty() && !usedIds.add(record.requestId()))) {
+      return;
+    }
+    String origin = RowId.importOf(record);
+    boolean isWithdrawn = ofWithdrawn.isOrRestates(record, origin.equals(withdrawn.id()));
+    Word last = words.get(key);
+    if (!ofVoid.isOrRestates(record, voidImports.contains(origin))) {
+      Word word = new Word(held.add(record), id, superseded);
+      words.put(key, word);
+      wordsById.put(id, word);
+      if (last != null) {
+        wordsById.remove(last.id);
+      }
+    } else if (last != null && isWithdrawn) {
+      last.hidden = true;
     }
   }
 }

@@ -3,84 +3,100 @@ package muster.cli.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import muster.cli.write.Spool;
-import muster.proof.codec.Decoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.tree.Peaks;
 
 /**
- * The records that take back an import. Sums ignore {@code supersedes}, so each {@code add} gets
- * its opposite, which supersedes it only to end any doubt. Other records are superseded, in bulk,
- * by records of kind {@code import}.
+ * The records that take back an import, made from its rows in the log. Sums ignore {@code
+ * supersedes}, so each {@code add} gets its opposite, which supersedes it only to end any doubt.
+ * Other records are superseded, in bulk, by records of kind {@code import}.
  */
 final class Withdrawal {
-  private static final byte[] NO_BLOB = {};
+  private static final byte[] NOTICE = "\"replaced\"".getBytes(UTF_8);
 
-  private final ImportBook.Entry entry;
-  private final long unit;
-  private final long nowMillis;
-  private final Spool out;
+  private final OwnHistory history;
+  private final ImportEntry entry;
+  private final ImportTrace trace;
   private final List<RecordId> superseded = new ArrayList<>();
-  private long written;
+  private final BitSet opposed = new BitSet();
+  private int notices;
 
-  Withdrawal(ImportBook.Entry entry, long unit, long nowMillis, Spool out) {
+  /** Refuses unless every row, and all that may have taken it back, can be seen. */
+  Withdrawal(Imports imports, ImportEntry entry) {
+    this.history = imports.history();
     this.entry = entry;
-    this.unit = unit;
-    this.nowMillis = nowMillis;
-    this.out = out;
+    this.trace = imports.traceOf(entry);
+    this.notices = trace.undoings();
+    OwnHistory.Reach reach = imports.reach();
+    if (entry.rows() > 0 && !history.hasHub()) {
+      // A row that only repeats one in a hole is not the one to supersede.
+      boolean mayRepeat = reach.hasHole() && entry.op() != Op.ADD;
+      if (!trace.hasFirstRow() || entry.from() < reach.from() || mayRepeat) {
+        throw OwnHistory.hubNeeded("what became of import " + entry.id());
+      }
+    }
   }
 
   /**
-   * After a crash, the rows may have been queued by any attempt, so it supersedes the ids that each
-   * would have given them. An id that no record has supersedes nothing.
+   * Each record names the successor in its blob. If a copy of the unit has put another import in
+   * this one's place, the records differ under one id, and readers are told.
    */
-  void write(ImportBook book) throws IOException {
-    List<Peaks> logs = new ArrayList<>();
-    entry.starts().forEach(start -> logs.add(Decoder.whole(start, Peaks::read)));
-    long rows = 0;
-    try (InputStream in = book.records(entry.id())) {
-      Spool.Source source = Spool.source(in);
-      for (FieldRecord record = source.next(); record != null; record = source.next(), rows++) {
-        supersede(record, logs);
-        if (record.op() == Op.ADD) {
-          String opposite = new BigInteger(record.valueText()).negate().toString();
-          add(record.kind(), record.key(), Op.ADD, opposite);
+  void write(ImportEntry successor, Spool out) throws IOException {
+    byte[] blob = ("for import " + successor.id()).getBytes(UTF_8);
+    long before = out.count();
+    Restatements restatements = new Restatements();
+    history.visit((record, id, _) -> {
+      RowId row = RowId.of(record);
+      boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
+      if (row != null && own && record.op() == Op.ADD) {
+        oppose(record, row.index(), id, blob, out);
+      } else if (restatements.isOrRestates(record, own)) {
+        superseded.add(id);
+        if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
+          addNotice(blob, out);
         }
       }
-    }
-    if (rows != entry.rows()) {
-      throw new IOException("The unit's copy of import " + entry.id() + " is damaged.");
-    }
-    if (!superseded.isEmpty()) {
-      addNotice();
+    });
+    if (!superseded.isEmpty()
+        || (out.count() == before && entry.rows() > 0 && !trace.isWithdrawn())) {
+      addNotice(blob, out);
     }
   }
 
-  private void supersede(FieldRecord record, List<Peaks> logs) throws IOException {
-    logs.replaceAll(log -> log.append(record.leafHash()));
-    for (Peaks log : logs) {
-      superseded.add(new RecordId(unit, log.size() - 1, log.root()));
-      if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
-        addNotice();
-      }
+  /** The opposite has its row's time, since it observes nothing. */
+  private void oppose(FieldRecord row, int index, RecordId id, byte[] blob, Spool out)
+      throws IOException {
+    if (!opposed.get(index) && !trace.isUndone(index)) {
+      opposed.set(index);
+      byte[] opposite = new BigInteger(row.valueText()).negate().toString().getBytes(UTF_8);
+      out.add(
+          FieldRecord.of(
+              row.kind(),
+              row.key(),
+              Op.ADD,
+              row.timeMillis(),
+              idOf(index),
+              List.of(id),
+              opposite,
+              blob));
     }
   }
 
-  private void addNotice() throws IOException {
-    add("import", entry.id(), Op.LOG, "\"replaced\"");
-  }
-
-  private void add(String kind, String key, Op op, String value) throws IOException {
-    String requestId = "import:" + entry.id() + ":undo:" + written++;
+  private void addNotice(byte[] blob, Spool out) throws IOException {
+    long now = System.currentTimeMillis();
     out.add(
         FieldRecord.of(
-            kind, key, op, nowMillis, requestId, superseded, value.getBytes(UTF_8), NO_BLOB));
+            "import", entry.id(), Op.LOG, now, idOf(notices++), superseded, NOTICE, blob));
     superseded.clear();
+  }
+
+  private String idOf(int index) {
+    return new RowId(entry.id(), true, index).text();
   }
 }

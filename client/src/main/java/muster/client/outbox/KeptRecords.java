@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.tree.Peaks;
 
 /** Reads the records that an outbox still has, even while another process has it open. */
 public final class KeptRecords {
@@ -12,7 +14,45 @@ public final class KeptRecords {
     void visit(FieldRecord record, long position) throws IOException;
   }
 
+  /** Takes records in the log's order, and what is missing between them. */
+  public interface Walker {
+    void record(FieldRecord record, RecordId id) throws IOException;
+
+    /** The records just before {@code to} are missing: trimmed, or else skipped or damaged. */
+    void gap(long to, boolean trimmed);
+  }
+
   private KeptRecords() {}
+
+  /** Goes through the first {@code size} positions of a unit's log. */
+  public static void walk(Disk disk, long unit, long size, Walker walker) throws IOException {
+    List<Long> starts = Segment.starts(disk);
+    Peaks[] log = {Peaks.EMPTY};
+    for (int i = 0; i < starts.size() && starts.get(i) <= size; i++) {
+      long end = i + 1 < starts.size() ? Math.min(size, starts.get(i + 1)) : size;
+      try (Segment segment = Segment.open(disk, starts.get(i))) {
+        Segment.Place first = segment.first(unit);
+        if (first == null) {
+          continue;
+        }
+        if (!first.log().equals(log[0])) {
+          walker.gap(segment.start(), i == 0);
+        }
+        log[0] = first.log();
+        visit(
+            segment,
+            0,
+            end,
+            (record, position) -> {
+              log[0] = log[0].append(record.leafHash());
+              walker.record(record, new RecordId(unit, position, log[0].root()));
+            });
+      }
+    }
+    if (log[0].size() < size) {
+      walker.gap(size, false);
+    }
+  }
 
   /** Visits those in {@code [from, to)}. What has been deleted or is damaged is passed over. */
   public static void visit(Disk disk, long from, long to, Visitor visitor) throws IOException {

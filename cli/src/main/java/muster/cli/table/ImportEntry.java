@@ -1,0 +1,94 @@
+package muster.cli.table;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.merge.SharedIds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One import. An undo is an import of no rows, in place of another.
+ *
+ * @param content the {@link Fingerprint} of its rows, or "" if the entry was made from the log
+ * @param cells the fingerprint of its cells alone, or ""
+ * @param timed whether its times came from a column
+ * @param from no row lies before this position
+ * @param to the position after its records, or 0 if their append was not seen to end
+ */
+@JsonIgnoreProperties("starts")
+record ImportEntry(
+    int version,
+    String id,
+    String content,
+    String cells,
+    String file,
+    String kind,
+    Op op,
+    boolean timed,
+    long rows,
+    long from,
+    long to,
+    @Nullable String replacedBy) {
+  /** Version 1 also has {@code starts}, and its rows were made under looser rules. */
+  static final int VERSION = 2;
+
+  private static final int SUCCESSOR_DIGITS = 8;
+
+  static ImportEntry of(String id, CheckedRows rows, String file) {
+    return new ImportEntry(
+        VERSION,
+        id,
+        rows.fingerprint().rows().hex(),
+        rows.fingerprint().cells().hex(),
+        file,
+        rows.kind(),
+        rows.op(),
+        rows.hasTimes(),
+        rows.count(),
+        0,
+        0,
+        null);
+  }
+
+  /** It starts alike for the same rows at any unit, so that readers can tell if two have them. */
+  static String idOf(Hash content) {
+    return Hash.of(new Encoder().hash(content).text(""))
+        .hex()
+        .substring(0, SharedIds.CONTENT_DIGITS);
+  }
+
+  /** What is added to an id to tell these rows from an earlier time that they came. */
+  static String suffixOf(String occasion) {
+    return Hash.of(new Encoder().text(occasion)).hex().substring(0, SUCCESSOR_DIGITS);
+  }
+
+  ImportEntry undo() {
+    String none = Hash.ZERO.hex();
+    String undoId = idOf(Hash.ZERO) + suffixOf(id);
+    return new ImportEntry(VERSION, undoId, none, none, file, kind, op, timed, 0, 0, 0, null);
+  }
+
+  boolean has(Hash rowsPrint) {
+    return content.isEmpty() ? id.startsWith(idOf(rowsPrint)) : content.equals(rowsPrint.hex());
+  }
+
+  boolean hasRowsOf(ImportEntry other) {
+    return id.regionMatches(0, other.id, 0, SharedIds.CONTENT_DIGITS)
+        || (!content.isEmpty() && content.equals(other.content));
+  }
+
+  boolean isLike(ImportEntry other) {
+    return kind.equals(other.kind) && op == other.op;
+  }
+
+  ImportEntry at(long newFrom, long newTo) {
+    return new ImportEntry(
+        VERSION, id, content, cells, file, kind, op, timed, rows, newFrom, newTo, replacedBy);
+  }
+
+  ImportEntry replaced(@Nullable String successor) {
+    return new ImportEntry(
+        version, id, content, cells, file, kind, op, timed, rows, from, to, successor);
+  }
+}

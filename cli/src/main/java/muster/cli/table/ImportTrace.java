@@ -1,0 +1,89 @@
+package muster.cli.table;
+
+import java.util.BitSet;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/** What the log shows of one import. */
+final class ImportTrace {
+  private final BitSet rows = new BitSet();
+  private final BitSet undoings = new BitSet();
+  private @Nullable FieldRecord firstRow;
+  private boolean timesDiffer;
+  private long from = Long.MAX_VALUE;
+  private long to;
+  private long takenBack;
+  private long takenBackTo;
+
+  void note(FieldRecord record, RowId id, long position) {
+    BitSet seen = id.undoes() ? undoings : rows;
+    if (seen.get(id.index())) {
+      return;
+    }
+    seen.set(id.index());
+    if (id.undoes()) {
+      takenBack += record.op() == Op.ADD ? 1 : record.supersedes().size();
+      takenBackTo = position + 1;
+    } else {
+      firstRow = firstRow == null ? record : firstRow;
+      timesDiffer |= record.timeMillis() != firstRow.timeMillis();
+      from = Math.min(from, position);
+      to = Math.max(to, position + 1);
+    }
+  }
+
+  /** A log has no last row without those before it, though the unit may no longer keep them. */
+  boolean endsWithRow(long count) {
+    return count > 0 && rows.length() == count;
+  }
+
+  boolean hasFirstRow() {
+    return rows.get(0);
+  }
+
+  boolean hasRows() {
+    return !rows.isEmpty();
+  }
+
+  boolean isWithdrawn() {
+    return !undoings.isEmpty() && takenBack >= rows.cardinality();
+  }
+
+  /** How many records that take it back have been written. */
+  int undoings() {
+    return undoings.length();
+  }
+
+  boolean isUndone(int index) {
+    return undoings.get(index);
+  }
+
+  long withdrawnTo() {
+    return takenBackTo;
+  }
+
+  /** The entry at its place in the log. Its own span is kept if it holds the rows. */
+  ImportEntry place(ImportEntry entry) {
+    return entry.from() <= from && to <= entry.to() ? entry : entry.at(from, to);
+  }
+
+  /** An entry for an import that the book lacks, or null if no row was seen. */
+  @Nullable ImportEntry entry(String id) {
+    return firstRow == null
+        ? null
+        : new ImportEntry(
+            ImportEntry.VERSION,
+            id,
+            "",
+            "",
+            "a file that the unit has no note of",
+            firstRow.kind(),
+            firstRow.op(),
+            timesDiffer,
+            rows.length(),
+            from,
+            to,
+            null);
+  }
+}

@@ -1,0 +1,187 @@
+package muster.cli.table;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import muster.cli.write.Spool;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unit's imports: its {@link ImportBook}, corrected by what its log shows. After a kill, a
+ * restore or a lost outbox the two differ, and the log is right.
+ */
+final class Imports {
+  private final ImportBook book;
+  private final OwnHistory history;
+  private final Map<String, ImportTrace> traces = new HashMap<>();
+  private final OwnHistory.Reach reach;
+
+  /** As the book has them, once it is brought up to date. */
+  private final Map<String, ImportEntry> noted = new TreeMap<>();
+
+  Imports(ImportBook book, OwnHistory history) throws IOException {
+    this.book = book;
+    this.history = history;
+    reach =
+        history.visit((record, id, _) -> {
+          RowId row = RowId.of(record);
+          if (row != null) {
+            traces
+                .computeIfAbsent(row.importId(), _ -> new ImportTrace())
+                .note(record, row, id.position());
+          }
+        });
+    book.entries().forEach(entry -> noted.put(entry.id(), entry));
+    noteRows();
+    noteWithdrawals();
+  }
+
+  ImportBook book() {
+    return book;
+  }
+
+  OwnHistory history() {
+    return history;
+  }
+
+  OwnHistory.Reach reach() {
+    return reach;
+  }
+
+  /** Every import that may be in the log. One is replaced only if the log does not deny it. */
+  List<ImportEntry> entries() {
+    return noted.values().stream()
+        .filter(entry -> entry.rows() > 0 || tookEffect(entry))
+        .map(entry -> isReplaced(entry) ? entry : entry.replaced(null))
+        .toList();
+  }
+
+  /** Whether the log surely has these rows. If not, appending them again does no harm. */
+  boolean isQueued(ImportEntry entry) {
+    return entry.rows() == 0 ? tookEffect(entry) : traceOf(entry).endsWithRow(entry.rows());
+  }
+
+  /** The import that this one was to take back. */
+  @Nullable ImportEntry predecessorOf(ImportEntry entry) {
+    return noted.values().stream()
+        .filter(other -> entry.id().equals(other.replacedBy()) && !other.hasRowsOf(entry))
+        .findAny()
+        .orElse(null);
+  }
+
+  ImportTrace traceOf(ImportEntry entry) {
+    return traces.getOrDefault(entry.id(), new ImportTrace());
+  }
+
+  private boolean tookEffect(ImportEntry undo) {
+    ImportEntry undone = predecessorOf(undo);
+    return undone != null && isReplaced(undone);
+  }
+
+  private boolean isReplaced(ImportEntry entry) {
+    ImportEntry successor = entry.replacedBy() == null ? null : noted.get(entry.replacedBy());
+    if (successor == null) {
+      return false;
+    }
+    // No record takes back an undo, or rows that the same rows have hidden.
+    boolean shown =
+        (entry.rows() == 0 || successor.hasRowsOf(entry))
+            ? (successor.rows() > 0 && isQueued(successor))
+            : traceOf(entry).isWithdrawn();
+    return shown || successor.to() <= reach.from();
+  }
+
+  /**
+   * Whether it was killed before its append, or was a correction that was lost with an outbox. Any
+   * other lost import stays in the book, since it may be on another branch of the log.
+   */
+  private boolean cameToNothing(ImportEntry entry) {
+    return entry.from() >= reach.from()
+        && !traceOf(entry).hasRows()
+        && !isQueued(entry)
+        && (entry.to() == 0 || predecessorOf(entry) != null);
+  }
+
+  private void noteRows() throws IOException {
+    for (ImportEntry entry : noted.values().stream().filter(this::cameToNothing).toList()) {
+      book.remove(entry);
+      noted.remove(entry.id());
+    }
+    for (ImportEntry entry : List.copyOf(noted.values())) {
+      if (entry.rows() > 0 && isQueued(entry)) {
+        note(traceOf(entry).place(entry));
+      }
+    }
+    List<ImportEntry> unnoted = new ArrayList<>();
+    traces.forEach((id, trace) -> {
+      ImportEntry found = noted.containsKey(id) ? null : trace.entry(id);
+      if (found != null) {
+        unnoted.add(found);
+      }
+    });
+    copyFromLog(unnoted);
+    for (ImportEntry entry : unnoted) {
+      note(entry);
+    }
+    for (ImportEntry entry : unnoted) {
+      ImportEntry next =
+          noted.values().stream()
+              .filter(other -> other.isLike(entry) && other.from() >= entry.to())
+              .min(Comparator.comparingLong(ImportEntry::from))
+              .orElse(null);
+      if (entry.op() == Op.SET && next != null && next.hasRowsOf(entry)) {
+        note(entry.replaced(next.id()));
+      }
+    }
+  }
+
+  private void noteWithdrawals() throws IOException {
+    for (ImportEntry entry : List.copyOf(noted.values())) {
+      ImportTrace trace = traceOf(entry);
+      if (trace.isWithdrawn() && !isReplaced(entry)) {
+        String suffix = ImportEntry.suffixOf(entry.id());
+        ImportEntry successor =
+            noted.values().stream()
+                .filter(other -> other.id().endsWith(suffix))
+                .findAny()
+                .orElse(entry.undo().at(trace.withdrawnTo() - 1, trace.withdrawnTo()));
+        note(successor);
+        note(entry.replaced(successor.id()));
+      }
+    }
+  }
+
+  private void note(ImportEntry entry) throws IOException {
+    if (!entry.equals(noted.put(entry.id(), entry))) {
+      book.put(entry);
+    }
+  }
+
+  private void copyFromLog(Collection<ImportEntry> entries) throws IOException {
+    if (entries.isEmpty()) {
+      return;
+    }
+    Map<String, List<Long>> offsets = new HashMap<>();
+    entries.forEach(entry -> offsets.put(entry.id(), new ArrayList<>()));
+    try (Spool held = history.newSpool()) {
+      history.visit((record, _, _) -> {
+        RowId row = RowId.of(record);
+        List<Long> rows = row == null || row.undoes() ? null : offsets.get(row.importId());
+        if (row != null && rows != null && row.index() == rows.size()) {
+          rows.add(held.add(record));
+        }
+      });
+      for (ImportEntry entry : entries) {
+        Iterator<Long> rows = offsets.getOrDefault(entry.id(), List.of()).iterator();
+        book.keep(entry, () -> rows.hasNext() ? held.at(rows.next()) : null);
+      }
+    }
+  }
+}

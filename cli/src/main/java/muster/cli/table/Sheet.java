@@ -1,0 +1,98 @@
+package muster.cli.table;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import muster.cli.write.Spool;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+
+/**
+ * A file that is being imported.
+ *
+ * @param savedMillis when it was last saved, which is the time of rows that have none
+ */
+record Sheet(CheckedRows rows, String path, long savedMillis) {
+  static Sheet of(CheckedRows rows, Path file) throws IOException {
+    return new Sheet(rows, file.toRealPath().toString(), savedMillis(file));
+  }
+
+  static long savedMillis(Path file) throws IOException {
+    return Math.min(Files.getLastModifiedTime(file).toMillis(), System.currentTimeMillis());
+  }
+
+  Hash content() {
+    return rows.fingerprint().rows();
+  }
+
+  long timeOf(FieldRecord row) {
+    return rows.hasTimes() ? row.timeMillis() : savedMillis;
+  }
+
+  /** Whether it says how things stand as it is saved, so that the same rows can be news. */
+  boolean isReport() {
+    return rows.op() == Op.SET && !rows.hasTimes();
+  }
+
+  /** A suffix for an id, which tells this saving of the rows from any other. */
+  String occasion() {
+    return ImportEntry.suffixOf(Long.toString(savedMillis));
+  }
+
+  boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {
+    AtomicLong latest = new AtomicLong(Long.MIN_VALUE);
+    book.forEachRecord(entry, row -> latest.accumulateAndGet(row.timeMillis(), Math::max));
+    return savedMillis > latest.get();
+  }
+
+  /** The records to append. */
+  Spool.Source recordsOf(ImportEntry entry) {
+    Spool.Source source = rows.records();
+    AtomicInteger index = new AtomicInteger();
+    return () -> {
+      FieldRecord row = source.next();
+      return row == null
+          ? null
+          : FieldRecord.of(
+              row.kind(),
+              row.key(),
+              row.op(),
+              timeOf(row),
+              new RowId(entry.id(), false, index.getAndIncrement()).text(),
+              List.of(),
+              row.value(),
+              row.blob());
+    };
+  }
+
+  /** Whether the book's copy has just these rows, in any order, and each under its own id. */
+  boolean isCopiedBy(ImportEntry entry, ImportBook book) throws IOException {
+    AtomicLong balance = new AtomicLong();
+    Spool.Source source = rows.records();
+    for (FieldRecord row; (row = source.next()) != null; ) {
+      balance.addAndGet(markOf(row));
+    }
+    AtomicInteger index = new AtomicInteger();
+    boolean whole =
+        book.forEachRecord(
+            entry,
+            row -> {
+              if (new RowId(entry.id(), false, index.getAndIncrement()).equals(RowId.of(row))) {
+                balance.addAndGet(-markOf(row));
+              }
+            });
+    return whole && balance.get() == 0;
+  }
+
+  private long markOf(FieldRecord row) {
+    long time = rows.hasTimes() ? row.timeMillis() : 0;
+    return FieldRecord.of(
+            row.kind(), row.key(), row.op(), time, "", row.supersedes(), row.value(), row.blob())
+        .leafHash()
+        .w0();
+  }
+}

@@ -1,0 +1,450 @@
+package muster.cli.table;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster;
+import muster.cli.read.RunningCluster.Ran;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Imports beside appends, kills, restores and lost files. Each test has a unit and a kind. */
+class ImportHistoryTest {
+  @TempDir private static Path temp;
+  private static RunningCluster cluster;
+  private static int tests;
+
+  private int index;
+  private Path unit;
+  private String kind;
+  private boolean offline;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new RunningCluster(temp, 40);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void takeUnit() {
+    index = ++tests;
+    unit = cluster.folder.unit(index);
+    kind = "k" + index;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewSheetClosesARoadThatAnAppendOpened(boolean samePath) throws IOException {
+    Path monday = sheet("R1,closed");
+    set(monday).exitedWith(0);
+    report(index, "R1", "open", "");
+    assertThat(set(monday).json().path("changed").asBoolean(true)).isFalse();
+
+    set(samePath ? saved(monday, Instant.now()) : sheet("R1,closed")).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void aNewSheetIsHeardAfterAnotherUnitOverruledTheLastAndOneUndoTakesBothBack()
+      throws IOException {
+    String first = idOf(set(sheet("R1,closed")));
+    report(0, "R1", "open", recordId());
+    Path again = sheet("R1,closed");
+    set(again).exitedWith(0);
+    assertThat(read().at("/results/0/contested").asBoolean()).isTrue();
+
+    set(again, "--undo", "--replaces", first).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "open"));
+  }
+
+  @Test
+  void aRowIsAsOldAsItsFileAndHidesNoNewerSheet() throws IOException {
+    Instant yesterday = Instant.parse("2025-01-06T00:00:00Z");
+    set(saved(sheet("R1,closed"), yesterday)).exitedWith(0);
+    assertThat(read().findValuesAsText("time"))
+        .isNotEmpty()
+        .allMatch(t -> t.startsWith("2025-01-06"));
+
+    Ran older = set(saved(sheet("R1,open"), yesterday.minus(Duration.ofDays(7))));
+    assertThat(older.exitedWith(2).err()).contains("would hide a later report");
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void anOppositeIsAsOldAsItsRowAndIsNotMadeFromARottenCopy() throws IOException {
+    Path file = saved(sheet("water,15731"), Instant.parse("2025-01-06T00:00:00Z"));
+    Path copy = unit.resolve("imports").resolve(idOf(add(file)) + ".records");
+    String bytes = Files.readString(copy, StandardCharsets.ISO_8859_1);
+    Files.writeString(copy, bytes.replace("15731", "55731"), StandardCharsets.ISO_8859_1);
+
+    add(file, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "0"));
+    assertThat(read("--history").findValuesAsText("time"))
+        .hasSize(2)
+        .allMatch(time -> time.startsWith("2025-01-06"));
+    assertThat(add(file).exitedWith(2).err()).contains("was taken back");
+  }
+
+  @Test
+  void rowsThatWereLostWithTheOutboxAreWrittenAgainAndNeverSubtracted() throws IOException {
+    Path file = sheet("water,500");
+    lostWithOutbox(() -> add(file));
+    report(index, "other", "a", "");
+
+    assertThat(add(file, "--undo").exitedWith(2).err()).contains("--hub");
+    assertThat(add(file).exitedWith(0).json().path("changed").asBoolean()).isTrue();
+    assertThat(values()).containsEntry("water", "500");
+  }
+
+  @Test
+  void withAHubAnImportThatWasLostIsUndoneBySubtractingNothing() throws IOException {
+    Path file = sheet("water,500");
+    lostWithOutbox(() -> add(file));
+    add(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
+    assertThat(values()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCorrectionThatNeverReachedTheLogIsForgotten(boolean killed) throws IOException {
+    String first = idOf(add(sheet("water,500")));
+    Path file = sheet("water,600");
+    Path book = copy(unit.resolve("imports"));
+    lostWithOutbox(() -> add(file, "--replaces", first));
+    if (killed) {
+      killedAfterItsFirstNote(book);
+    }
+    add(Files.writeString(file, "k,v\nwater,650"), "--replaces", first).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "650"));
+  }
+
+  @Test
+  void anImportThatWasKilledAfterItsAppendIsFoundWhereverItLanded() throws IOException {
+    Path file = sheet("R1,open");
+    Files.createDirectories(unit.resolve("imports"));
+    Path book = copy(unit.resolve("imports"));
+    report(index, "R2", "open", "");
+    set(file).exitedWith(0);
+    killedAfterItsFirstNote(book);
+
+    set(file).exitedWith(0);
+    set(file, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R2", "open"));
+  }
+
+  @Test
+  void aLostBookIsMadeAgainFromTheLog() throws IOException {
+    Path second = sheet("water,600");
+    String id = idOf(add(second, "--replaces", idOf(add(sheet("water,500")))));
+    delete(unit.resolve("imports"));
+
+    assertThat(idOf(add(second))).isEqualTo(id);
+    assertThat(add(sheet("water,600~rice,1")).exitedWith(2).err()).contains("--replaces " + id);
+    assertThat(values()).isEqualTo(Map.of("water", "600"));
+  }
+
+  @Test
+  void aRestoredUnitCorrectsOnlyWithAHubAndThenTheLatestVersion() throws IOException {
+    String first = idOf(add(sheet("water,500")));
+    Path backup = copy(unit);
+    String second = idOf(add(sheet("water,600"), "--replaces", first));
+    restore(backup);
+    Path third = sheet("water,650");
+    Path hub = cluster.folder.hub(0);
+
+    assertThat(add(third, "--replaces", first).exitedWith(2).err()).contains("--hub");
+    assertThat(add(third, "--replaces", first, "--hub", hub).exitedWith(2).err())
+        .contains("--replaces " + second);
+    add(third, "--replaces", second, "--hub", hub).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "650"));
+  }
+
+  @Test
+  void aRestoredUnitTakesBackRowsWhoseFirstUseItNeverSaw() throws IOException {
+    report(index, "R1", "unknown", "");
+    Path backup = copy(unit);
+    report(index, "R1", "closed", "");
+    Path file = sheet("R1,open");
+    set(file).exitedWith(0);
+    restore(backup);
+    set(file).exitedWith(0);
+
+    assertThat(set(file, "--undo").exitedWith(2).err()).contains("--hub");
+    set(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void aRowThatAnUndoBroughtBackGoesWithItsOwnImport() throws IOException {
+    Path monday = sheet("R1,open");
+    set(monday).exitedWith(0);
+    Path tuesday = sheet("R1,closed");
+    set(tuesday).exitedWith(0);
+    set(tuesday, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "open"));
+
+    set(monday, "--undo").exitedWith(0);
+    assertThat(values()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void anUndoBringsBackNoReportThatWasWithdrawn(boolean byItself, boolean withHub)
+      throws IOException {
+    undoOverWithdrawnReport(byItself, withHub);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/undo-revives-report-that-another-unit-withdrew.md")
+  void norWithNoHubOneThatAnotherUnitWithdrew() throws IOException {
+    undoOverWithdrawnReport(false, false);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/j4-edited-copy-at-another-unit.md")
+  void anEditedCopyAtAnotherUnitIsInDoubt() throws IOException {
+    add(sheet("water,500~rice,70")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(sheet("water,500~rice,71")).exitedWith(0);
+    assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  void anImportOfAnEarlierReleaseIsUndoneThoughItsFileIsNowRefused() throws IOException {
+    Path file = sheet("water,100");
+    Path note = unit.resolve("imports").resolve(idOf(add(file)) + ".json");
+    Files.writeString(
+        note, Files.readString(note).replace("\"version\":2", "\"version\":1,\"starts\":[]"));
+    saved(Files.writeString(file, "k,v\nwater,100\n,7"), Instant.EPOCH);
+
+    add(file, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "0"));
+  }
+
+  /** The model is a list of the reports that stand. A refusal must leave every value as it was. */
+  @ParameterizedTest
+  @CsvSource({"add, 1", "add, 2", "add, 3", "set, 4", "set, 5", "set, 6"})
+  void anyMixOfImportsAndMishapsEndsAtTheModelsValues(String op, long seed) throws IOException {
+    record Standing(String id, Map<String, Integer> rows) {}
+    Random random = new Random(seed);
+    List<Standing> standing = new ArrayList<>();
+    Path backup = copy(unit);
+    int withdrawals = 0;
+    for (int step = 1; step <= 24; step++) {
+      Map<String, Integer> rows = new TreeMap<>();
+      rows.put("K" + random.nextInt(4), 10 * step);
+      rows.put("K" + random.nextInt(4), 10 * step + 1);
+      List<Standing> imports = standing.stream().filter(one -> !one.id().isEmpty()).toList();
+      int draw = random.nextInt(10);
+      if (draw < 2) {
+        if (draw == 1) {
+          restore(backup);
+        }
+        backup = copy(unit);
+      } else if (draw == 2) {
+        delete(unit.resolve("imports"));
+      } else if (draw == 3) {
+        cluster.save(
+            index, "{'kind':'%s','key':'K0','op':'%s','value':%d}".formatted(kind, op, step));
+        standing.add(new Standing("", Map.of("K0", step)));
+      } else {
+        Standing old =
+            draw < 7 && !imports.isEmpty() ? imports.get(random.nextInt(imports.size())) : null;
+        boolean undo = old != null && random.nextBoolean();
+        List<Object> options =
+            new ArrayList<>(old == null ? List.of() : List.of("--replaces", old.id()));
+        options.addAll(undo ? List.of("--undo") : List.of());
+        Path file =
+            sheet(
+                String.join(
+                    "~",
+                    rows.entrySet().stream()
+                        .map(row -> row.getKey() + "," + row.getValue())
+                        .toList()));
+        Files.createDirectories(unit.resolve("imports"));
+        Path book = copy(unit.resolve("imports"));
+        Ran ran = run(op, file, options.toArray());
+        if (ran.exitCode() == 2) {
+          options.addAll(List.of("--hub", cluster.folder.hub(0)));
+          ran = run(op, file, options.toArray());
+        }
+        withdrawals += standing.remove(old) ? 1 : 0;
+        if (!undo) {
+          standing.add(new Standing(idOf(ran), rows));
+        }
+        ran.exitedWith(0);
+        if (random.nextInt(4) == 0) {
+          killedAfterItsFirstNote(book);
+        }
+      }
+      Map<String, Integer> expected = new TreeMap<>();
+      for (Standing one : standing) {
+        one.rows()
+            .forEach(
+                (key, value) -> expected.merge(key, value, (a, b) -> op.equals("add") ? a + b : b));
+      }
+      Map<String, Integer> found = new TreeMap<>();
+      values().forEach((key, value) -> found.put(key, Integer.valueOf(value)));
+      found.values().removeIf(value -> value == 0);
+      assertThat(found).as("step %d", step).isEqualTo(expected);
+    }
+    assertThat(withdrawals).isPositive();
+  }
+
+  private void undoOverWithdrawnReport(boolean byItself, boolean withHub) throws IOException {
+    report(index, "R1", "open", "");
+    report(byItself ? index : 0, "R2", "open", recordId());
+    Path file = sheet("R1,closed");
+    set(file).exitedWith(0);
+    (withHub ? set(file, "--undo", "--hub", cluster.folder.hub(0)) : set(file, "--undo"))
+        .exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R2", "open"));
+  }
+
+  /** Leaves the book as the import did, and the outbox and the hubs as if it had never run. */
+  private void lostWithOutbox(Runnable importing) throws IOException {
+    muster("flush", unit, "--wait", "60s").exitedWith(0);
+    Path outbox = copy(unit.resolve("data"));
+    cluster.close();
+    offline = true;
+    importing.run();
+    offline = false;
+    replace(unit.resolve("data"), outbox);
+    for (int i = 0; i < 3; i++) {
+      cluster.start(i, reads -> reads);
+    }
+  }
+
+  /** Puts the book back, but for the note that each new import makes before it appends. */
+  private void killedAfterItsFirstNote(Path bookBefore) throws IOException {
+    try (Stream<Path> files = Files.list(unit.resolve("imports"))) {
+      for (Path note : files.filter(file -> file.toString().endsWith(".json")).toList()) {
+        Path before = bookBefore.resolve(note.getFileName());
+        Files.writeString(
+            note,
+            Files.exists(before)
+                ? Files.readString(before)
+                : Files.readString(note)
+                    .replaceAll("\"from\":\\d+,\"to\":\\d+", "\"from\":0,\"to\":0"));
+      }
+    }
+  }
+
+  private void restore(Path backup) throws IOException {
+    replace(unit, backup);
+    muster("flush", unit, "--wait", "60s").exitedWith(0);
+  }
+
+  private void report(int by, String key, String value, String supersedes) throws IOException {
+    cluster.save(
+        by,
+        "{'kind':'%s','key':'%s','op':'set','value':'%s','supersedes':[%s]}"
+            .formatted(kind, key, value, supersedes.isEmpty() ? "" : "'" + supersedes + "'"));
+  }
+
+  private String recordId() {
+    String id = read("--history").at("/results/0/record_id").asText();
+    assertThat(id).isNotEmpty();
+    return id;
+  }
+
+  private Ran add(Path file, Object... options) {
+    return run("add", file, options);
+  }
+
+  private Ran set(Path file, Object... options) {
+    return run("set", file, options);
+  }
+
+  private Ran run(String op, Path file, Object... options) {
+    List<Object> words =
+        new ArrayList<>(List.of("import", unit, file, "--json", "--kind", kind, "--op", op));
+    words.addAll(List.of("--key", "k", "--value", "v", "--wait", offline ? "0s" : "60s"));
+    words.addAll(List.of(options));
+    Ran ran = muster(words.toArray());
+    return offline ? ran.exitedWith(3) : ran;
+  }
+
+  private static String idOf(Ran ran) {
+    return ran.exitedWith(0).json().path("import").asText();
+  }
+
+  private Map<String, String> values() {
+    Map<String, String> values = new TreeMap<>();
+    read()
+        .path("results")
+        .forEach(row -> values.put(row.path("key").asText(), row.path("value").asText()));
+    return values;
+  }
+
+  private JsonNode read(String... options) {
+    List<Object> words =
+        new ArrayList<>(
+            List.of("query", cluster.folder.hub(1), "--kind", kind, "--fresh", "60s", "--json"));
+    words.addAll(List.of(options));
+    return muster(words.toArray()).exitedWith(0).json();
+  }
+
+  /** It is dated by this program's clock, which the file system's may lag behind. */
+  private static Path sheet(String rows) throws IOException {
+    Path file = Files.createTempFile(temp, "", ".csv");
+    return saved(Files.writeString(file, "k,v\n" + rows.replace('~', '\n')), Instant.now());
+  }
+
+  private static Path saved(Path file, Instant time) throws IOException {
+    return Files.setLastModifiedTime(file, FileTime.from(time));
+  }
+
+  private static Path copy(Path folder) throws IOException {
+    Path copy = Files.createTempDirectory(temp, "copy");
+    replace(copy, folder);
+    return copy;
+  }
+
+  private static void replace(Path folder, Path source) throws IOException {
+    delete(folder);
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(
+            file, folder.resolve(source.relativize(file)), StandardCopyOption.COPY_ATTRIBUTES);
+      }
+    }
+  }
+
+  private static void delete(Path folder) throws IOException {
+    if (Files.exists(folder)) {
+      try (Stream<Path> files = Files.walk(folder)) {
+        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(file);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,43 @@
+# The log as the truth about imports
+
+## The problem
+
+Nine bugs had one cause. `imports/` said where each import lay and what had replaced it, and `--undo`, `--replaces` and a
+repeated import acted on that. A kill, a restore, rot or a moved outbox makes the book and the log differ, and every
+such case exited with 0 and left a wrong value.
+
+## Options
+
+These were weighed on paper against the bugs' scripts. Only the last was built.
+
+| Option | What it misses |
+|---|---|
+| Bind each entry to the log by root, and give the copy a checksum | It finds an entry that the log lacks, but not an import that the book lacks, which is what a restore gives. Entries of 0.2 have neither field |
+| Append only if the log still ends where the entry says | Exact positions, but an app that appends all the time would starve a large import |
+| Append the rows again before taking them back | Safe for a sum with no hub, since a repeat counts once. It cannot find the record ids of a `set` import's first use, nor an unknown correction |
+| Refuse for good after a restore | Right, but with no way out |
+| **Read the log at every import, and correct the book by it** | Chosen |
+
+Request ids already name each row's import, so the outbox shows what was imported and taken back, also for 0.1 and 0.2.
+`Imports` does that comparison, and `Withdrawal` makes its records from the log alone. The book is left with what the
+log cannot give: paths, fingerprints, and copies that outlast the outbox for the checks against repeats.
+
+## What the unit cannot see
+
+`OwnHistory` says from which position it saw everything. A plain import never needs more: rows that may be missing are
+appended again under their ids. Taking back does, and then asks for `--hub`.
+
+We first meant to take back a trimmed import from its checked copy, with no hub. But a hole that a restore left is
+trimmed away in the end too, and then the two cases look the same. So an import that has left the outbox, after 256 MiB
+of later records, needs `--hub` to be corrected. That is the cost, along with reading the outbox at every import.
+
+## A wrong guess
+
+After a restore, a `set` sheet gets an id that includes its file's time, so that it cannot be swallowed as a repeat of an
+import in the hole. The first test of that failed: the undo took back the new import, and so brought back the same rows
+from the one in the hole. An import found in the log is now marked as replaced if the next of its kind has the same rows.
+
+## Evidence
+
+`ImportHistoryTest` plays six seeds of 24 steps (imports, corrections, undos, appends, kills, restores and lost books) on
+real hubs against a list of the reports that stand. The bugs' scripts failed on f41f734; the new tests were not run there.
