@@ -1,14 +1,20 @@
 package muster.client.outbox;
 
 import java.util.List;
+import muster.client.outbox.Segment.Place;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
 /** What a segment is made of: one header, and then bodies. */
 sealed interface Frame {
-  int VERSION = 1;
+  int VERSION = 2;
+
+  /** Of 0.1 and 0.2, whose headers do not say what they follow. */
+  int UNLINKED_VERSION = 1;
 
   Marks marks();
 
@@ -31,17 +37,32 @@ sealed interface Frame {
     }
   }
 
-  /** Starts a segment with the log so far, so that earlier segments can be deleted. */
-  record Header(long unit, Marks marks, Peaks before) implements Frame {
+  /**
+   * Starts a segment with the log so far, so that earlier segments can be deleted.
+   *
+   * @param follows where the segment before it ends. If that log is shorter than {@code before}, a
+   *     restore skipped the records between. It is null in a header of {@link #UNLINKED_VERSION}.
+   */
+  record Header(long unit, Marks marks, Peaks before, @Nullable Place follows) implements Frame {
     @Override
     public void write(Encoder out) {
-      marks.write(out.u8(VERSION).i64(unit));
+      marks.write(out.u8(follows == null ? UNLINKED_VERSION : VERSION).i64(unit));
       before.write(out);
+      if (follows != null) {
+        follows.log().write(out.varint(follows.segment()).varint(follows.offset()));
+      }
     }
 
     static Header read(Decoder in) {
-      in.version(VERSION, "an outbox");
-      return new Header(in.i64(), Marks.read(in), Peaks.read(in));
+      int version = in.u8();
+      MalformedException.require(
+          version == VERSION || version == UNLINKED_VERSION,
+          "it is an outbox of version " + version);
+      return new Header(
+          in.i64(),
+          Marks.read(in),
+          Peaks.read(in),
+          version == VERSION ? new Place(in.varint(), in.varint(), Peaks.read(in)) : null);
     }
   }
 

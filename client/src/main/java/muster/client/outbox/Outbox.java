@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import muster.client.outbox.Frame.Body;
-import muster.client.outbox.Frame.Header;
 import muster.client.outbox.Frame.Marks;
 import muster.client.outbox.Segment.Place;
 import muster.io.disk.Disk;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Outbox implements UnitLog, Closeable {
   private static final String CLOSED = "The unit is closed.";
   private static final int FRAME_BYTES = 32 << 10;
-  private static final int SEGMENT_BYTES = 2 << 20;
   private static final int MAX_OPEN_FILES = 8;
+  private static final int MAX_PEEKS = 16;
 
   /** With less free space than this, saved records give way to new ones. */
   private static final long RESERVE_BYTES = 64L << 20;
@@ -49,6 +48,10 @@ public final class Outbox implements UnitLog, Closeable {
   private volatile Peaks queued;
   private volatile long saved;
   private Marks written;
+
+  /** How many records a power cut could not make unsaved again, so that their files may go. */
+  private long durablySaved;
+
   private boolean dirty = true;
   private volatile boolean closing;
   private volatile @Nullable IOException failure;
@@ -73,6 +76,7 @@ public final class Outbox implements UnitLog, Closeable {
     this.appended = segments.end().log();
     this.queued = appended;
     this.saved = saved;
+    this.durablySaved = saved;
     this.written = Marks.NONE;
   }
 
@@ -95,7 +99,6 @@ public final class Outbox implements UnitLog, Closeable {
       if (outbox.peaksAt(outbox.saved) == null) {
         outbox.requireUsable();
       }
-      outbox.writeMarks();
       outbox.idCheck.resume(outbox.appended.size());
       return outbox;
     } catch (IOException e) {
@@ -106,9 +109,18 @@ public final class Outbox implements UnitLog, Closeable {
 
   /** Looks at an outbox without changing it, even while another process has it open. */
   public static Sizes peek(Disk disk, long unit) throws IOException {
-    OutboxRecovery found = OutboxRecovery.of(disk, unit);
-    Peaks log = found.end() == null ? Peaks.EMPTY : found.end().log();
-    return new Sizes(log.size(), found.saved(), log.root());
+    for (int tries = 1; ; tries++) {
+      try {
+        OutboxRecovery found = OutboxRecovery.of(disk, unit);
+        Peaks log = found.end() == null ? Peaks.EMPTY : found.end().log();
+        return new Sizes(log.size(), found.saved(), log.root());
+      } catch (IOException e) {
+        // The writer may have deleted or cut a file under this reader. Real damage stays.
+        if (tries == MAX_PEEKS) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** Sets an outbox with nothing unsaved to go on from a log that is saved elsewhere. */
@@ -146,6 +158,7 @@ public final class Outbox implements UnitLog, Closeable {
       if (after != null && !after.equals(Entry.of(unit, start.place.log()))) {
         throw new LogMovedException();
       }
+      makeRoom();
       return writeOrUndo(start, records, ids);
     } catch (IdInUseException | LogMovedException e) {
       throw e;
@@ -290,6 +303,17 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
+  /**
+   * Deletes the saved records that are over the budget, which is all if the disk is nearly full.
+   */
+  public synchronized void makeRoom() throws IOException {
+    requireUsable();
+    if (!segments.spare(durablySaved).isEmpty()) {
+      boolean hasRoom = keptBytes > 0 && disk.freeBytes() >= RESERVE_BYTES;
+      segments.trim(durablySaved, hasRoom ? keptBytes : 0);
+    }
+  }
+
   /** Why the outbox can no longer be used, or null if it can. */
   public @Nullable IOException failure() {
     return failure;
@@ -304,7 +328,7 @@ public final class Outbox implements UnitLog, Closeable {
     try {
       if (failure == null) {
         sync();
-        writeMarks();
+        // For the marks that the first one wrote.
         sync();
         idCheck.finish(queued.size());
       }
@@ -390,8 +414,9 @@ public final class Outbox implements UnitLog, Closeable {
     dirty = true;
     Marks marks = new Marks(queued.size(), saved);
     Place end = segments.end();
-    if (end.offset() >= SEGMENT_BYTES && end.log().size() > end.segment()) {
-      segments.roll(new Header(unit, marks, end.log()));
+    if (end.offset() >= Segment.FULL_BYTES && end.log().size() > end.segment()) {
+      makeRoom();
+      segments.roll(unit, marks, end.log());
     }
     segments.write(new Body(marks, endsAppend, records), after);
     written = marks;
@@ -418,7 +443,7 @@ public final class Outbox implements UnitLog, Closeable {
     requireUsable();
     dirty = true;
     Marks marks = new Marks(tip.size(), tip.size());
-    segments.roll(new Header(unit, marks, tip));
+    segments.roll(unit, marks, tip);
     written = marks;
     appended = tip;
     queued = tip;
@@ -430,10 +455,12 @@ public final class Outbox implements UnitLog, Closeable {
     queued = covered.size() > queued.size() ? covered : queued;
     segments.synced(done);
     // Marks inside an unfinished append could still be undone with it.
-    if (marks.saved() > segments.firstStart() && segments.end().log().size() == appended.size()) {
-      boolean hasRoom = keptBytes > 0 && disk.freeBytes() >= RESERVE_BYTES;
-      segments.trim(marks.saved(), hasRoom ? keptBytes : 0);
+    if (segments.end().log().size() == appended.size()) {
+      durablySaved = Math.max(durablySaved, marks.saved());
     }
+    makeRoom();
+    // Without a later frame that says so, rot in these records would pass for a torn write.
+    writeMarks();
   }
 
   private void undo(Checkpoint start) {
@@ -447,7 +474,6 @@ public final class Outbox implements UnitLog, Closeable {
       }
       idCheck.forgetFrom(start.place.log().size());
       sync();
-      writeMarks();
     } catch (IOException e) {
       failure = failure == null ? e : failure;
     } finally {

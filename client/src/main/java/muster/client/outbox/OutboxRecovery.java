@@ -19,9 +19,13 @@ import org.jspecify.annotations.Nullable;
  * @param unsure the first place that was not known to be synced
  */
 record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) {
+  static final String WAY_OUT =
+      "Move that folder aside, and the unit goes on from what the hubs have saved."
+          + " Then append again what `muster query HUB --unit NAME` does not show.";
+
   /** Reads the disk and changes nothing. */
   static OutboxRecovery of(Disk disk, long unit) throws IOException {
-    List<Long> starts = Segment.starts(disk);
+    List<Long> starts = Segment.filledStarts(disk);
     Marks marks = Marks.NONE;
     Place base = null;
     for (long start : starts.reversed()) {
@@ -34,6 +38,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
         break;
       }
     }
+    SegmentChain.require(disk, unit, starts, marks.synced());
     OutboxRecovery found =
         base == null
             ? new OutboxRecovery(null, marks, null)
@@ -46,10 +51,8 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
 
   static IOException damaged(Disk disk, long position, long unsaved) {
     return new IOException(
-        ("The outbox in %s is damaged near record %d, and %d records are not known to be saved."
-                + " Move that folder aside, and the unit goes on from what the hubs have saved."
-                + " Then append again what `muster query HUB --unit NAME` does not show.")
-            .formatted(disk, position, unsaved));
+        "The outbox in %s is damaged near record %d, and %d records are not known to be saved. %s"
+            .formatted(disk, position, unsaved, WAY_OUT));
   }
 
   long size() {
@@ -68,7 +71,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
     if (end == null || unsure == null) {
       return;
     }
-    for (long start : Segment.starts(disk)) {
+    for (long start : Segment.filledStarts(disk)) {
       if (start >= unsure.segment() && start <= end.segment()) {
         try (Segment segment = Segment.open(disk, start)) {
           long from = start == unsure.segment() ? unsure.offset() : 0;

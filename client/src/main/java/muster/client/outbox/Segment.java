@@ -3,6 +3,8 @@ package muster.client.outbox;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
 import muster.client.outbox.Frame.Body;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * bytes), its CRC-32C (4 bytes) and its content.
  */
 record Segment(long start, DiskFile file) implements Closeable {
+  /** A file of this size takes no further frame of records. */
+  static final int FULL_BYTES = 2 << 20;
+
   private static final String PREFIX = "outbox-";
   private static final int PREFIX_BYTES = 8;
   private static final int READ_AHEAD_BYTES = 16 << 10;
@@ -33,8 +38,28 @@ record Segment(long start, DiskFile file) implements Closeable {
   /** What lay at an offset. The frame is null if its checksum failed. */
   record Found(@Nullable Frame frame, long end) {}
 
-  static Segment open(Disk disk, long start) throws IOException {
+  static Segment create(Disk disk, long start) throws IOException {
     return new Segment(start, disk.open(name(start)));
+  }
+
+  /** It throws {@link NoSuchFileException} if the file has been deleted since it was listed. */
+  static Segment open(Disk disk, long start) throws IOException {
+    return new Segment(start, disk.openExisting(name(start)));
+  }
+
+  /** Those of {@link #starts} whose files are not empty. An empty one stands for nothing. */
+  static List<Long> filledStarts(Disk disk) throws IOException {
+    List<Long> filled = new ArrayList<>();
+    for (long start : starts(disk)) {
+      try (Segment segment = open(disk, start)) {
+        if (segment.file.size() > 0) {
+          filled.add(start);
+        }
+      } catch (NoSuchFileException deleted) {
+        // By the program that has the outbox open.
+      }
+    }
+    return filled;
   }
 
   static String name(long start) {
@@ -90,27 +115,75 @@ record Segment(long start, DiskFile file) implements Closeable {
     }
   }
 
+  /** The header, or null if it is torn or damaged. */
+  @Nullable Header header() throws IOException {
+    return read(0, new ReadAhead(file, file.size(), 0)) instanceof Found(Header header, long _)
+        ? header
+        : null;
+  }
+
   /** The place after the header, or null if the header is torn or damaged. */
   @Nullable Place first(long unit) throws IOException {
-    Found found = read(0, upTo(file.size()));
-    if (found == null || !(found.frame instanceof Header header)) {
+    if (!(read(0, upTo(file.size())) instanceof Found(Header header, long end))) {
       return null;
     }
     if (header.unit() != unit || header.before().size() != start) {
       throw new IOException(
           name(start) + " is not this unit's. Put the unit's own data folder back beside its key.");
     }
-    return new Place(start, found.end, header.before());
+    return new Place(start, end, header.before());
   }
 
-  /** The highest marks in any sound frame, even one that lies beyond damage. */
-  Marks marks() throws IOException {
-    Marks marks = Marks.NONE;
+  /** Takes each body in turn, with the place after it. */
+  interface BodyVisitor {
+    void visit(Body body, Place after) throws IOException;
+  }
+
+  /** Goes through the bodies from a place, as far as they are sound, and returns where they end. */
+  Place replay(Place from, BodyVisitor visitor) throws IOException {
+    Place at = from;
     ReadAhead pass = upTo(file.size());
-    for (Found found = read(0, pass); found != null; found = read(found.end, pass)) {
-      marks = found.frame == null ? marks : marks.max(found.frame.marks());
+    while (read(at.offset(), pass) instanceof Found(Body body, long next)) {
+      at = new Place(start, next, at.log().appendAll(FieldRecord.leafHashes(body.records())));
+      visitor.visit(body, at);
     }
-    return marks;
+    return at;
+  }
+
+  /**
+   * The highest marks in any sound frame, even one that lies beyond damage. The damage may be in a
+   * length, so frames are then sought at every byte. What that finds could be part of an
+   * attachment, so it says that records are saved only if sound frames run on to the file's end.
+   */
+  Marks marks() throws IOException {
+    Marks sure = Marks.NONE;
+    Marks any = Marks.NONE;
+    boolean pastDamage = false;
+    ReadAhead pass = upTo(file.size());
+    for (long offset = 0; offset < pass.limit(); ) {
+      if ((pastDamage ? guess(offset, pass) : read(offset, pass))
+              instanceof Found(Frame frame, long end)
+          && frame != null) {
+        any = any.max(frame.marks());
+        sure = pastDamage && end < pass.limit() ? sure : sure.max(frame.marks());
+        offset = end;
+      } else {
+        pastDamage = true;
+        offset++;
+      }
+    }
+    return new Marks(any.synced(), sure.saved());
+  }
+
+  private @Nullable Found guess(long offset, ReadAhead pass) throws IOException {
+    try {
+      return read(offset, pass);
+    } catch (IOException e) {
+      if (e.getCause() instanceof MalformedException) {
+        return null;
+      }
+      throw e;
+    }
   }
 
   @Override

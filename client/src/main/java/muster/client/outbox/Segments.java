@@ -35,8 +35,14 @@ final class Segments implements Closeable {
   Segments(Disk disk) throws IOException {
     this.disk = disk;
     for (long start : Segment.starts(disk)) {
+      long bytes;
       try (Segment segment = Segment.open(disk, start)) {
-        bytesByStart.put(start, segment.file().size());
+        bytes = segment.file().size();
+      }
+      if (bytes > 0) {
+        bytesByStart.put(start, bytes);
+      } else {
+        disk.delete(Segment.name(start));
       }
     }
   }
@@ -71,21 +77,21 @@ final class Segments implements Closeable {
   /** Makes the first segment of an empty log. */
   void begin(long unit) throws DiskRefusedException {
     try {
-      roll(new Header(unit, Marks.NONE, Peaks.EMPTY));
+      roll(unit, Marks.NONE, Peaks.EMPTY);
     } catch (IOException e) {
       throw new DiskRefusedException(disk.toString(), e);
     }
   }
 
   /** Starts a file. It waits for no sync. If it fails, {@link #cutBack} must follow. */
-  void roll(Header header) throws IOException {
-    long start = header.before().size();
+  void roll(long unit, Marks marks, Peaks before) throws IOException {
+    long start = before.size();
     bytesByStart.replace(end.segment(), end.offset());
     bytesByStart.put(start, 0L);
     namesUnsynced = true;
-    Segment segment = Segment.open(disk, start);
+    Segment segment = Segment.create(disk, start);
     open.add(segment);
-    end = new Place(start, segment.write(0, header), header.before());
+    end = new Place(start, segment.write(0, new Header(unit, marks, before, end)), before);
   }
 
   /** Writes a frame that brings the log to {@code after}. If it fails, the end stays put. */
@@ -129,16 +135,22 @@ final class Segments implements Closeable {
 
   /** Deletes the oldest files that hold only saved records, until such files fit the budget. */
   void trim(long saved, long budgetBytes) throws IOException {
-    long firstNeeded = Objects.requireNonNullElse(startOf(saved), 0L);
-    NavigableMap<Long, Long> spare =
-        bytesByStart.headMap(Math.min(firstNeeded, open.getFirst().start()), false);
+    NavigableMap<Long, Long> spare = spare(saved);
     long bytes = spare.values().stream().mapToLong(Long::longValue).sum();
     while (!spare.isEmpty() && bytes >= budgetBytes) {
       Map.Entry<Long, Long> oldest = spare.firstEntry();
       disk.delete(Segment.name(oldest.getKey()));
       spare.remove(oldest.getKey());
       bytes -= oldest.getValue();
+      // If a power cut brought back this file and not the next, it would look like a stray.
+      disk.syncFolder();
     }
+  }
+
+  /** The sizes of the closed files that hold only saved records, by their first positions. */
+  NavigableMap<Long, Long> spare(long saved) {
+    long firstNeeded = Objects.requireNonNullElse(startOf(saved), 0L);
+    return bytesByStart.headMap(Math.min(firstNeeded, open.getFirst().start()), false);
   }
 
   @Override

@@ -1,46 +1,50 @@
 package muster.io.disk;
 
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A real file. The JDK closes a channel for all threads when one of them is interrupted inside it,
- * so reads and writes, which are safe to repeat, reopen the file rather than fail for good.
+ * A real file, whose calls no interrupt can stop. The JDK closes a plain channel for all threads
+ * when one is interrupted inside it, so this uses an asynchronous one, on the caller's own thread.
  */
 final class ChannelFile implements DiskFile {
   /** The JDK copies heap buffers through a native one of equal size, which each thread keeps. */
   private static final int MAX_CALL_BYTES = 256 << 10;
 
-  private final Path path;
-  private volatile FileChannel channel;
-  private boolean closed;
+  private static final ExecutorService CALLER = new CallerRuns();
 
-  ChannelFile(Path path, FileChannel channel) {
+  private final Path path;
+  private final AsynchronousFileChannel channel;
+
+  ChannelFile(Path path, OpenOption... options) throws IOException {
     this.path = path;
-    this.channel = channel;
+    this.channel = AsynchronousFileChannel.open(path, Set.of(options), CALLER);
   }
 
   @Override
   public long size() throws IOException {
-    return repeatable(FileChannel::size);
+    return channel.size();
   }
 
   @Override
   public void read(long offset, ByteBuffer into) throws IOException {
     long start = offset - into.position();
     while (into.hasRemaining()) {
-      long count = repeatable(file -> file.read(nextPart(into), start + into.position()));
+      int count = resultOf(channel.read(nextPart(into), start + into.position()));
       if (count < 0) {
         throw new EOFException(path + " ends before byte " + (start + into.limit()));
       }
-      into.position(into.position() + (int) count);
+      into.position(into.position() + count);
     }
   }
 
@@ -48,14 +52,19 @@ final class ChannelFile implements DiskFile {
   public void write(long offset, ByteBuffer from) throws IOException {
     long start = offset - from.position();
     while (from.hasRemaining()) {
-      long count = repeatable(file -> file.write(nextPart(from), start + from.position()));
-      from.position(from.position() + (int) count);
+      int count = resultOf(channel.write(nextPart(from), start + from.position()));
+      from.position(from.position() + count);
     }
   }
 
   @Override
   public void sync() throws IOException {
-    usable().force(false);
+    channel.force(false);
+  }
+
+  /** Syncs the metadata too, which is all that a folder has. */
+  void syncAll() throws IOException {
+    channel.force(true);
   }
 
   @Override
@@ -65,7 +74,7 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void truncate(long size) throws IOException {
-    usable().truncate(size);
+    channel.truncate(size);
   }
 
   @Override
@@ -74,8 +83,7 @@ final class ChannelFile implements DiskFile {
   }
 
   @Override
-  public synchronized void close() throws IOException {
-    closed = true;
+  public void close() throws IOException {
     channel.close();
   }
 
@@ -83,35 +91,42 @@ final class ChannelFile implements DiskFile {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_CALL_BYTES));
   }
 
-  private long repeatable(Call call) throws IOException {
-    while (true) {
-      FileChannel file = usable();
-      try {
-        return call.on(file);
-      } catch (ClosedChannelException closedUnderUs) {
-        if (Thread.currentThread().isInterrupted()) {
-          throw closedUnderUs;
-        }
-      }
+  private static int resultOf(Future<Integer> done) throws IOException {
+    if (done.state() != Future.State.FAILED) {
+      return done.resultNow();
     }
+    throw done.exceptionNow() instanceof IOException cause
+        ? cause
+        : new IOException(done.exceptionNow());
   }
 
-  private FileChannel usable() throws IOException {
-    FileChannel file = channel;
-    return file.isOpen() ? file : reopen();
-  }
-
-  private synchronized FileChannel reopen() throws IOException {
-    if (closed) {
-      throw new ClosedChannelException();
+  private static final class CallerRuns extends AbstractExecutorService {
+    @Override
+    public void execute(Runnable call) {
+      call.run();
     }
-    if (!channel.isOpen()) {
-      channel = FileChannel.open(path, READ, WRITE);
-    }
-    return channel;
-  }
 
-  private interface Call {
-    long on(FileChannel file) throws IOException;
+    @Override
+    public void shutdown() {}
+
+    @Override
+    public List<Runnable> shutdownNow() {
+      return List.of();
+    }
+
+    @Override
+    public boolean isShutdown() {
+      return false;
+    }
+
+    @Override
+    public boolean isTerminated() {
+      return false;
+    }
+
+    @Override
+    public boolean awaitTermination(long timeout, TimeUnit unit) {
+      return false;
+    }
   }
 }

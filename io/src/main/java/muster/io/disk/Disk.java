@@ -1,6 +1,7 @@
 package muster.io.disk;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 
 /**
@@ -12,6 +13,18 @@ import java.util.List;
 public interface Disk {
   /** Opens a file for reading and writing, and creates it empty if it is absent. */
   DiskFile open(String name) throws IOException;
+
+  /**
+   * Opens a file that is there, and creates nothing.
+   *
+   * @throws NoSuchFileException if it is absent
+   */
+  default DiskFile openExisting(String name) throws IOException {
+    if (!list().contains(name)) {
+      throw new NoSuchFileException(name);
+    }
+    return open(name);
+  }
 
   /** The names of the files, sorted. */
   List<String> list() throws IOException;

@@ -5,7 +5,6 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,15 +39,19 @@ public final class FolderDisk implements Disk {
   }
 
   private static void sync(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder, READ)) {
-      channel.force(true);
+    try (ChannelFile names = new ChannelFile(folder, READ)) {
+      names.syncAll();
     }
   }
 
   @Override
   public DiskFile open(String name) throws IOException {
-    Path path = folder.resolve(name);
-    return new ChannelFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+    return new ChannelFile(folder.resolve(name), CREATE, READ, WRITE);
+  }
+
+  @Override
+  public DiskFile openExisting(String name) throws IOException {
+    return new ChannelFile(folder.resolve(name), READ, WRITE);
   }
 
   @Override

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The sole use of a node's folder. The system releases it when its process ends. */
 public final class FolderLock implements Closeable {
-  /** Closing any channel to a file drops the process's lock on it, so a second is never opened. */
+  /** Off Linux, closing any channel to a file may drop the lock, so a second is never opened. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
 
   private final Path file;
-  private @Nullable FileChannel channel;
+  private @Nullable Closeable handle;
   private boolean released;
 
   private FolderLock(Path file) {
@@ -33,14 +33,24 @@ public final class FolderLock implements Closeable {
     FolderLock lock = new FolderLock(file);
     boolean taken = false;
     try {
-      lock.channel = FileChannel.open(file, CREATE, WRITE);
-      taken = lock.channel.tryLock() != null;
+      taken = lock.take();
       return taken ? lock : null;
     } finally {
       if (!taken) {
         lock.close();
       }
     }
+  }
+
+  private boolean take() throws IOException {
+    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    if (!System.getProperty("os.name").equals("Linux")) {
+      handle = channel;
+      return channel.tryLock() != null;
+    }
+    channel.close();
+    handle = HandleLock.tryTake(file);
+    return handle != null;
   }
 
   /** A second call does nothing, since by then the folder may have another holder. */
@@ -51,8 +61,8 @@ public final class FolderLock implements Closeable {
     }
     released = true;
     try {
-      if (channel != null) {
-        channel.close();
+      if (handle != null) {
+        handle.close();
       }
     } finally {
       HELD_HERE.remove(file);

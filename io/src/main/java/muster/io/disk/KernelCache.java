@@ -6,11 +6,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Linux's page cache, for which the JDK has no call. */
 final class KernelCache {
@@ -18,12 +16,12 @@ final class KernelCache {
   private static final int DONT_NEED = 4;
   private static final int WRITE_WITHOUT_WAITING = 2;
 
-  private static final MethodHandle OPEN = libc("open", ADDRESS, JAVA_INT);
+  private static final MethodHandle OPEN = Libc.function("open", List.of(ADDRESS, JAVA_INT));
   private static final MethodHandle ADVISE =
-      libc("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+      Libc.function("posix_fadvise", List.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle SYNC_RANGE =
-      libc("sync_file_range", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
-  private static final MethodHandle CLOSE = libc("close", JAVA_INT);
+      Libc.function("sync_file_range", List.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle CLOSE = Libc.function("close", List.of(JAVA_INT));
 
   private KernelCache() {}
 
@@ -50,12 +48,5 @@ final class KernelCache {
     } catch (Throwable bug) {
       throw new IllegalStateException(bug);
     }
-  }
-
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private static MethodHandle libc(String name, MemoryLayout... arguments) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(JAVA_INT, arguments));
   }
 }

@@ -31,7 +31,7 @@ public final class RosterFile {
 
   /** Reads the copy on a node's disk, which must be there. */
   public static Run read(Disk disk) throws IOException {
-    try (DiskFile file = disk.open(NAME)) {
+    try (DiskFile file = disk.openExisting(NAME)) {
       MalformedException.require(file.size() <= MAX_BYTES, "the roster's file is too long");
       return decode(file.read(0, (int) file.size()));
     }

@@ -142,7 +142,8 @@ class DisksTest {
       file.append(ones(600_000));
 
       Thread.currentThread().interrupt();
-      assertThatIOException().isThrownBy(() -> file.read(0, 1));
+      assertThat(file.read(0, 1)).isEqualTo(ones(1));
+      file.sync();
       assertThat(Thread.interrupted()).isTrue();
 
       assertThat(file.read(0, 600_000)).isEqualTo(ones(600_000));

@@ -4,17 +4,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.outbox.Outbox;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog.Stretch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxTest {
   private static final long UNIT = 7;
@@ -204,6 +214,114 @@ class OutboxTest {
     Outbox.open(disk, UNIT, 0).close();
     assertThatThrownBy(() -> Outbox.open(disk, UNIT + 1, 0))
         .hasMessageContaining("not this unit's");
+  }
+
+  @Test
+  void rotInAnyByteOfAnOpenOutboxLosesNoQueuedRecordInSilence() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    for (int i = 0; i < 4; i++) {
+      append(outbox, Records.of("a" + i, 1, 0));
+    }
+    Peaks queued = outbox.queued();
+    outbox.abort();
+    String name = disk.list().getFirst();
+    byte[] sound = disk.readAll(name);
+
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      MemoryDisk rotten = new MemoryDisk(0);
+      byte[] bytes = sound.clone();
+      bytes[bit / 8] ^= (byte) (1 << bit % 8);
+      rotten.replace(name, bytes);
+      try (Outbox opened = Outbox.open(rotten, UNIT, KEEP_ALL)) {
+        assertThat(opened.queued()).as("bit %d", bit).isEqualTo(queued);
+      } catch (IOException named) {
+        assertThat(named).hasMessageContaining("damaged near record");
+        assertThat(rotten.readAll(name)).isEqualTo(bytes);
+      }
+    }
+  }
+
+  @Test
+  void anEmptyFileAmongTheSegmentsCutsNothingOff() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    disk.open("outbox-000000000000000001").close();
+    append(outbox, APPENDS.get(3));
+
+    assertThat(readFrom(Outbox.open(disk.afterPowerCut(), UNIT, 0), 0)).isEqualTo(APPENDS.get(3));
+  }
+
+  @Test
+  void aLookAtAnOutboxDoesNotBringBackAFileThatHasJustGone(@TempDir Path folder) throws Exception {
+    Disk real = FolderDisk.at(folder);
+    Outbox.open(real, UNIT, 0).close();
+    List<String> before = real.list();
+    InvocationHandler stale =
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("list")
+                ? List.of(before.getFirst(), "outbox-000000000000000009")
+                : method.invoke(real, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Disk listedEarlier =
+        (Disk)
+            Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Disk.class}, stale);
+
+    assertThat(Outbox.peek(listedEarlier, UNIT).queued()).isZero();
+    assertThat(real.list()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void aSegmentOfAnotherCopyIsNamedAndSavesNothing(int savedThere) throws IOException {
+    MemoryDisk other = new MemoryDisk(2);
+    try (Outbox outbox = Outbox.open(other, UNIT, KEEP_ALL)) {
+      for (FieldRecord record : APPENDS.get(3)) {
+        append(outbox, List.of(record));
+        outbox.markSaved(Math.min(savedThere, outbox.queued().size()));
+      }
+    }
+    try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
+      append(outbox, APPENDS.get(0));
+    }
+    String stray = other.list().getLast();
+    disk.replace(stray, other.readAll(stray));
+
+    assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining(stray);
+    disk.delete(stray);
+    assertThat(readFrom(Outbox.open(disk, UNIT, KEEP_ALL), 0)).isEqualTo(APPENDS.get(0));
+  }
+
+  @Test
+  void anErrorFromTheSourceLeavesNothingForTheNextAppendToEnd() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    Stream<FieldRecord> failing =
+        IntStream.range(0, 9)
+            .mapToObj(i -> {
+              if (i == 5) {
+                throw new StackOverflowError();
+              }
+              return APPENDS.get(2).get(i);
+            });
+    assertThatThrownBy(() -> outbox.append(failing.iterator(), null))
+        .isInstanceOf(StackOverflowError.class);
+
+    append(outbox, APPENDS.get(0));
+    assertThat(readFrom(outbox, 0)).isEqualTo(APPENDS.get(0));
+  }
+
+  @Test
+  void savedRecordsGiveWayToTheFirstAppendOnAFullDisk() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    append(outbox, APPENDS.get(3));
+    outbox.markSaved(5);
+    outbox.sync();
+    disk.setFreeBytes(0);
+
+    append(outbox, APPENDS.get(0));
+    assertThat(outbox.queued().size()).isEqualTo(6);
   }
 
   private static long callsOfAWholeRun() {
