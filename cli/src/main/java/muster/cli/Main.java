@@ -1,5 +1,6 @@
 package muster.cli;
 
+import muster.cli.write.Delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -85,7 +86,13 @@ public final class Main implements Callable<Integer> {
       err.println("error: The result could not be written to standard output in full.");
     }
     err.flush();
-    return outputLost && exitCode == Exit.DONE ? Exit.FAILED : exitCode;
+    return outputLost && exitCode == Exit.DONE && !writesRecords(line) ? Exit.FAILED : exitCode;
+  }
+
+  /** Such a command's code says what became of its records, and a failure invites a resend. */
+  private static boolean writesRecords(CommandLine line) {
+    return line.getParseResult().asCommandLineList().getLast().getMixins().values().stream()
+        .anyMatch(Delivery.class::isInstance);
   }
 
   @Override

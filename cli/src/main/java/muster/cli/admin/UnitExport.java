@@ -49,7 +49,7 @@ final class UnitExport {
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
         for (Run run :
-            new SignedRoster(roster, NodeFolder.open(folder).rosterRun().seal()).runs()) {
+            new SignedRoster(roster, unit.rosterSeal()).runs()) {
           file.add(run);
         }
         Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());

@@ -1,115 +1,184 @@
 package muster.cli.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.KeptRecords;
+import muster.io.disk.Disk;
+import muster.io.json.CanonicalJson;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
-import muster.protocol.unit.UnitLog.Stretch;
 
 /** The end of one unit's log, rewritten as the start of another's. */
 final class CarriedLog {
-  private static final int READ_BYTES = 1 << 20;
-
+  private final Disk disk;
   private final Outbox outbox;
-  private final long oldUnit;
-  private final long from;
+  private final Entry cutOff;
+  private final Consumer<String> notes;
+
+  /** The request ids of records that stand before the cut-off. */
+  private final Set<String> standingIds = new HashSet<>();
+
+  private final Set<String> carriedIds = new HashSet<>();
+
+  /** Each request id with the digest of a record that stands or has been carried. */
+  private final Set<Map.Entry<String, Long>> said = new HashSet<>();
+
+  /** What records past the cut-off supersede, with the id of its copy once it has one. */
+  private final Map<RecordId, RecordId> superseded = new HashMap<>();
+
+  /** The stretches that the outbox lacks. */
+  private final List<Gap> gaps = new ArrayList<>();
+
+  private Peaks copied = Peaks.EMPTY;
+
+  private record Gap(long from, long to, boolean trimmed) {}
 
   private interface Visitor {
-    void visit(FieldRecord record, Peaks logAfter) throws IOException;
+    void visit(FieldRecord record, RecordId id) throws IOException;
   }
 
-  CarriedLog(Outbox outbox, long oldUnit, long from) {
+  /** The notes name what is not carried. */
+  CarriedLog(Disk disk, Outbox outbox, Entry cutOff, Consumer<String> notes) {
+    this.disk = disk;
     this.outbox = outbox;
-    this.oldUnit = oldUnit;
-    this.from = from;
+    this.cutOff = cutOff;
+    this.notes = notes;
   }
 
   /**
    * A record that supersedes another of these is made to name the other's copy. A retry is left
-   * out, since a request id is known only within its own log. A different record under a used id
-   * was called saved and never counted, so it is carried without the id, unless it has been
-   * superseded.
+   * out, since a request id is known only within its own log.
    */
   void copyTo(Spool spool, long newUnit) throws IOException {
-    Map<RecordId, RecordId> superseded = new HashMap<>();
-    Set<String> usedIds = new HashSet<>();
-    Set<Map.Entry<String, Long>> said = new HashSet<>();
-    visit(
-        outbox.keptFrom(),
-        from,
-        (record, _) -> {
-          if (!record.requestId().isEmpty()) {
-            usedIds.add(record.requestId());
-            said.add(Map.entry(record.requestId(), Retries.digest(record)));
-          }
-        });
-    forEach((record, _) -> record.supersedes().forEach(id -> superseded.put(id, id)));
-    Peaks[] copied = {Peaks.EMPTY};
-    forEach((record, logAfter) -> {
-      String id = record.requestId();
-      if (!id.isEmpty() && !said.add(Map.entry(id, Retries.digest(record)))) {
-        return;
-      }
-      boolean lost = !id.isEmpty() && !usedIds.add(id);
-      if (lost && superseded.containsKey(lastId(oldUnit, logAfter))) {
-        return;
-      }
-      FieldRecord copy = renamed(record, lost ? "" : id, superseded);
-      spool.add(copy);
-      copied[0] = copied[0].append(copy.leafHash());
-      if (!superseded.isEmpty()) {
-        superseded.replace(lastId(oldUnit, logAfter), lastId(newUnit, copied[0]));
+    walk(this::survey);
+    walk((record, id) -> {
+      if (id.position() >= cutOff.size() && isCarried(record, id)) {
+        FieldRecord copy = renamed(record);
+        spool.add(copy);
+        copied = copied.append(copy.leafHash());
+        if (superseded.containsKey(id)) {
+          superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
+        }
       }
     });
+    gaps.forEach(this::name);
   }
 
-  private void forEach(Visitor visitor) throws IOException {
-    long end = outbox.queued().size();
-    long reached = visit(from, end, visitor);
-    if (reached < end) {
-      throw new IOException(
-          "The old outbox is damaged at position " + reached + ". Nothing was written.");
+  private void survey(FieldRecord record, RecordId id) throws IOException {
+    boolean stands = id.position() < cutOff.size();
+    if (!stands) {
+      record.supersedes().forEach(older -> superseded.put(older, older));
+    }
+    if (record.requestId().isEmpty()) {
+      return;
+    }
+    Outbox.FirstUse use =
+        stands ? new Outbox.FirstUse(id.position(), Retries.digest(record)) : outbox.firstUse(record);
+    if (use != null && use.position() < cutOff.size()) {
+      standingIds.add(record.requestId());
+      said.add(Map.entry(record.requestId(), use.digest()));
     }
   }
 
-  /** Returns how far the outbox could be read. A unit that was once restored has a hole in it. */
-  private long visit(long start, long end, Visitor visitor) throws IOException {
-    long position = start;
-    for (Stretch stretch;
-        position < end && (stretch = outbox.read(position, end, READ_BYTES)) != null; ) {
-      Peaks log = stretch.before();
-      for (FieldRecord record : stretch.records()) {
-        log = log.append(record.leafHash());
-        visitor.visit(record, log);
+  /**
+   * A different record under a used id never counted, and put its key in doubt. Beside a copy of
+   * the first it does the same again. If the first stands, the copy would count, which a sum must
+   * be spared.
+   */
+  private boolean isCarried(FieldRecord record, RecordId id) {
+    String requestId = record.requestId();
+    if (requestId.isEmpty()) {
+      return true;
+    }
+    if (!said.add(Map.entry(requestId, Retries.digest(record)))) {
+      return false;
+    }
+    boolean firstStands = standingIds.contains(requestId);
+    if (!firstStands && carriedIds.add(requestId)) {
+      return true;
+    }
+    if (superseded.containsKey(id)) {
+      return false;
+    }
+    if (firstStands && record.op() == Op.ADD) {
+      notes.accept(
+          ("Record %,d adds %s to %s:%s under the id %s, which a different record that stands has."
+                  + " It never counted, and is not carried. Append it under a new id if it should.")
+              .formatted(
+                  id.position(),
+                  new String(record.value(), UTF_8),
+                  record.kind(),
+                  record.key(),
+                  CanonicalJson.string(requestId)));
+      return false;
+    }
+    return true;
+  }
+
+  private void name(Gap gap) {
+    if (gap.to > cutOff.size()) {
+      notes.accept(
+          "Records %,d to %,d are no longer in this outbox, and are not carried."
+              .formatted(Math.max(gap.from, cutOff.size()), gap.to - 1));
+    }
+    if (gap.from < cutOff.size() && !gap.trimmed && !carriedIds.isEmpty()) {
+      notes.accept(
+          ("Records %,d to %,d stand, but this outbox lacks them. If a carried record is a retry of"
+                  + " one of those, both count.")
+              .formatted(gap.from, Math.min(gap.to, cutOff.size()) - 1));
+    }
+  }
+
+  private void walk(Visitor visitor) throws IOException {
+    gaps.clear();
+    KeptRecords.walk(
+        disk,
+        cutOff.unit(),
+        outbox.queued().size(),
+        new KeptRecords.Walker() {
+          private long next;
+
+          @Override
+          public void record(FieldRecord record, RecordId id) throws IOException {
+            next = id.position() + 1;
+            visitor.visit(record, id);
+          }
+
+          @Override
+          public void gap(long to, boolean trimmed) {
+            gaps.add(new Gap(next, to, trimmed));
+            next = to;
+          }
+        });
+    for (Gap gap : gaps) {
+      if (gap.to > Math.max(outbox.saved(), cutOff.size())) {
+        throw new IOException(
+            "The old outbox is damaged at position " + gap.from + ". Nothing was written.");
       }
-      position = log.size();
     }
-    return position;
   }
 
-  private static FieldRecord renamed(
-      FieldRecord record, String requestId, Map<RecordId, RecordId> names) {
-    List<RecordId> supersedes =
-        record.supersedes().stream().map(id -> names.getOrDefault(id, id)).toList();
+  private FieldRecord renamed(FieldRecord record) {
     return FieldRecord.of(
         record.kind(),
         record.key(),
         record.op(),
         record.timeMillis(),
-        requestId,
-        supersedes,
+        record.requestId(),
+        record.supersedes().stream().map(id -> superseded.getOrDefault(id, id)).toList(),
         record.value(),
         record.blob());
-  }
-
-  private static RecordId lastId(long unit, Peaks log) {
-    return new RecordId(unit, log.size() - 1, log.root());
   }
 }

@@ -1,5 +1,10 @@
 package muster.cli.write;
 
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import muster.client.outbox.Placement;
+import muster.proof.roster.Roster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -24,6 +29,9 @@ import picocli.CommandLine.Parameters;
     name = "carry",
     description = "Write a revoked unit's records past its cut-off again, as a new unit's first.")
 public final class CarryCommand implements Callable<Integer> {
+  /** A short {@code --wait} is about the records, and must not keep them from being queued. */
+  private static final Duration LEAST_HUB_WAIT = Duration.ofSeconds(30);
+
   @Parameters(index = "0", paramLabel = "OLDDIR", description = "The revoked unit's folder.")
   private Path oldFolder;
 
@@ -38,30 +46,59 @@ public final class CarryCommand implements Callable<Integer> {
     UnitFolder old = UnitFolder.read(oldFolder, UnitOptions.defaults());
     try (Submitter submitter = delivery.submitter(newFolder, output);
         Spool spool = new Spool(newFolder)) {
-      read(old, cutOff(old, submitter.folder()), spool, submitter.folder().self().id());
-      requireUnused(submitter);
-      Span span = submitter.append(spool);
+      // Wrong folders are named at once. The cut-off that counts is the one that a hub has now.
+      cutOff(old, submitter.folder(), submitter.folder().roster());
+      Unit unit = requireUnused(submitter);
+      read(old, cutOff(old, submitter.folder(), unit.roster()), spool, unit.id());
+      Span span = submitter.appendCarried(spool);
       return delivery.await(submitter, span.from(), span.to()).print(output);
     }
   }
 
   /** Only the revocation keeps the old records from counting beside their copies. */
-  private static Entry cutOff(UnitFolder old, UnitFolder successor) {
-    UnitInfo known = successor.roster().unit(old.self().id());
-    if (known == null
-        || known.cutOff() == null
-        || !old.roster().cluster().equals(successor.roster().cluster())) {
+  private static Entry cutOff(UnitFolder old, UnitFolder successor, Roster roster) {
+    UnitInfo known = roster.unit(old.self().id());
+    if (known == null || known.cutOff() == null || !old.roster().cluster().equals(roster.cluster())) {
       throw CommandFailure.badInput(
           "The roster in %s has no revocation of the unit in %s.".formatted(successor, old),
           "Revoke it, submit the change, and run `muster join` on " + successor + ".");
     }
     // Once its name is taken, no command can raise the cut-off, or carry to a second unit.
-    if (!successor.self().equals(successor.roster().unitNamed(known.name()))) {
+    UnitInfo holder = roster.unitNamed(known.name());
+    if (holder == null || holder.id() != successor.self().id() || holder.revoked()) {
       throw CommandFailure.badInput(
           "The unit in %s has not taken the name %s.".formatted(successor, known.name()),
           "Enrol a new key with `muster roster add --name " + known.name() + "`.");
     }
+    if (roster.units().stream()
+        .dropWhile(unit -> unit.id() != known.id())
+        .skip(1)
+        .filter(unit -> unit.name().equals(known.name()))
+        .anyMatch(unit -> unit.cutOff() != null && unit.cutOff().size() > 0)) {
+      throw CommandFailure.badInput(
+          "Another unit has written as %s since the one in %s, and may have carried its records."
+              .formatted(known.name(), old),
+          "Nothing was written. Carry from the folder of the unit that had the name last.");
+    }
     return known.cutOff();
+  }
+
+  /** So that a repeat cannot count anything twice, and no old report follows a newer one. */
+  private Unit requireUnused(Submitter submitter) throws IOException {
+    Unit unit = submitter.ownUnit();
+    Duration wait = Collections.max(List.of(delivery.patience(), LEAST_HUB_WAIT));
+    String obstacle = unit.entry().size() > 0 ? null : unit.settle(wait);
+    if (unit.entry().size() > 0) {
+      throw CommandFailure.badInput(
+          newFolder + " has records already, and carried ones must be its first.",
+          "If they are from an earlier `carry`, it is done; `muster flush` sends what is unsaved.");
+    }
+    if (obstacle != null) {
+      throw CommandFailure.failed(
+          newFolder + " is not known to be unused: " + obstacle + ".",
+          "Nothing was written. Run `muster carry` again with a current hub in reach.");
+    }
+    return unit;
   }
 
   private void read(UnitFolder old, Entry cutOff, Spool spool, long newUnit) throws IOException {
@@ -70,38 +107,14 @@ public final class CarryCommand implements Callable<Integer> {
         throw new UnitBusyException(oldFolder);
       }
       try (Outbox outbox = Outbox.open(old.disk(), cutOff.unit(), Long.MAX_VALUE)) {
-        long from = Math.max(cutOff.size(), outbox.keptFrom());
-        if (from > cutOff.size()) {
-          output.progress(
-              "Records %,d to %,d are no longer in this outbox, and are not carried."
-                  .formatted(cutOff.size(), from - 1));
-        } else {
-          requireSameBranch(outbox, cutOff);
+        Placement placement = outbox.place(cutOff);
+        if (placement != Placement.ON_LOG && placement != Placement.NOT_KEPT) {
+          throw CommandFailure.badInput(
+              "The log in " + oldFolder + " does not go on from the cut-off.",
+              "Nothing was written. Name the copy of the folder that wrote the records which stand.");
         }
-        new CarriedLog(outbox, cutOff.unit(), from).copyTo(spool, newUnit);
+        new CarriedLog(old.disk(), outbox, cutOff, output::progress).copyTo(spool, newUnit);
       }
-    }
-  }
-
-  private void requireSameBranch(Outbox outbox, Entry cutOff) {
-    Peaks kept = outbox.peaksAt(cutOff.size());
-    if (kept == null || !kept.root().equals(cutOff.root())) {
-      throw CommandFailure.badInput(
-          "The log in " + oldFolder + " does not go on from the cut-off.",
-          "Nothing was written. Name the copy of the folder that wrote the records which stand.");
-    }
-  }
-
-  /** So that a repeat cannot count anything twice, and no old report follows a newer one. */
-  private void requireUnused(Submitter submitter) throws IOException {
-    if (!(submitter.handle() instanceof UnitHandle.Local(Unit unit))) {
-      throw new UnitBusyException(newFolder);
-    }
-    unit.awaitHubs();
-    if (unit.entry().size() > 0) {
-      throw CommandFailure.badInput(
-          newFolder + " has records already, and carried ones must be its first.",
-          "If they are from an earlier `carry`, it is done; `muster flush` sends what is unsaved.");
     }
   }
 }

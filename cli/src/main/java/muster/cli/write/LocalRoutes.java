@@ -73,6 +73,9 @@ final class LocalRoutes {
   /** Does for another command what {@code muster flush} asks. */
   static final String SETTLE = "/v1/settle";
 
+  /** Another command has met a full disk. */
+  static final String ROOM = "/v1/room";
+
   private static final String OPENAPI = "/v1/openapi.json";
 
   /** By path. */
@@ -91,6 +94,8 @@ final class LocalRoutes {
           LOG,
           "GET",
           SETTLE,
+          "POST",
+          ROOM,
           "POST",
           OPENAPI,
           "GET");
@@ -193,6 +198,9 @@ final class LocalRoutes {
     } else if (target.path().equals(SETTLE)) {
       var settled = handle.settle(waitOf(parameters(target, "wait"), "30s"), app::gone);
       app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(settled)));
+    } else if (target.path().equals(ROOM)) {
+      handle.unit().makeRoom();
+      app.send(whole(HTTP_OK, BYTES, new byte[0]));
     } else if (target.path().equals(LOG)) {
       ownLog(app, entryOf(parameters(target, "place").get("place")));
     } else if (!target.path().equals(RECORDS)) {

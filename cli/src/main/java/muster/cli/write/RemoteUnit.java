@@ -46,6 +46,12 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
     return status("", Duration.ZERO);
   }
 
+  void makeRoom() throws IOException {
+    HttpURLConnection http = request(LocalRoutes.ROOM, Duration.ZERO);
+    http.setRequestMethod("POST");
+    answer(http);
+  }
+
   @Override
   public Entry end() throws IOException {
     return Decoder.whole(answer(request(LocalRoutes.LOG, APPEND_WAIT)), Entry::read);

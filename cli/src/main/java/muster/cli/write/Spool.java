@@ -54,8 +54,8 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
 
   /** Uses the unit's folder, since a system's temporary folder is often in memory. */
   public Spool(Path folder) throws IOException {
-    file =
-        FileChannel.open(Files.createTempFile(folder, ".spool", ""), READ, WRITE, DELETE_ON_CLOSE);
+    Path name = DiskRoom.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
+    file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
     out = new DataOutputStream(new BufferedOutputStream(new Sink(file, folder), BUFFER_BYTES));
   }
 
@@ -157,13 +157,13 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
     return Channels.newInputStream(file.position(0));
   }
 
-  /** Explains a failed write, of which the system says no more than "No space left on device". */
+  /** Makes room on a full disk, or explains that there is none. */
   private static final class Sink extends OutputStream {
-    private final OutputStream file;
+    private final FileChannel file;
     private final Path folder;
 
     Sink(FileChannel file, Path folder) {
-      this.file = Channels.newOutputStream(file);
+      this.file = file;
       this.folder = folder;
     }
 
@@ -174,10 +174,8 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      try {
-        file.write(bytes, offset, length);
-      } catch (IOException e) {
-        throw new DiskRefusedException(folder.toString(), e);
+      for (ByteBuffer rest = ByteBuffer.wrap(bytes, offset, length); rest.hasRemaining(); ) {
+        int _ = DiskRoom.forWrite(folder, () -> file.write(rest));
       }
     }
   }

@@ -38,6 +38,7 @@ public final class Submitter implements Closeable {
   private final @Nullable String via;
   private final Consumer<String> progress;
   private @Nullable UnitHandle handle;
+  private boolean hasAppended;
 
   /** Checks the folder and the hub's name, and opens nothing yet. */
   Submitter(Path path, @Nullable String via, Consumer<String> progress) throws IOException {
@@ -63,7 +64,24 @@ public final class Submitter implements Closeable {
    * @throws LogMovedException if it has another {@link #end}
    */
   public Span append(@Nullable Entry after, Spool records) throws IOException {
-    return handle().append(after, records);
+    Span span = handle().append(after, records);
+    hasAppended = true;
+    return span;
+  }
+
+  /** See {@link Unit#appendCarried}. */
+  Span appendCarried(Spool records) throws IOException {
+    Span span = ownUnit().appendCarried(records.iterator());
+    hasAppended = true;
+    return span;
+  }
+
+  /** The unit, which must not be left to a running {@code muster unit}. */
+  Unit ownUnit() throws IOException {
+    if (handle() instanceof UnitHandle.Local(Unit unit)) {
+      return unit;
+    }
+    throw new UnitBusyException(folder.path());
   }
 
   /** See {@link Unit#end}. */
@@ -84,7 +102,16 @@ public final class Submitter implements Closeable {
     while (true) {
       Duration left = wait.minus(since(startNanos));
       boolean last = left.compareTo(TURN) <= 0;
-      UnitStatus status = awaitTurn(to, last ? left : TURN);
+      UnitStatus status;
+      try {
+        status = awaitTurn(to, last ? left : TURN);
+      } catch (IOException e) {
+        if (!hasAppended) {
+          throw e;
+        }
+        // The records are queued, and an error would invite the user to send them again.
+        return new Sent(folder.path(), from, to, UnitStatus.failed(folder, to, e));
+      }
       if (status.saved() >= to || status.revoked() || last) {
         return new Sent(folder.path(), from, to, status);
       }
@@ -131,12 +158,17 @@ public final class Submitter implements Closeable {
     }
   }
 
+  /** Every append has been synced by now, so a failure changes nothing that was reported. */
   @Override
-  public void close() throws IOException {
+  public void close() {
     UnitHandle open = handle;
     handle = null;
-    if (open != null) {
-      open.close();
+    try {
+      if (open != null) {
+        open.close();
+      }
+    } catch (IOException e) {
+      progress.accept("warning: " + folder + " did not close cleanly: " + e.getMessage());
     }
   }
 

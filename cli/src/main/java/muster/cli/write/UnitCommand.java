@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Parameters;
 public final class UnitCommand implements Callable<Integer> {
   private static final String TOKEN_FILE = "token.json";
   private static final int TOKEN_VERSION = 1;
+  private static final long FULL_BELOW_BYTES = 1 << 20;
 
   @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.")
   private Path folder;
@@ -76,12 +78,13 @@ public final class UnitCommand implements Callable<Integer> {
   }
 
   private void serve(UnitFolder unit, UnitHandle.Local handle) throws IOException {
-    String token = token();
+    String token = onceThereIsRoom(handle, this::token);
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
     DispatchRoutes dispatch = new DispatchRoutes(folder, handle.unit(), hub);
     try (UnitServer server =
         new UnitServer(new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
-      PrivateJson.replace(accessFile, new UnitAccess(server.url(), token, via, UnitAccess.VERSION));
+      UnitAccess access = new UnitAccess(server.url(), token, via, UnitAccess.VERSION);
+      onceThereIsRoom(handle, () -> stored(accessFile, access));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handle, accessFile)));
       String name = handle.unit().name();
       output.result(
@@ -98,6 +101,29 @@ public final class UnitCommand implements Callable<Integer> {
     } finally {
       Files.deleteIfExists(accessFile);
     }
+  }
+
+  /** On a full disk the unit sends meanwhile, and the records that are saved then give way. */
+  private <T> T onceThereIsRoom(UnitHandle.Local handle, DiskRoom.Write<T> write) throws IOException {
+    for (boolean told = false; ; told = true) {
+      try {
+        return write.attempt();
+      } catch (IOException e) {
+        if (!told && Files.getFileStore(folder).getUsableSpace() > FULL_BELOW_BYTES) {
+          throw e;
+        }
+        if (!told) {
+          output.progress("The disk is full. The unit sends its outbox, and serves once there is room.");
+        }
+        handle.unit().awaitSaved(Long.MAX_VALUE, Duration.ofSeconds(1));
+        handle.unit().makeRoom();
+      }
+    }
+  }
+
+  private static <T> T stored(Path file, T value) throws IOException {
+    PrivateJson.replace(file, value);
+    return value;
   }
 
   /** The unit closes first, so that each waiting request is told that its records are queued. */

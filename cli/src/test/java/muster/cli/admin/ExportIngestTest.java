@@ -1,5 +1,9 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.Duration;
+import muster.client.unit.UnitOptions;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -269,6 +273,146 @@ class ExportIngestTest {
     assertThat(
             hurt().at("/results/0/value").valueStream().map(r -> r.path("superseded").asBoolean()))
         .containsExactly(true, false);
+  }
+
+  @Test
+  void aRestoredUnitIsCarriedPastWhatItSkippedAndItsRetriesAreLeftOut() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    Path restored = site.copy("u0", "restored");
+    site.add("u0", "60s", 10).exitedWith(0);
+    muster("flush", restored, "--wait", "60s").exitedWith(0);
+    site.append("restored", "60s", waybill(100), waybill(100)).exitedWith(0);
+    site.add("restored", "60s", 1000).exitedWith(0);
+
+    muster("carry", restored, successor("new", 3), "--wait", "60s").exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(1111);
+  }
+
+  @Test
+  void aHolePastTheCutOffIsNamedAndWhatFollowsItIsCarried() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    Path restored = site.copy("u0", "restored");
+    site.add("u0", "60s", 10).exitedWith(0);
+    muster("flush", restored, "--wait", "60s").exitedWith(0);
+    site.add("restored", "60s", 100).exitedWith(0);
+
+    Ran carried = muster("carry", restored, successor("new", 1), "--wait", "60s").exitedWith(0);
+
+    assertThat(carried.err()).contains("Records 1 to 1 are no longer in this outbox");
+    assertThat(site.total("h0")).isEqualTo(101);
+  }
+
+  @Test
+  void anOutboxIsNotCarriedAgainToALaterHolderOfItsName() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1, 10).exitedWith(0);
+    successor("unused", 1);
+    muster("carry", site.dir("u0"), successor("second", 0), "--wait", "60s").exitedWith(0);
+
+    assertThat(muster("carry", site.dir("u0"), successor("third", 1)).exitedWith(2).err())
+        .contains("may have carried its records");
+    assertThat(site.total("h0")).isEqualTo(11);
+  }
+
+  @Test
+  void aCopyOfTheSuccessorFromBeforeTheCarryCannotCarryAgain() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1, 10).exitedWith(0);
+    Path successor = successor("new", 1);
+    Path earlier = site.copy("new", "earlier");
+    muster("carry", site.dir("u0"), successor, "--wait", "60s").exitedWith(0);
+
+    assertThat(muster("carry", site.dir("u0"), earlier, "--wait", "60s").exitedWith(2).err())
+        .contains("already");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aSecondUseOfAnIdDoesNotStartToCountByBeingCarried(int keep) throws Exception {
+    site.start("h1");
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      // As 0.1 wrote them, which refused no id.
+      unit.appendCarried(Stream.of(500, 450).map(ExportIngestTest::waybillRecord).iterator());
+    }
+    muster("flush", site.dir("u0"), "--wait", "60s").exitedWith(0);
+
+    Ran carried = muster("carry", site.dir("u0"), successor("new", keep), "--wait", "60s");
+
+    assertThat(site.total("h0")).isEqualTo(500);
+    if (keep == 0) {
+      assertThat(muster("query", site.dir("h0"), "--kind", "supply", "--json").out()).contains("reused_id");
+    } else {
+      assertThat(carried.exitedWith(0).err()).contains("Record 1 adds 450 to supply:water");
+    }
+  }
+
+  @Test
+  void aRetryIsLeftOutThoughItsFirstUseIsNoLongerKept() throws Exception {
+    site.start("h1");
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withKeptBytes(0))) {
+      unit.append(waybillRecord(500));
+      for (int i = 0; i < 4; i++) {
+        unit.append(FieldRecord.of("photo", "p", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[900_000]));
+      }
+      assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
+      unit.append(waybillRecord(500));
+    }
+    assertThat(site.dir("u0").resolve("data/outbox-000000000000000000")).doesNotExist();
+
+    muster("carry", site.dir("u0"), successor("new", 5), "--wait", "60s").exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(500);
+  }
+
+  @Test
+  void aUnitThatHasLearnedOfARosterChangeCanStillExport() throws Exception {
+    site.start("h1");
+    site.sign("set", "u1", "--region", "north").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 5).exitedWith(0);
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withHubs(List.of()))) {
+      unit.append(waybillRecord(7));
+    }
+
+    ingest("h0", export("u0", "unsaved")).exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(12);
+  }
+
+  @ExpectedToFail("journal/bugs/carry-doubles-retry-of-skipped-record.md")
+  @Test
+  void aRetryOfARecordThatARestoreSkippedIsNotCarried() throws Exception {
+    site.start("h1");
+    Path restored = site.copy("u0", "restored");
+    site.append("u0", "60s", waybill(500)).exitedWith(0);
+    muster("flush", restored, "--wait", "60s").exitedWith(0);
+    site.append("restored", "60s", waybill(500)).exitedWith(0);
+
+    muster("carry", restored, successor("new", 1), "--wait", "60s");
+
+    assertThat(site.total("h0")).isEqualTo(500);
+  }
+
+  /** Revokes the present u0, and gives its name to a new key. */
+  private Path successor(String folder, int keep) {
+    site.total("h0");
+    site.sign("revoke", "u0", "--keep", keep, "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen(folder)).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join(folder, 0).exitedWith(0);
+    return site.dir(folder);
+  }
+
+  private static String waybill(int amount) {
+    return "{'kind':'supply','key':'water','op':'add','value':%d,'id':'w-1'}".formatted(amount);
+  }
+
+  private static FieldRecord waybillRecord(int amount) {
+    byte[] value = Integer.toString(amount).getBytes(UTF_8);
+    return FieldRecord.of("supply", "water", Op.ADD, 0, "w-1", List.of(), value, new byte[0]);
   }
 
   private JsonNode hurt() {

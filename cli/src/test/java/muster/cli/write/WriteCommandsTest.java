@@ -1,5 +1,16 @@
 package muster.cli.write;
 
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
+import muster.cli.Commands;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
+import muster.client.unit.UnitFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -297,7 +308,7 @@ class WriteCommandsTest {
     Process process = running ? startUnit() : null;
     try (Submitter submitter = new Submitter(unit, null, _ -> {});
         Spool one = new Spool(unit)) {
-      one.addAll(new JsonLines(new ByteArrayInputStream(ONE.getBytes(UTF_8)))::next, _ -> {});
+      one.add(addition());
       Entry empty = submitter.end();
       submitter.append(empty, one);
       Entry first = submitter.end();
@@ -316,6 +327,96 @@ class WriteCommandsTest {
         process.destroyForcibly().waitFor();
       }
     }
+  }
+
+  @Test
+  void anAppendWhoseOutputIsLostStillSaysThatItSaved() throws IOException {
+    PrintWriter closed = new PrintWriter(Writer.nullWriter());
+    closed.close();
+    PrintWriter err = new PrintWriter(Writer.nullWriter());
+    String[] append = {"append", unit.toString(), file(ONE).toString(), "--wait", "60s"};
+
+    assertThat(Main.run(Commands.product(), closed, err, append)).isZero();
+    assertThat(Main.run(Commands.product(), closed, err, "status", unit.toString())).isOne();
+  }
+
+  @Test
+  void recordsQueuedWithViaAreAwaitedThroughAUnitThatStartsMeanwhile() throws Exception {
+    try (Submitter submitter = new Submitter(unit, "h0", _ -> {});
+        Spool one = new Spool(unit)) {
+      one.add(addition());
+      submitter.append(one);
+      submitter.close();
+      Process process = startUnit();
+      try {
+        assertThat(submitter.await(0, 1, Duration.ofSeconds(60)).exitCode()).isZero();
+        muster("flush", unit, "--wait", "60s").exitedWith(0);
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  @Test
+  void aFlushThatReachesNoHubIsNotDone() {
+    cluster.hub(1).close();
+
+    assertThat(muster("flush", unit, "--via", "h1", "--wait", "1s").exitedWith(3).err())
+        .contains("NOT DONE", "no hub has shown that it is current");
+  }
+
+  @Test
+  void aProgramThatReadsItsOwnFolderKeepsTheLock() throws Exception {
+    try (Unit _ = Unit.open(unit)) {
+      copy(unit, "backup");
+      List<String> command = new ArrayList<>(Jvm.forHub(Main.class));
+      command.addAll(List.of("export", unit.toString(), "-o", temp.resolve("out").toString()));
+      Process other = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+      assertThat(other.inputReader(UTF_8).readAllAsString()).contains("open in another program");
+      assertThat(other.waitFor()).isOne();
+    }
+  }
+
+  @Test
+  void anInterruptedAppendIsQueuedAndHarmsNoOther() throws IOException {
+    try (Unit open = Unit.open(unit)) {
+      open.append(addition());
+      Thread.currentThread().interrupt();
+      try {
+        assertThat(open.append(addition()).position()).isOne();
+      } finally {
+        assertThat(Thread.interrupted()).isTrue();
+      }
+      assertThat(open.append(addition()).position()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void appendsThatACloseCutsShortFailOnlyIfTheyLeaveNothing() throws Exception {
+    UnitOptions offline = UnitOptions.defaults().withHubs(List.of());
+    AtomicLong confirmed = new AtomicLong();
+    for (int round = 0; round < 20; round++) {
+      CountDownLatch going = new CountDownLatch(8);
+      try (ExecutorService threads = Executors.newCachedThreadPool();
+          Unit open = Unit.open(unit, offline)) {
+        Callable<Void> writer =
+            () -> {
+              while (true) {
+                open.append(addition());
+                confirmed.incrementAndGet();
+                going.countDown();
+              }
+            };
+        var _ = Collections.nCopies(4, writer).stream().map(threads::submit).toList();
+        going.await();
+      }
+      assertThat(UnitStatus.stored(UnitFolder.read(unit, offline)).queued()).isEqualTo(confirmed.get());
+    }
+  }
+
+  private static FieldRecord addition() {
+    return FieldRecord.of("n", "k", Op.ADD, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
   }
 
   @Test

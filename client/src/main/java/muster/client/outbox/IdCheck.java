@@ -31,18 +31,26 @@ final class IdCheck implements Closeable {
     }
   }
 
-  /** Takes the records from {@code position} on, in an append that began at {@code start}. */
-  synchronized void admit(List<FieldRecord> records, long position, long start) throws IOException {
+  /**
+   * Takes the records from {@code position} on, in an append that began at {@code start}.
+   *
+   * @param strict whether to refuse a reused id, or only to note first uses
+   */
+  synchronized void admit(List<FieldRecord> records, long position, long start, boolean strict) throws IOException {
     for (int i = 0; i < records.size(); i++) {
       FieldRecord record = records.get(i);
       long first = isChecked(record) ? used(start).note(record, position + i) : -1;
-      if (first >= 0) {
+      if (first >= 0 && strict) {
         throw new IdInUseException(
             record.requestId(),
             position + i - start,
             first >= start ? "record " + (first - start + 1) : "this unit's seq " + first);
       }
     }
+  }
+
+  synchronized Outbox.@Nullable FirstUse firstUse(FieldRecord record) throws IOException {
+    return used == null ? null : used.find(record);
   }
 
   /** Frees the ids of an append that was undone. */

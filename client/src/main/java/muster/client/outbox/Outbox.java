@@ -1,5 +1,6 @@
 package muster.client.outbox;
 
+import muster.proof.merge.Retries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -65,6 +66,9 @@ public final class Outbox implements UnitLog, Closeable {
 
   /** The sizes of a log that is not open, and its root at {@code queued}. */
   public record Sizes(long queued, long saved, Hash root) {}
+
+  /** The record that first had a request id, by its position and its {@link Retries#digest}. */
+  public record FirstUse(long position, long digest) {}
 
   private Outbox(Disk disk, long unit, long keptBytes, Segments segments, long saved) {
     this.disk = disk;
@@ -152,6 +156,25 @@ public final class Outbox implements UnitLog, Closeable {
   public Span append(
       @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
+    return append(after, records, ids, true);
+  }
+
+  /**
+   * Starts an empty log with records from another. Those that shared a request id there go on
+   * sharing it, so that readers count and doubt them as before.
+   */
+  public Span appendCarried(Iterator<FieldRecord> records) throws IOException {
+    return append(Entry.of(unit, Peaks.EMPTY), records, null, false);
+  }
+
+  /** The first use of a record's request id, even if that is no longer kept. Null if unknown. */
+  public @Nullable FirstUse firstUse(FieldRecord record) throws IOException {
+    return idCheck.firstUse(record);
+  }
+
+  private Span append(
+      @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean strictIds)
+      throws IOException {
     appending.lock();
     try {
       Checkpoint start = checkpoint();
@@ -159,7 +182,7 @@ public final class Outbox implements UnitLog, Closeable {
         throw new LogMovedException();
       }
       makeRoom();
-      return writeOrUndo(start, records, ids);
+      return writeOrUndo(start, records, ids, strictIds);
     } catch (IdInUseException | LogMovedException e) {
       throw e;
     } catch (IOException e) {
@@ -358,7 +381,7 @@ public final class Outbox implements UnitLog, Closeable {
   }
 
   private Span writeOrUndo(
-      Checkpoint start, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
+      Checkpoint start, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean strictIds)
       throws IOException {
     Peaks before = start.place.log();
     Peaks log = before;
@@ -366,7 +389,7 @@ public final class Outbox implements UnitLog, Closeable {
     try {
       for (boolean more = records.hasNext(); more; ) {
         List<FieldRecord> frame = nextFrame(records);
-        idCheck.admit(frame, log.size(), before.size());
+        idCheck.admit(frame, log.size(), before.size(), strictIds);
         log = grow(log, frame, ids);
         more = records.hasNext();
         int openFiles = write(frame, !more, log);

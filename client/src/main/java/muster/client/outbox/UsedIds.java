@@ -1,5 +1,6 @@
 package muster.client.outbox;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -71,27 +72,24 @@ final class UsedIds implements Closeable {
     return covered;
   }
 
+  /** The first use of a record's id, or null if it has none. */
+  Outbox.@Nullable FirstUse find(FieldRecord record) throws IOException {
+    return useAt(seek(idOf(record)));
+  }
+
   /** Notes a record's id. Returns the position of a different record that has it, or else -1. */
   long note(FieldRecord record, long position) throws IOException {
-    Hash id = Hash.of(record.requestId().getBytes(UTF_8));
+    Hash id = idOf(record);
     long digest = Retries.digest(record);
-    long levelStart = 1;
-    for (long buckets = FIRST_LEVEL_BUCKETS; ; levelStart += buckets, buckets *= GROWTH) {
-      long offset = (levelStart + Long.remainderUnsigned(id.w2(), buckets)) * BUCKET_BYTES;
-      read(offset, bucket);
-      for (int slot = 0; slot < BUCKET_BYTES; slot += SLOT_BYTES) {
-        long first = bucket.getLong(slot + POSITION_AT) - 1;
-        if (first < 0) {
-          markChanged();
-          ceiling = Math.max(ceiling, position + 1);
-          write(offset + slot, id.w0(), id.w1(), digest, position + 1);
-          return -1;
-        }
-        if (bucket.getLong(slot) == id.w0() && bucket.getLong(slot + Long.BYTES) == id.w1()) {
-          return bucket.getLong(slot + DIGEST_AT) == digest ? -1 : first;
-        }
-      }
+    long offset = seek(id);
+    Outbox.FirstUse first = useAt(offset);
+    if (first != null) {
+      return first.digest() == digest ? -1 : first.position();
     }
+    markChanged();
+    ceiling = Math.max(ceiling, position + 1);
+    write(offset, id.w0(), id.w1(), digest, position + 1);
+    return -1;
   }
 
   /**
@@ -131,6 +129,31 @@ final class UsedIds implements Closeable {
   @Override
   public void close() throws IOException {
     file.close();
+  }
+
+  private static Hash idOf(FieldRecord record) {
+    return Hash.of(record.requestId().getBytes(UTF_8));
+  }
+
+  /** The offset of the id's slot, or of the free one that it would take. Its bucket stays read. */
+  private long seek(Hash id) throws IOException {
+    long levelStart = 1;
+    for (long buckets = FIRST_LEVEL_BUCKETS; ; levelStart += buckets, buckets *= GROWTH) {
+      long offset = (levelStart + Long.remainderUnsigned(id.w2(), buckets)) * BUCKET_BYTES;
+      read(offset, bucket);
+      for (int slot = 0; slot < BUCKET_BYTES; slot += SLOT_BYTES) {
+        if (bucket.getLong(slot + POSITION_AT) <= 0
+            || (bucket.getLong(slot) == id.w0() && bucket.getLong(slot + Long.BYTES) == id.w1())) {
+          return offset + slot;
+        }
+      }
+    }
+  }
+
+  private Outbox.@Nullable FirstUse useAt(long offset) {
+    int slot = (int) (offset % BUCKET_BYTES);
+    long position = bucket.getLong(slot + POSITION_AT) - 1;
+    return position < 0 ? null : new Outbox.FirstUse(position, bucket.getLong(slot + DIGEST_AT));
   }
 
   /** If {@link #finish} never comes, the next opening must look for ids of dropped records. */

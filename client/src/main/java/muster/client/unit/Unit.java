@@ -157,7 +157,15 @@ public final class Unit implements Closeable {
       throw new IOException(
           name() + " has been revoked, so hubs take no more of its records. Enrol a new key.");
     }
-    Span span = outbox.append(after, records, ids);
+    return queued(outbox.append(after, records, ids));
+  }
+
+  /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
+  public Span appendCarried(Iterator<FieldRecord> records) throws IOException {
+    return queued(outbox.appendCarried(records));
+  }
+
+  private Span queued(Span span) throws AppendInDoubtException {
     try {
       awaitQueued(span.to());
     } catch (IOException e) {
@@ -261,6 +269,13 @@ public final class Unit implements Closeable {
           hub == null ? null : hub.name(),
           node.trouble().isEmpty() ? null : node.trouble());
     });
+  }
+
+  /** Deletes the saved records that it keeps, if its disk is nearly full. */
+  public void makeRoom() throws IOException {
+    // Records may go only once it is on the disk that they are saved.
+    outbox.sync();
+    outbox.makeRoom();
   }
 
   /** Uses only these hubs from now on, home first. With none, the unit only queues. */

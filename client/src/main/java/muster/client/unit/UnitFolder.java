@@ -1,5 +1,6 @@
 package muster.client.unit;
 
+import muster.proof.log.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
 import muster.io.disk.Disk;
@@ -18,8 +19,10 @@ import muster.protocol.unit.SharedChecks;
 /**
  * What a unit's folder says: who the unit is, and the newest roster that it has checked. Reading it
  * takes no lock.
+ *
+ * @param rosterSeal the authority's signature over that roster
  */
-public record UnitFolder(Path path, SigningKey key, UnitInfo self, Roster roster, Disk disk) {
+public record UnitFolder(Path path, SigningKey key, UnitInfo self, Roster roster, Seal rosterSeal, Disk disk) {
 
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {
     NodeFolder folder = NodeFolder.open(path);
@@ -32,15 +35,17 @@ public record UnitFolder(Path path, SigningKey key, UnitInfo self, Roster roster
     UnitInfo self = find(enrolled, folder);
     Disk disk = options.disk() == null ? FolderDisk.at(folder.data()) : options.disk();
     RosterFollower follower = new RosterFollower(enrolled, checks);
+    Seal seal = folder.rosterRun().seal();
     if (disk.list().contains(RosterFile.NAME)) {
       try {
-        follower.offer(RosterFile.read(disk));
+        Run newer = follower.offer(RosterFile.read(disk));
+        seal = newer == null ? seal : newer.seal();
         self = find(follower.roster(), folder);
       } catch (MalformedException damaged) {
         // The first hub that the unit reaches sends the changes again.
       }
     }
-    return new UnitFolder(path, folder.key(), self, follower.roster(), disk);
+    return new UnitFolder(path, folder.key(), self, follower.roster(), seal, disk);
   }
 
   void storeRoster(Run whole) {

@@ -25,6 +25,13 @@ public record UnitStatus(
     boolean revoked,
     @Nullable String hub,
     @Nullable String trouble) {
+  /** Of a unit that has queued that many records, and can say no more since it has failed. */
+  public static UnitStatus failed(UnitFolder folder, long queued, IOException cause) {
+    int needed = folder.roster().quorum().receipts();
+    return new UnitStatus(
+        folder.self().name(), queued, 0, 0, queued, 0, needed, false, null, cause.getMessage());
+  }
+
   /** What a folder alone can say. Only the program that has the unit open knows its receipts. */
   public static UnitStatus stored(UnitFolder folder) throws IOException {
     Outbox.Sizes sizes = Outbox.peek(folder.disk(), folder.self().id());
