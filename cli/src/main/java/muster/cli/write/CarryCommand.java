@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.client.outbox.CarriedLog;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -113,7 +114,7 @@ public final class CarryCommand implements Callable<Integer> {
               "The log in " + oldFolder + " does not go on from the cut-off.",
               "Nothing was written. Name the copy of the folder that wrote the records which stand.");
         }
-        new CarriedLog(old.disk(), outbox, cutOff, output::progress).copyTo(spool, newUnit);
+        new CarriedLog(old.disk(), outbox, cutOff, output::progress).copyTo(spool::add, newUnit);
       }
     }
   }

@@ -60,6 +60,17 @@ final class IdCheck implements Closeable {
     }
   }
 
+  /** Must come before records are deleted, since their ids could not be noted again. */
+  synchronized void sync() {
+    try {
+      if (used != null) {
+        used.sync();
+      }
+    } catch (IOException diskFull) {
+      // Deleting them is what makes room.
+    }
+  }
+
   /** Spares the next opening from reading the log up to here. */
   synchronized void finish(long logSize) {
     try {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * #sync} queues all that were appended before it. Only queued records can be read, and so signed.
  *
  * <p>It starts no threads, and is safe for use from several. Locks are taken in the order {@code
- * appending}, {@code syncing}, {@code this}, and {@code this} is never held during a sync.
+ * appending}, {@code syncing}, {@code this}, and {@code this} is held during a sync only to delete files.
  */
 public final class Outbox implements UnitLog, Closeable {
   private static final String CLOSED = "The unit is closed.";
@@ -93,20 +93,25 @@ public final class Outbox implements UnitLog, Closeable {
     OutboxRecovery found = OutboxRecovery.of(disk, unit);
     found.rewriteUnsure(disk);
     Segments segments = new Segments(disk);
+    Outbox outbox = null;
     try {
       segments.cutBack(found.end());
       if (found.end() == null) {
         segments.begin(unit);
       }
-      Outbox outbox = new Outbox(disk, unit, keptBytes, segments, found.saved());
+      outbox = new Outbox(disk, unit, keptBytes, segments, found.saved());
+      outbox.idCheck.resume(outbox.appended.size());
       outbox.sync();
       if (outbox.peaksAt(outbox.saved) == null) {
         outbox.requireUsable();
       }
-      outbox.idCheck.resume(outbox.appended.size());
       return outbox;
     } catch (IOException e) {
-      segments.close();
+      try (segments) {
+        if (outbox != null) {
+          outbox.abort();
+        }
+      }
       throw e;
     }
   }
@@ -331,9 +336,12 @@ public final class Outbox implements UnitLog, Closeable {
    */
   public synchronized void makeRoom() throws IOException {
     requireUsable();
-    if (!segments.spare(durablySaved).isEmpty()) {
-      boolean hasRoom = keptBytes > 0 && disk.freeBytes() >= RESERVE_BYTES;
-      segments.trim(durablySaved, hasRoom ? keptBytes : 0);
+    if (segments.overflows(durablySaved, 0)) {
+      long budgetBytes = keptBytes > 0 && disk.freeBytes() >= RESERVE_BYTES ? keptBytes : 0;
+      while (segments.overflows(durablySaved, budgetBytes)) {
+        idCheck.sync();
+        segments.deleteOldest();
+      }
     }
   }
 

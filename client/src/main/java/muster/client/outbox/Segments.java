@@ -133,22 +133,25 @@ final class Segments implements Closeable {
     }
   }
 
-  /** Deletes the oldest files that hold only saved records, until such files fit the budget. */
-  void trim(long saved, long budgetBytes) throws IOException {
+  /** Whether there are files that hold only saved records, and they fill the budget. */
+  boolean overflows(long saved, long budgetBytes) {
     NavigableMap<Long, Long> spare = spare(saved);
-    long bytes = spare.values().stream().mapToLong(Long::longValue).sum();
-    while (!spare.isEmpty() && bytes >= budgetBytes) {
-      Map.Entry<Long, Long> oldest = spare.firstEntry();
-      disk.delete(Segment.name(oldest.getKey()));
-      spare.remove(oldest.getKey());
-      bytes -= oldest.getValue();
-      // If a power cut brought back this file and not the next, it would look like a stray.
+    return !spare.isEmpty()
+        && spare.values().stream().mapToLong(Long::longValue).sum() >= budgetBytes;
+  }
+
+  void deleteOldest() throws IOException {
+    // If a power cut brought back a file and not the next, the rest would look like strays.
+    if (namesUnsynced) {
       disk.syncFolder();
     }
+    namesUnsynced = true;
+    disk.delete(Segment.name(firstStart()));
+    bytesByStart.pollFirstEntry();
   }
 
   /** The sizes of the closed files that hold only saved records, by their first positions. */
-  NavigableMap<Long, Long> spare(long saved) {
+  private NavigableMap<Long, Long> spare(long saved) {
     long firstNeeded = Objects.requireNonNullElse(startOf(saved), 0L);
     return bytesByStart.headMap(Math.min(firstNeeded, open.getFirst().start()), false);
   }

@@ -14,7 +14,7 @@ import muster.proof.merge.Retries;
 
 /**
  * The first use of each request id in a unit's log: a hash table in one file, which takes no memory
- * and is synced only when it is closed. The outbox mends it after a crash. Not thread-safe.
+ * and is synced only when it is closed or records are deleted. The outbox mends it after a crash. Not thread-safe.
  *
  * <p>After a header come levels of buckets, each level eight times the last. An id goes in the
  * first level where its bucket has room, so the table grows without moving anything.
@@ -117,11 +117,15 @@ final class UsedIds implements Closeable {
     }
   }
 
-  /** Says that the log ends at {@code size}, and all its ids are noted. */
-  void finish(long size) throws IOException {
+  void sync() throws IOException {
     if (changed) {
       file.sync();
     }
+  }
+
+  /** Says that the log ends at {@code size}, and all its ids are noted. */
+  void finish(long size) throws IOException {
+    sync();
     write(0, VERSION, size, Math.max(size, ceiling), 0);
     changed = false;
   }

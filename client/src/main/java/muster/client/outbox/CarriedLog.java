@@ -1,4 +1,4 @@
-package muster.cli.write;
+package muster.client.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import muster.client.outbox.Outbox;
-import muster.client.outbox.KeptRecords;
 import muster.io.disk.Disk;
 import muster.io.json.CanonicalJson;
 import muster.proof.log.Entry;
@@ -21,7 +19,7 @@ import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 
 /** The end of one unit's log, rewritten as the start of another's. */
-final class CarriedLog {
+public final class CarriedLog {
   private final Disk disk;
   private final Outbox outbox;
   private final Entry cutOff;
@@ -43,6 +41,11 @@ final class CarriedLog {
 
   private Peaks copied = Peaks.EMPTY;
 
+  /** Takes the copies in order. */
+  public interface Sink {
+    void add(FieldRecord copy) throws IOException;
+  }
+
   private record Gap(long from, long to, boolean trimmed) {}
 
   private interface Visitor {
@@ -50,7 +53,7 @@ final class CarriedLog {
   }
 
   /** The notes name what is not carried. */
-  CarriedLog(Disk disk, Outbox outbox, Entry cutOff, Consumer<String> notes) {
+  public CarriedLog(Disk disk, Outbox outbox, Entry cutOff, Consumer<String> notes) {
     this.disk = disk;
     this.outbox = outbox;
     this.cutOff = cutOff;
@@ -61,12 +64,12 @@ final class CarriedLog {
    * A record that supersedes another of these is made to name the other's copy. A retry is left
    * out, since a request id is known only within its own log.
    */
-  void copyTo(Spool spool, long newUnit) throws IOException {
+  public void copyTo(Sink sink, long newUnit) throws IOException {
     walk(this::survey);
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && isCarried(record, id)) {
         FieldRecord copy = renamed(record);
-        spool.add(copy);
+        sink.add(copy);
         copied = copied.append(copy.leafHash());
         if (superseded.containsKey(id)) {
           superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
