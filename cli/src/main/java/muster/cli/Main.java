@@ -1,6 +1,5 @@
 package muster.cli;
 
-import muster.cli.write.Delivery;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -8,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import muster.cli.write.Delivery;
 import muster.io.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;

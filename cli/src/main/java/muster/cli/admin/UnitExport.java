@@ -48,8 +48,7 @@ final class UnitExport {
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
-        for (Run run :
-            new SignedRoster(roster, unit.rosterSeal()).runs()) {
+        for (Run run : new SignedRoster(roster, unit.rosterSeal()).runs()) {
           file.add(run);
         }
         Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());

@@ -1,26 +1,25 @@
 package muster.cli.write;
 
-import muster.client.outbox.CarriedLog;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import muster.client.outbox.Placement;
-import muster.proof.roster.Roster;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderLock;
 import muster.proof.log.Entry;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
-import muster.proof.tree.Peaks;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -59,7 +58,9 @@ public final class CarryCommand implements Callable<Integer> {
   /** Only the revocation keeps the old records from counting beside their copies. */
   private static Entry cutOff(UnitFolder old, UnitFolder successor, Roster roster) {
     UnitInfo known = roster.unit(old.self().id());
-    if (known == null || known.cutOff() == null || !old.roster().cluster().equals(roster.cluster())) {
+    if (known == null
+        || known.cutOff() == null
+        || !old.roster().cluster().equals(roster.cluster())) {
       throw CommandFailure.badInput(
           "The roster in %s has no revocation of the unit in %s.".formatted(successor, old),
           "Revoke it, submit the change, and run `muster join` on " + successor + ".");

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.List;
 import muster.client.outbox.DiskRefusedException;
 import muster.client.unit.Unit;
-import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitBusyException;
+import muster.client.unit.UnitOptions;
 
 /** Lets the saved records that a unit keeps give way to a write in its folder. */
 final class DiskRoom {

@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.LongConsumer;
-import muster.client.outbox.DiskRefusedException;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;

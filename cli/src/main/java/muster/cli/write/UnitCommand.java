@@ -1,11 +1,11 @@
 package muster.cli.write;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
@@ -104,7 +104,8 @@ public final class UnitCommand implements Callable<Integer> {
   }
 
   /** On a full disk the unit sends meanwhile, and the records that are saved then give way. */
-  private <T> T onceThereIsRoom(UnitHandle.Local handle, DiskRoom.Write<T> write) throws IOException {
+  private <T> T onceThereIsRoom(UnitHandle.Local handle, DiskRoom.Write<T> write)
+      throws IOException {
     for (boolean told = false; ; told = true) {
       try {
         return write.attempt();
@@ -113,7 +114,8 @@ public final class UnitCommand implements Callable<Integer> {
           throw e;
         }
         if (!told) {
-          output.progress("The disk is full. The unit sends its outbox, and serves once there is room.");
+          output.progress(
+              "The disk is full. The unit sends its outbox, and serves once there is room.");
         }
         handle.unit().awaitSaved(Long.MAX_VALUE, Duration.ofSeconds(1));
         handle.unit().makeRoom();

@@ -1,9 +1,6 @@
 package muster.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.Duration;
-import muster.client.unit.UnitOptions;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +17,7 @@ import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
 import muster.proof.log.FieldRecord;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one hub runs at a time, so whatever the next one holds came by file. */
 class ExportIngestTest {
@@ -343,7 +343,8 @@ class ExportIngestTest {
 
     assertThat(site.total("h0")).isEqualTo(500);
     if (keep == 0) {
-      assertThat(muster("query", site.dir("h0"), "--kind", "supply", "--json").out()).contains("reused_id");
+      assertThat(muster("query", site.dir("h0"), "--kind", "supply", "--json").out())
+          .contains("reused_id");
     } else {
       assertThat(carried.exitedWith(0).err()).contains("Record 1 adds 450 to supply:water");
     }
@@ -355,7 +356,9 @@ class ExportIngestTest {
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withKeptBytes(0))) {
       unit.append(waybillRecord(500));
       for (int i = 0; i < 4; i++) {
-        unit.append(FieldRecord.of("photo", "p", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[900_000]));
+        unit.append(
+            FieldRecord.of(
+                "photo", "p", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[900_000]));
       }
       assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
       unit.append(waybillRecord(500));

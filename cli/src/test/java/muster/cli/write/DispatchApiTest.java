@@ -72,7 +72,8 @@ class DispatchApiTest {
   void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
     List<String> paths =
-        new ArrayList<>(List.of(LocalRoutes.RECORDS, LocalRoutes.LOG, LocalRoutes.SETTLE, LocalRoutes.ROOM));
+        new ArrayList<>(
+            List.of(LocalRoutes.RECORDS, LocalRoutes.LOG, LocalRoutes.SETTLE, LocalRoutes.ROOM));
     for (var path : description.path("paths").properties()) {
       paths.add(path.getKey());
       String method = LocalRoutes.METHODS.get(path.getKey());

@@ -1,25 +1,15 @@
 package muster.cli.write;
 
-import java.io.PrintWriter;
-import java.io.Writer;
-import java.time.Duration;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicLong;
-import muster.cli.Commands;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
-import muster.client.unit.UnitOptions;
-import muster.client.unit.UnitStatus;
-import muster.client.unit.UnitFolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.RandomAccessFile;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -32,26 +22,34 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import muster.cli.Commands;
 import muster.cli.Jvm;
 import muster.cli.Main;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
-import muster.client.input.JsonLines;
 import muster.client.input.RecordJson;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -411,7 +409,8 @@ class WriteCommandsTest {
         var _ = Collections.nCopies(4, writer).stream().map(threads::submit).toList();
         going.await();
       }
-      assertThat(UnitStatus.stored(UnitFolder.read(unit, offline)).queued()).isEqualTo(confirmed.get());
+      assertThat(UnitStatus.stored(UnitFolder.read(unit, offline)).queued())
+          .isEqualTo(confirmed.get());
     }
   }
 

@@ -1,6 +1,7 @@
 package muster.client.outbox;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -88,7 +89,9 @@ public final class CarriedLog {
       return;
     }
     Outbox.FirstUse use =
-        stands ? new Outbox.FirstUse(id.position(), Retries.digest(record)) : outbox.firstUse(record);
+        stands
+            ? new Outbox.FirstUse(id.position(), Retries.digest(record))
+            : outbox.firstUse(record);
     if (use != null && use.position() < cutOff.size()) {
       standingIds.add(record.requestId());
       said.add(Map.entry(record.requestId(), use.digest()));

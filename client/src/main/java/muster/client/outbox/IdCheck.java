@@ -36,7 +36,8 @@ final class IdCheck implements Closeable {
    *
    * @param strict whether to refuse a reused id, or only to note first uses
    */
-  synchronized void admit(List<FieldRecord> records, long position, long start, boolean strict) throws IOException {
+  synchronized void admit(List<FieldRecord> records, long position, long start, boolean strict)
+      throws IOException {
     for (int i = 0; i < records.size(); i++) {
       FieldRecord record = records.get(i);
       long first = isChecked(record) ? used(start).note(record, position + i) : -1;

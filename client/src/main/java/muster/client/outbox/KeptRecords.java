@@ -1,6 +1,7 @@
 package muster.client.outbox;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.proof.log.FieldRecord;
@@ -26,17 +27,22 @@ public final class KeptRecords {
 
   /** Goes through the first {@code size} positions of a unit's log. */
   public static void walk(Disk disk, long unit, long size, Walker walker) throws IOException {
-    List<Long> starts = Segment.starts(disk);
+    List<Long> starts = Segment.filledStarts(disk);
     Peaks[] log = {Peaks.EMPTY};
     for (int i = 0; i < starts.size() && starts.get(i) <= size; i++) {
       long end = i + 1 < starts.size() ? Math.min(size, starts.get(i + 1)) : size;
       try (Segment segment = Segment.open(disk, starts.get(i))) {
         Segment.Place first = segment.first(unit);
-        if (first == null) {
+        Frame.Header header = segment.header();
+        if (first == null || header == null) {
           continue;
         }
-        if (!first.log().equals(log[0])) {
-          walker.gap(segment.start(), i == 0);
+        long followed = header.follows() == null ? segment.start() : header.follows().log().size();
+        if (i == 0 && followed > 0) {
+          walker.gap(followed, true);
+        }
+        if (i == 0 ? followed < segment.start() : !first.log().equals(log[0])) {
+          walker.gap(segment.start(), false);
         }
         log[0] = first.log();
         visit(
@@ -47,6 +53,8 @@ public final class KeptRecords {
               log[0] = log[0].append(record.leafHash());
               walker.record(record, new RecordId(unit, position, log[0].root()));
             });
+      } catch (NoSuchFileException trimmedMeanwhile) {
+        // The gap before the next file names its records.
       }
     }
     if (log[0].size() < size) {
@@ -56,12 +64,14 @@ public final class KeptRecords {
 
   /** Visits those in {@code [from, to)}. What has been deleted or is damaged is passed over. */
   public static void visit(Disk disk, long from, long to, Visitor visitor) throws IOException {
-    List<Long> starts = Segment.starts(disk);
+    List<Long> starts = Segment.filledStarts(disk);
     for (int i = 0; i < starts.size(); i++) {
       long end = i + 1 < starts.size() ? Math.min(to, starts.get(i + 1)) : to;
       if (Math.max(from, starts.get(i)) < end) {
         try (Segment segment = Segment.open(disk, starts.get(i))) {
           visit(segment, from, end, visitor);
+        } catch (NoSuchFileException deletedMeanwhile) {
+          // By the program that has the outbox open.
         }
       }
     }
@@ -69,7 +79,7 @@ public final class KeptRecords {
 
   /** Visits the newest records, of which there are up to 2 MiB. */
   public static void visitLastFile(Disk disk, Visitor visitor) throws IOException {
-    List<Long> starts = Segment.starts(disk);
+    List<Long> starts = Segment.filledStarts(disk);
     visit(disk, starts.isEmpty() ? 0 : starts.getLast(), Long.MAX_VALUE, visitor);
   }
 

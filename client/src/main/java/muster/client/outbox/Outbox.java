@@ -1,6 +1,5 @@
 package muster.client.outbox;
 
-import muster.proof.merge.Retries;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * #sync} queues all that were appended before it. Only queued records can be read, and so signed.
  *
  * <p>It starts no threads, and is safe for use from several. Locks are taken in the order {@code
- * appending}, {@code syncing}, {@code this}, and {@code this} is held during a sync only to delete files.
+ * appending}, {@code syncing}, {@code this}, and {@code this} is held during a sync only to delete
+ * files.
  */
 public final class Outbox implements UnitLog, Closeable {
   private static final String CLOSED = "The unit is closed.";
@@ -178,7 +179,10 @@ public final class Outbox implements UnitLog, Closeable {
   }
 
   private Span append(
-      @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean strictIds)
+      @Nullable Entry after,
+      Iterator<FieldRecord> records,
+      @Nullable Consumer<RecordId> ids,
+      boolean strictIds)
       throws IOException {
     appending.lock();
     try {
@@ -389,7 +393,10 @@ public final class Outbox implements UnitLog, Closeable {
   }
 
   private Span writeOrUndo(
-      Checkpoint start, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids, boolean strictIds)
+      Checkpoint start,
+      Iterator<FieldRecord> records,
+      @Nullable Consumer<RecordId> ids,
+      boolean strictIds)
       throws IOException {
     Peaks before = start.place.log();
     Peaks log = before;

@@ -1,6 +1,5 @@
 package muster.client.outbox;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -11,10 +10,12 @@ import muster.io.disk.DiskFile;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Retries;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first use of each request id in a unit's log: a hash table in one file, which takes no memory
- * and is synced only when it is closed or records are deleted. The outbox mends it after a crash. Not thread-safe.
+ * and is synced only when it is closed or records are deleted. The outbox mends it after a crash.
+ * Not thread-safe.
  *
  * <p>After a header come levels of buckets, each level eight times the last. An id goes in the
  * first level where its bucket has room, so the table grows without moving anything.
@@ -49,6 +50,9 @@ final class UsedIds implements Closeable {
 
   private boolean changed;
 
+  /** Whether a program that was killed may have left writes that no sync has covered. */
+  private boolean leftOpen;
+
   UsedIds(Disk disk) throws IOException {
     file = disk.open(FILE_NAME);
     try {
@@ -61,6 +65,7 @@ final class UsedIds implements Closeable {
       }
       covered = bucket.getLong(Long.BYTES);
       ceiling = version == 0 ? Long.MAX_VALUE : bucket.getLong(2 * Long.BYTES);
+      leftOpen = ceiling == Long.MAX_VALUE;
     } catch (IOException e) {
       file.close();
       throw e;
@@ -118,8 +123,9 @@ final class UsedIds implements Closeable {
   }
 
   void sync() throws IOException {
-    if (changed) {
+    if (changed || leftOpen) {
       file.sync();
+      leftOpen = false;
     }
   }
 

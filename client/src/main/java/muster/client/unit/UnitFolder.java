@@ -1,6 +1,5 @@
 package muster.client.unit;
 
-import muster.proof.log.Seal;
 import java.io.IOException;
 import java.nio.file.Path;
 import muster.io.disk.Disk;
@@ -11,6 +10,7 @@ import muster.io.folder.RosterFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.unit.RosterFollower;
@@ -22,7 +22,8 @@ import muster.protocol.unit.SharedChecks;
  *
  * @param rosterSeal the authority's signature over that roster
  */
-public record UnitFolder(Path path, SigningKey key, UnitInfo self, Roster roster, Seal rosterSeal, Disk disk) {
+public record UnitFolder(
+    Path path, SigningKey key, UnitInfo self, Roster roster, Seal rosterSeal, Disk disk) {
 
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {
     NodeFolder folder = NodeFolder.open(path);

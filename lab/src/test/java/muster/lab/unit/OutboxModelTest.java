@@ -2,6 +2,7 @@ package muster.lab.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -10,19 +11,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import java.util.stream.LongStream;
-import muster.client.outbox.Outbox;
+import java.util.stream.Stream;
 import muster.client.outbox.CarriedLog;
-import muster.client.outbox.Placement;
-import muster.client.outbox.LogMovedException;
-import muster.client.outbox.IdInUseException;
 import muster.client.outbox.DiskRefusedException;
+import muster.client.outbox.IdInUseException;
+import muster.client.outbox.LogMovedException;
+import muster.client.outbox.Outbox;
+import muster.client.outbox.Placement;
+import muster.lab.disk.MemoryDisk;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.crypto.Hash;
-import muster.lab.disk.MemoryDisk;
 import muster.protocol.unit.UnitLog.Stretch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -78,7 +79,8 @@ class OutboxModelTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 40));
+    // With 147, a kill, a trim and then a power cut test the table of ids.
+    return LongStream.concat(LongStream.of(147), LongStream.range(0, Long.getLong("seeds", 40)));
   }
 
   private void open(MemoryDisk found) throws IOException {
@@ -88,11 +90,14 @@ class OutboxModelTest {
 
   private List<FieldRecord> batch() {
     int blobBytes = random.nextInt(5) == 0 ? 600_000 : random.nextInt(20_000);
-    return Stream.generate(() -> record("id" + serial++, blobBytes)).limit(random.nextInt(1, 6)).toList();
+    return Stream.generate(() -> record("id" + serial++, blobBytes))
+        .limit(random.nextInt(1, 6))
+        .toList();
   }
 
   private static FieldRecord record(String id, int blobBytes) {
-    return FieldRecord.of("k", "k", Op.ADD, 0, id, List.of(), new byte[] {'1'}, new byte[blobBytes]);
+    return FieldRecord.of(
+        "k", "k", Op.ADD, 0, id, List.of(), new byte[] {'1'}, new byte[blobBytes]);
   }
 
   private void append(List<FieldRecord> records) throws IOException {
@@ -116,9 +121,12 @@ class OutboxModelTest {
 
   private void refuse() {
     Iterator<FieldRecord> failing =
-        Stream.concat(batch().stream(), Stream.<FieldRecord>generate(() -> {
-              throw new StackOverflowError();
-            })).iterator();
+        Stream.concat(
+                batch().stream(),
+                Stream.<FieldRecord>generate(() -> {
+                  throw new StackOverflowError();
+                }))
+            .iterator();
     assertThatThrownBy(() -> outbox.append(failing, null)).isInstanceOf(StackOverflowError.class);
 
     Entry elsewhere = new Entry(UNIT, log.size(), Hash.of(new byte[1]));
@@ -163,15 +171,18 @@ class OutboxModelTest {
   /** Either every unsaved record is still there, or the outbox stops and says so. */
   private void rotACopy() throws IOException {
     MemoryDisk rotten = copy();
-    List<String> segments = rotten.list().stream().filter(name -> name.startsWith("outbox")).toList();
-    String name = random.nextBoolean() ? segments.getLast() : segments.get(random.nextInt(segments.size()));
+    List<String> segments =
+        rotten.list().stream().filter(name -> name.startsWith("outbox")).toList();
+    String name =
+        random.nextBoolean() ? segments.getLast() : segments.get(random.nextInt(segments.size()));
     int size = rotten.readAll(name).length;
     int near = random.nextInt(Math.min(size, 200));
     rotten.rot(name, List.of(near, size - 1 - near, random.nextInt(size)).get(random.nextInt(3)));
     try (Outbox found = Outbox.open(rotten, UNIT, keptBytes)) {
       List<FieldRecord> unsaved = unsavedIn(found);
       assertThat(found.saved()).isLessThanOrEqualTo(saved);
-      assertThat(found.queued()).isEqualTo(Records.peaks(log.subList(0, (int) found.queued().size())));
+      assertThat(found.queued())
+          .isEqualTo(Records.peaks(log.subList(0, (int) found.queued().size())));
       assertThat(unsaved).containsAll(log.subList(saved, log.size()));
     } catch (IOException stopped) {
       assertThat(stopped).hasMessageContaining("damaged");

@@ -1,0 +1,15 @@
+# A running unit of 0.1 takes stock twice under one ref
+
+Status: fixed
+
+Found by the independent test of dispatch at f41f734.
+
+**How it showed.** A newer command handed its records to it, and it checks no ids.
+
+**Cause.** Commands used whatever unit answered.
+
+**Fix.** `api.json` has a version, and a command refuses to write through a unit of another: "Restart it".
+
+**Test.** None in the repo, which has no old release to run. The script exits with 0.
+
+**Cost.** After an upgrade, restart `muster unit` before other commands write in its folder.

@@ -1,0 +1,22 @@
+# What the outbox's recovery may cut
+
+Four scripts lost queued records, because recovery took an empty file, a bad length or another copy's file for
+the end of a torn write. It now cuts only what no sound frame calls synced, and stops at anything else.
+
+**Marks after each sync.** A frame's marks speak of earlier frames, so the last append had none. A small frame
+now follows each sync, unsynced, which survives a kill.
+
+**No second file for the marks.** It would also catch a wiped end of the outbox. But a backup of a running unit
+copies files one by one, so that file could be newer than the segments, and the restored backup would then be
+refused as damaged with its queued records in it. It was not built.
+
+**Past a bad length, every byte is tried.** An attachment can hold what looks like a frame. So a frame that is
+found this way may say that records were synced, which can only stop the unit. It says that they are saved only
+if sound frames run on to the file's end.
+
+**Each header says what it follows:** the file before, its length, and its log. That makes a restore's jump
+explicit, and lets an opening check the chain from headers alone. Replaying every kept file would hash up to 256
+MiB for each command. An identity in each header would miss a file from a backup of the same folder.
+
+`OutboxModelTest` plays appends, refusals, full disks, kills, rot, restores and carries against a list of what
+was confirmed. It runs 40 seeds, and `-Dseeds=N` gives more.
