@@ -31,16 +31,16 @@ function withFile(path, use) {
 /** The cluster id and any pinned roster, from a trust file or from the id itself. */
 export function readTrust(pathOrId) {
   if (HASH.test(pathOrId)) return { cluster: Buffer.from(pathOrId, 'hex'), pin: null };
-  const unusable = new Error(`${pathOrId} is not a trust file of version 1.`);
+  const unusable = new Error(`${pathOrId} is not a trust file of version 1 or 2.`);
   let trust;
   try {
     trust = JSON.parse(new TextDecoder().decode(withFile(pathOrId, (readUpTo) => readUpTo(MAX_TRUST_BYTES))));
   } catch (error) {
     throw error instanceof SyntaxError ? unusable : error;
   }
-  if (trust?.version !== 1) throw unusable;
+  if (![1, 2].includes(trust?.version)) throw unusable;
   const cluster = hashFromHex(trust.cluster, 'The cluster id');
-  if (trust.roster === undefined) return { cluster, pin: null };
+  if (trust.version === 1 && trust.roster === undefined) return { cluster, pin: null };
   const { size, root } = trust.roster ?? {};
   if (!Number.isInteger(size) || size < 1) throw new Error('The pinned roster has no size.');
   return { cluster, pin: { unit: 0n, size: BigInt(size), root: hashFromHex(root, "The pinned roster's root") } };

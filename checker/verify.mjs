@@ -21,11 +21,12 @@ function readOptions() {
   };
 }
 
-function describe(verdict) {
+function describe(verdict, unanswered) {
   if (!verdict.valid) return `INVALID: ${verdict.reason}.`;
   const asOf = new Date(verdict.as_of_ms).toJSON();
   return [
     `Valid, and labeled ${verdict.status} by hub ${JSON.stringify(verdict.hub)}.`,
+    unanswered && 'COULD NOT CHECK that it is current: it does not answer your challenge.',
     verdict.signer_retired && 'That hub IS RETIRED, and its key can sign any answer.',
     !verdict.roster_pinned && 'No roster is pinned: if the hubs have changed since, retired keys could have made this proof.',
     `State root: ${verdict.root}`,
@@ -55,9 +56,10 @@ function main() {
     return 0;
   }
   const verdict = judge(options);
-  console.log(options.json ? JSON.stringify(verdict) : describe(verdict));
+  const unanswered = options.challenge !== null && !verdict.after_challenge;
+  console.log(options.json ? JSON.stringify(verdict) : describe(verdict, unanswered));
   if (!verdict.valid) return 1;
-  return verdict.status === 'provisional' ? 3 : 0;
+  return verdict.status === 'provisional' || unanswered ? 3 : 0;
 }
 
 try {

@@ -52,11 +52,11 @@ async function assertBothSay(expected, data, trust) {
 
 test('made-up proofs', IN_PARALLEL, async (t) => {
   const cluster = hex(GENESIS.leaf);
-  await Promise.all(CASES.map(([name, expected, alter]) => t.test(name, () => {
+  await Promise.all(CASES.map(([name, expected, alter], i) => t.test(name, () => {
     const proof = goodProof();
     alter(proof);
     const roster = proof.pin && { size: Number(proof.pin.size), root: hex(proof.pin.root) };
-    return assertBothSay(expected, forge(proof), roster ? save(JSON.stringify({ version: 1, cluster, roster })) : cluster);
+    return assertBothSay(expected, forge(proof), roster ? save(JSON.stringify({ version: 1 + (i % 2), cluster, roster })) : cluster);
   })));
 });
 
@@ -105,6 +105,8 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const id = Buffer.from(JSON.parse(readFileSync(trust)).cluster, 'hex');
   assert.equal(check(challenged, id, CHALLENGE).after_challenge, true);
   assert.match(check(complete, id, CHALLENGE).reason, /not after the challenge/);
+  const unanswered = await run(process.execPath, VERIFY, save(historical), '--trust', trust, '--challenge', hex(CHALLENGE));
+  assert.equal(unanswered.code, 3, unanswered.out);
   assert.match(check(complete, GENESIS.leaf).reason, /another cluster/);
   complete.forEach((_, i) => assert.equal(check(flipped(complete, i), id).valid, false, `byte ${i}`));
 

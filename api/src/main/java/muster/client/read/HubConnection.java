@@ -11,18 +11,22 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
+import java.net.Socket;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import muster.io.address.AddressBook;
 import okhttp3.Call;
@@ -66,7 +70,7 @@ final class HubConnection {
             .proxy(Proxy.NO_PROXY)
             .dns(new Book(addresses))
             .eventListener(new Reached(addresses))
-            .addNetworkInterceptor(HubConnection::sendAtOnce)
+            .addNetworkInterceptor(HubConnection::tuneSocket)
             .protocols(List.of(Protocol.HTTP_1_1))
             // A plain URL then loads no TLS code.
             .connectionSpecs(List.of(secure ? ConnectionSpec.MODERN_TLS : ConnectionSpec.CLEARTEXT))
@@ -113,9 +117,14 @@ final class HubConnection {
     return new Body(reply.body().byteStream());
   }
 
-  /** With Nagle's algorithm, the end of a body waits 40 ms for a delayed acknowledgment. */
-  private static Response sendAtOnce(Interceptor.Chain chain) throws IOException {
-    Objects.requireNonNull(chain.connection()).socket().setTcpNoDelay(true);
+  private static Response tuneSocket(Interceptor.Chain chain) throws IOException {
+    Socket socket = Objects.requireNonNull(chain.connection()).socket();
+    // With Nagle's algorithm, the end of a body waits 40 ms for a delayed acknowledgment.
+    socket.setTcpNoDelay(true);
+    if (socket instanceof SSLSocket) {
+      // A timeout closes the socket, and that would wait for the very write that is stuck.
+      socket.setSoLinger(true, 0);
+    }
     return chain.proceed(chain.request());
   }
 
@@ -144,21 +153,39 @@ final class HubConnection {
 
   private static void trustOnly(String pem, OkHttpClient.Builder client) throws IOException {
     try {
-      KeyStore roots = KeyStore.getInstance(KeyStore.getDefaultType());
-      roots.load(null, null);
-      roots.setCertificateEntry(
-          "hub",
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8))));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(roots);
+      var trust =
+          new OneCertificate(
+              CertificateFactory.getInstance("X.509")
+                  .generateCertificate(new ByteArrayInputStream(pem.getBytes(UTF_8))));
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      client.sslSocketFactory(
-          context.getSocketFactory(), (X509TrustManager) trust.getTrustManagers()[0]);
+      context.init(null, new TrustManager[] {trust}, null);
+      client.sslSocketFactory(context.getSocketFactory(), trust);
+
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "The \"certificate\" in api.json is not a PEM certificate. Copy the file again.", e);
+    }
+  }
+
+  /** As a root, the hub's certificate would also vouch for any other that its key has signed. */
+  private record OneCertificate(Certificate pinned) implements X509TrustManager {
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      if (!chain[0].equals(pinned)) {
+        throw new CertificateException("its certificate is not the one in api.json");
+      }
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
+      throw new CertificateException("this is for a client");
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return new X509Certificate[0];
     }
   }
 

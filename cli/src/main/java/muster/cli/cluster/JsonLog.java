@@ -1,9 +1,13 @@
 package muster.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.io.UnsupportedEncodingException;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
@@ -20,7 +24,17 @@ final class JsonLog extends Formatter {
   /** Takes over this process's logging, that of its libraries too. */
   static void install(String hub) {
     for (Handler handler : Logger.getLogger("").getHandlers()) {
-      handler.setFormatter(new JsonLog(hub));
+      install(hub, handler);
+    }
+  }
+
+  static void install(String hub, Handler handler) {
+    handler.setFormatter(new JsonLog(hub));
+    try {
+      // JSON is UTF-8 whatever the locale, and a service has none.
+      handler.setEncoding(UTF_8.name());
+    } catch (UnsupportedEncodingException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

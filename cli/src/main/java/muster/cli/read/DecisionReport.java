@@ -49,20 +49,40 @@ final class DecisionReport {
   private void add(FileDecisions.Finding finding, ObjectNode item) {
     Report record = finding.record();
     String title = finding.ref() + (record == null ? "" : origin(record, item));
-    Ruling ruling = finding.ruling();
-    item.put("ref", finding.ref()).put("valid", ruling != null);
-    if (ruling == null) {
-      item.put("reason", finding.problem());
-      report.fact("Decision", "%s: INVALID, since %s", title, String.valueOf(finding.problem()));
-      return;
+    item.put("ref", finding.ref());
+    switch (finding) {
+      case FileDecisions.Holds holds -> holds(title, holds, item.put("valid", true));
+      case FileDecisions.Fails fails -> {
+        item.put("valid", false).put("reason", fails.problem());
+        report.fact("Decision", "%s: INVALID, since %s", title, fails.problem());
+      }
+      case FileDecisions.Unchecked unchecked -> {
+        item.putNull("valid").put("reason", unchecked.lack());
+        report.fact("Decision", "%s: NOT CHECKED, since %s", title, unchecked.lack());
+        report.couldNotCheck("a decision in it");
+      }
     }
+  }
+
+  private void holds(String title, FileDecisions.Holds finding, ObjectNode item) {
+    Ruling ruling = finding.checked().ruling();
+    long signer = finding.checked().signer().id();
+    String signedBy = "that unit";
+    if (signer != finding.record().id().unit()) {
+      String revoked = new Names(proof.roster()).unit(signer);
+      item.put("carried_from", revoked);
+      signedBy = revoked + ", whose key is now REVOKED, and carried to that unit";
+      report.warn("A decision in it is signed by a REVOKED KEY.");
+    }
+
     item.setAll(DecisionText.json(ruling));
     Grounds grounds = ruling.grounds();
     item.put("has_proof", grounds != null);
     report.fact(
         "Decision",
-        "%s: signed by that unit, %s",
+        "%s: signed by %s, %s",
         title,
+        signedBy,
         grounds == null
             ? "which read no hub, so it has NO PROOF"
             : "and it follows from its own proof");
@@ -102,12 +122,7 @@ final class DecisionReport {
           "Its proof is current as of %s, by its witnesses' clocks.",
           Instant.ofEpochMilli(asOfMillis));
     }
-    item.put("values_recomputed", proof.answerRecomputed());
-    report.fact(
-        "",
-        proof.answerRecomputed()
-            ? "Its values were recomputed from the records."
-            : "Its values are the hub's word; --audit HUB --full recomputes them.");
+    values(own, item);
     if (ruling.decision().require().isEmpty() && ruling.decision().take().isEmpty()) {
       report.fact("", "It REQUIRED NOTHING.");
     }
@@ -121,6 +136,20 @@ final class DecisionReport {
       report.warn("A decision in it rests on an OLD ROSTER.");
       report.fact(
           "", "Its proof lacks a change of hubs that the authority dated before the decision.");
+    }
+  }
+
+  private void values(Verdict.Valid own, ObjectNode item) {
+    item.put("values_recomputed", proof.answerRecomputed() && !proof.auditLacked(own));
+    if (proof.auditLacked(own)) {
+      report.fact(
+          "",
+          "Its values were NOT RECOMPUTED: its proof has records that this hub lacks, which may never have been saved.");
+      report.couldNotCheck("the values of a decision in it");
+    } else if (proof.answerRecomputed()) {
+      report.fact("", "Its values were recomputed from the records.");
+    } else {
+      report.fact("", "Its values are the hub's word; --audit HUB --full recomputes them.");
     }
   }
 

@@ -6,7 +6,6 @@ import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Grounds;
 import muster.client.decision.ProofParts;
-import muster.client.decision.Ruling;
 import muster.proof.check.Audit;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
@@ -17,13 +16,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything of the kind {@code decision} in a proof file, each checked or refused. */
 final class FileDecisions {
-  /**
-   * One decision. It has a ruling if it holds, and otherwise a problem.
-   *
-   * @param record null for a value that is not a {@code log}
-   */
-  record Finding(
-      String ref, @Nullable Report record, @Nullable Ruling ruling, @Nullable String problem) {}
+  /** One decision. */
+  sealed interface Finding {
+    String ref();
+
+    /** Null for a value that is not a {@code log}. */
+    @Nullable Report record();
+  }
+
+  record Holds(String ref, Report record, DecisionRecord.Checked checked) implements Finding {}
+
+  record Fails(String ref, @Nullable Report record, String problem) implements Finding {}
+
+  /** The file lacks what it would take to judge it. */
+  record Unchecked(String ref, Report record, String lack) implements Finding {}
 
   private final List<Finding> findings = new ArrayList<>();
   private int unfetched;
@@ -37,9 +43,8 @@ final class FileDecisions {
           case Report report -> records.add(report);
           default ->
               findings.add(
-                  new Finding(
+                  new Fails(
                       result.series().key(),
-                      null,
                       null,
                       "it is not a log, so `muster decide` did not make it"));
         }
@@ -62,9 +67,11 @@ final class FileDecisions {
   private static Finding check(Report record, ProofParts parts, Roster roster, Checker checker) {
     String ref = record.series().key();
     try {
-      return new Finding(ref, record, DecisionRecord.check(record, parts, roster, checker), null);
+      return new Holds(ref, record, DecisionRecord.check(record, parts, roster, checker));
+    } catch (ProofParts.MissingPartException e) {
+      return new Unchecked(ref, record, String.valueOf(e.getMessage()));
     } catch (MalformedException e) {
-      return new Finding(ref, record, null, e.getMessage());
+      return new Fails(ref, record, String.valueOf(e.getMessage()));
     }
   }
 
@@ -78,17 +85,21 @@ final class FileDecisions {
   }
 
   boolean allHold() {
-    return findings.stream().allMatch(finding -> finding.ruling != null);
+    return findings.stream().allMatch(Holds.class::isInstance);
+  }
+
+  boolean anyFails() {
+    return findings.stream().anyMatch(Fails.class::isInstance);
   }
 
   /** The proofs inside the decisions, for a full audit. */
   List<Audit.Enclosed> proofs() {
     List<Audit.Enclosed> proofs = new ArrayList<>();
     for (Finding finding : findings) {
-      Grounds grounds = finding.ruling == null ? null : finding.ruling.grounds();
+      Grounds grounds = finding instanceof Holds holds ? holds.checked().ruling().grounds() : null;
       if (grounds != null) {
         proofs.add(
-            new Audit.Enclosed("the decision " + finding.ref, grounds.file(), grounds.verdict()));
+            new Audit.Enclosed("the decision " + finding.ref(), grounds.file(), grounds.verdict()));
       }
     }
     return proofs;

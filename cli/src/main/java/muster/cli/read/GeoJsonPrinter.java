@@ -16,6 +16,7 @@ final class GeoJsonPrinter implements AnswerPrinter {
   private final Output output;
   private final JsonGenerator json;
   private long unplaced;
+  private long ambiguous;
 
   GeoJsonPrinter(Reading first, AnswerRows rows, GeometryFinder geometries, Output output)
       throws IOException {
@@ -36,6 +37,8 @@ final class GeoJsonPrinter implements AnswerPrinter {
       JsonNode geometry = geometries.in(row.path(AnswerRows.VALUE));
       if (geometry == null) {
         unplaced++;
+      } else if (geometries.isAmbiguous(row.path(AnswerRows.VALUE))) {
+        ambiguous++;
       }
       if (row.get(AnswerRows.VALUE) instanceof ObjectNode value && !value.isEmpty()) {
         row.remove(AnswerRows.VALUE);
@@ -60,8 +63,13 @@ final class GeoJsonPrinter implements AnswerPrinter {
     json.flush();
     if (unplaced > 0) {
       output.progress(
-          "warning: A map will not show %s with no geometry, or no latitude and longitude in degrees. Name other fields with --lat and --lon."
+          "warning: A map will not show %s with no valid geometry, or no latitude and longitude in degrees. Name other fields with --lat and --lon."
               .formatted(Words.count(unplaced, "row")));
+    }
+    if (ambiguous > 0) {
+      output.progress(
+          "warning: Other fields would give another place for %s. Name the right ones with --lat and --lon."
+              .formatted(Words.count(ambiguous, "row")));
     }
     ReadingText.lines(first).forEach(output::progress);
   }

@@ -3,9 +3,13 @@ package muster.cli.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigDecimal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
@@ -13,83 +17,121 @@ import org.jspecify.annotations.Nullable;
  * Finds where a value is. Units write values freely, and one bad geometry can make a map refuse the
  * whole file, so each is checked.
  *
- * @param latitudes the fields that may hold a latitude, in any case
+ * @param pairs the fields that may hold a place, in any case, the likeliest first
  * @param geometryFirst whether a value's own geometry comes before those fields
  */
-record GeometryFinder(List<String> latitudes, List<String> longitudes, boolean geometryFirst) {
+record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
+  record FieldPair(String latitude, String longitude) {}
+
+  /** A field named {@code long} may well be a length. */
   static final GeometryFinder USUAL =
       new GeometryFinder(
-          List.of("lat", "latitude"), List.of("lon", "lng", "long", "longitude"), true);
-
-  /** How many arrays lie around each position. */
-  private static final Map<String, Integer> DEPTHS =
-      Map.of(
-          "Point",
-          0,
-          "MultiPoint",
-          1,
-          "LineString",
-          1,
-          "MultiLineString",
-          2,
-          "Polygon",
-          2,
-          "MultiPolygon",
-          3);
+          List.of(
+              new FieldPair("latitude", "longitude"),
+              new FieldPair("lat", "lon"),
+              new FieldPair("lat", "lng"),
+              new FieldPair("lat", "longitude"),
+              new FieldPair("latitude", "lon"),
+              new FieldPair("latitude", "lng"),
+              new FieldPair("lat", "long"),
+              new FieldPair("latitude", "long")),
+          true);
 
   /** An import keeps a file's numbers as text. */
   private static final Pattern DEGREES = Pattern.compile("[+-]?[0-9]{1,3}(\\.[0-9]{1,30})?");
 
   static GeometryFinder ofFields(String latitude, String longitude) {
-    return new GeometryFinder(List.of(latitude), List.of(longitude), false);
+    return new GeometryFinder(List.of(new FieldPair(latitude, longitude)), false);
   }
 
   @Nullable JsonNode in(JsonNode value) {
-    if (geometryFirst) {
-      for (JsonNode candidate : List.of(value.path("geometry"), value)) {
-        if (isGeometry(candidate)) {
-          return candidate;
-        }
-      }
-    }
-    ObjectNode point = ApiJson.MAPPER.createObjectNode().put("type", "Point");
-    point.putArray("coordinates").add(degrees(value, longitudes)).add(degrees(value, latitudes));
-    return isGeometry(point) ? point : null;
+    return ownGeometry(value)
+        .or(() -> points(value).findFirst().filter(GeometryFinder::isGeometry))
+        .orElse(null);
   }
 
-  private static @Nullable BigDecimal degrees(JsonNode value, List<String> names) {
-    for (Map.Entry<String, JsonNode> field : value.properties()) {
-      if (names.stream().anyMatch(field.getKey()::equalsIgnoreCase)) {
-        if (field.getValue().isNumber()) {
-          return field.getValue().decimalValue();
-        }
-        String text = field.getValue().asText().strip();
-        return DEGREES.matcher(text).matches() ? new BigDecimal(text) : null;
-      }
+  /** Whether other fields than the chosen ones would put it somewhere else. */
+  boolean isAmbiguous(JsonNode value) {
+    return ownGeometry(value).isEmpty()
+        && points(value).filter(GeometryFinder::isGeometry).distinct().count() > 1;
+  }
+
+  private Optional<JsonNode> ownGeometry(JsonNode value) {
+    return Stream.of(value.path("geometry"), value)
+        .filter(node -> geometryFirst && isGeometry(node))
+        .findFirst();
+  }
+
+  /** One for each pair of fields that the value has, whatever they hold. */
+  private Stream<JsonNode> points(JsonNode value) {
+    return pairs.stream()
+        .flatMap(pair ->
+            fields(value, pair.latitude())
+                .flatMap(latitude ->
+                    fields(value, pair.longitude()).map(longitude -> point(latitude, longitude))));
+  }
+
+  private static Stream<JsonNode> fields(JsonNode value, String name) {
+    return value
+        .propertyStream()
+        .filter(field -> field.getKey().equalsIgnoreCase(name))
+        .sorted(Comparator.comparing(field -> !field.getKey().equals(name)))
+        .map(Map.Entry::getValue);
+  }
+
+  private static JsonNode point(JsonNode latitude, JsonNode longitude) {
+    ObjectNode point = ApiJson.MAPPER.createObjectNode().put("type", "Point");
+    point.putArray("coordinates").add(degrees(longitude)).add(degrees(latitude));
+    return point;
+  }
+
+  private static @Nullable BigDecimal degrees(JsonNode field) {
+    if (field.isNumber()) {
+      return field.decimalValue();
     }
-    return null;
+    String text = field.asText().strip();
+    return DEGREES.matcher(text).matches() ? new BigDecimal(text) : null;
   }
 
   private static boolean isGeometry(JsonNode node) {
-    String type = node.path("type").asText();
-    if (type.equals("GeometryCollection")) {
-      JsonNode parts = node.path("geometries");
-      return parts.isArray() && parts.valueStream().allMatch(GeometryFinder::isGeometry);
-    }
-    Integer depth = DEPTHS.get(type);
-    return depth != null && holdsPositions(node.path("coordinates"), depth);
+    JsonNode coordinates = node.path("coordinates");
+    return switch (node.path("type").asText()) {
+      case "Point" -> isPosition(coordinates);
+      case "MultiPoint" -> isArrayOf(coordinates, 1, GeometryFinder::isPosition);
+      case "LineString" -> isLine(coordinates);
+      case "MultiLineString" -> isArrayOf(coordinates, 1, GeometryFinder::isLine);
+      case "Polygon" -> isPolygon(coordinates);
+      case "MultiPolygon" -> isArrayOf(coordinates, 1, GeometryFinder::isPolygon);
+      case "GeometryCollection" ->
+          isArrayOf(node.path("geometries"), 0, GeometryFinder::isGeometry);
+      default -> false;
+    };
   }
 
-  private static boolean holdsPositions(JsonNode node, int depth) {
-    if (depth > 0) {
-      return node.isArray()
-          && !node.isEmpty()
-          && node.valueStream().allMatch(inner -> holdsPositions(inner, depth - 1));
-    }
-    return node.isArray()
-        && node.size() >= 2
-        && node.valueStream().allMatch(JsonNode::isNumber)
+  private static boolean isPolygon(JsonNode rings) {
+    return isArrayOf(
+        rings, 1, ring -> isArrayOf(ring, 4, GeometryFinder::isPosition) && isClosed(ring));
+  }
+
+  private static boolean isClosed(JsonNode ring) {
+    return numbers(ring.get(0)).equals(numbers(ring.get(ring.size() - 1)));
+  }
+
+  private static List<Double> numbers(JsonNode position) {
+    return position.valueStream().map(JsonNode::doubleValue).toList();
+  }
+
+  private static boolean isLine(JsonNode positions) {
+    return isArrayOf(positions, 2, GeometryFinder::isPosition);
+  }
+
+  private static boolean isPosition(JsonNode node) {
+    return isArrayOf(node, 2, JsonNode::isNumber)
         && Math.abs(node.get(0).doubleValue()) <= 180
         && Math.abs(node.get(1).doubleValue()) <= 90;
+  }
+
+  private static boolean isArrayOf(JsonNode node, int leastSize, Predicate<JsonNode> item) {
+    return node.isArray() && node.size() >= leastSize && node.valueStream().allMatch(item);
   }
 }

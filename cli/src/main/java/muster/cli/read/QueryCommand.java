@@ -115,8 +115,10 @@ public final class QueryCommand implements Callable<Integer> {
     AnswerPrinter printer = printing.with(first);
     if (first.evidence() != null) {
       keepEvidence(first, first);
-      ReadOptions same = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
-      for (String kind : KindsCommand.all(client, client.kinds(null, same))) {
+      ReadOptions cited = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
+      // A current proof may have the same hash as a past one, and would give its own label.
+      ReadOptions same = options.at() == null ? cited : ReadOptions.RECENT.at(options.at());
+      for (String kind : KindsCommand.all(client, client.kinds(null, cited))) {
         Question question = question(new Question.ContestedKeys(kind, ""));
         print(client, question, client.query(question, same), printer);
       }
@@ -174,7 +176,7 @@ public final class QueryCommand implements Callable<Integer> {
       return;
     }
     Evidence signed = page.evidence();
-    if (signed == null) {
+    if (signed == null || !signed.proofHash().equals(first.evidence().proofHash())) {
       throw CommandFailure.failed(
           "The hub withdrew its proof part-way through the answer.",
           "Ask again, or ask another hub.");

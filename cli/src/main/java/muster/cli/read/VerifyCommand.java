@@ -1,9 +1,12 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
@@ -21,6 +24,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +36,9 @@ import picocli.CommandLine.Parameters;
     name = "verify",
     description = "Check a proof, and any decisions in it. Offline unless --audit is given.")
 public final class VerifyCommand implements Callable<Integer> {
+  /** The verdicts on the file and on any reply to a challenge. */
+  private record Audited(Verdict.Valid file, Verdict.@Nullable Valid reply) {}
+
   @Parameters(paramLabel = "FILE", description = "What `prove -o` or `query -o` wrote.")
   private Path path;
 
@@ -116,40 +123,64 @@ public final class VerifyCommand implements Callable<Integer> {
     FileAnswers answers = new FileAnswers(file);
     FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
     Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
-    Verdict.Valid valid =
+    Audited audited =
         hub == null
-            ? offline
+            ? new Audited(offline, null)
             : Hubs.use(
                 hub,
                 client -> {
                   OnlineAudit auditor = new OnlineAudit(client, output);
-                  report.challenge(auditor.challenge(checker, trust), offline);
-                  return full
-                      ? auditor.full(offline, file, skipped, decisions.proofs())
-                      : auditor.spot(offline);
+                  Verdict.Valid reply = auditor.challenge(checker, trust);
+                  report.challenge(reply, offline);
+                  return new Audited(
+                      full
+                          ? auditor.full(offline, file, skipped, decisions.proofs())
+                          : auditor.spot(offline),
+                      reply);
                 });
+    Verdict.Valid valid = audited.file();
     report.audit(valid, answers);
     new DecisionReport(report, valid, now).add(decisions, answers.asksForDecisions());
-    MalformedException.require(decisions.allHold(), "a decision in it does not hold");
+    MalformedException.require(!decisions.anyFails(), "a decision in it does not hold");
     if (pin) {
-      pin(trust, valid);
+      pin(trust, rosterToPin(audited));
     }
-    return valid.label() == Label.PROVISIONAL ? Exit.NOT_YET : Exit.DONE;
+    return valid.label() == Label.PROVISIONAL || !report.checkedAll() ? Exit.NOT_YET : Exit.DONE;
   }
 
-  /** A complete proof has the earlier pin in its frontier, so a pin never moves back. */
-  private void pin(Trust trust, Verdict.Valid proof) throws IOException {
-    if (proof.label() != Label.COMPLETE || proof.hasRetired(proof.hub())) {
+  /**
+   * The latest that has been shown. A complete proof has the earlier pin in its frontier, so a pin
+   * never moves back.
+   */
+  private Roster rosterToPin(Audited audited) {
+    Verdict.Valid file = audited.file();
+    Verdict.Valid newest = hub == null ? file : audited.reply();
+    if (newest == null
+        || !isInService(file, file)
+        || !isInService(file, newest)
+        || !isInService(newest, newest)) {
       throw CommandFailure.failed(
-          "Nothing was pinned: --pin needs a complete proof from a hub in service.",
+          "Nothing was pinned: --pin needs a complete proof from a hub in service, and any audited hub must be current.",
           "Get one with `muster prove HUB --fresh 5s -o FILE`.");
     }
-    try (NewFile file = new NewFile(Path.of(trusted))) {
-      file.out().write(TrustFile.encode(new Trust(trust.cluster(), proof.roster().entry())));
+    return newest.roster().hasPrefix(file.roster().entry()) ? newest.roster() : file.roster();
+  }
+
+  private static boolean isInService(Verdict.Valid proof, Verdict.Valid byRosterOf) {
+    return proof.label() == Label.COMPLETE && !byRosterOf.hasRetired(proof.hub());
+  }
+
+  /** Others may read the same file, under this name or another. */
+  private void pin(Trust trust, Roster roster) throws IOException {
+    Path shared = Path.of(trusted).toRealPath();
+    Set<PosixFilePermission> mode = Files.getPosixFilePermissions(shared);
+    try (NewFile file = new NewFile(shared)) {
+      file.out().write(TrustFile.encode(new Trust(trust.cluster(), roster.entry())));
       file.commit();
     }
+    Files.setPosixFilePermissions(shared, mode);
     output.progress(
-        "Pinned " + Words.count(proof.roster().size(), "roster record") + " in " + trusted + ".");
+        "Pinned " + Words.count(roster.size(), "roster record") + " in " + trusted + ".");
   }
 
   /** A time far ahead is as little use as one far behind: some clock is wrong. */

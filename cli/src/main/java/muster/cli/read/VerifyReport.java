@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import muster.client.read.ApiJson;
 import muster.client.read.Names;
 import muster.client.read.ResultJson;
@@ -31,6 +33,8 @@ final class VerifyReport {
   private final Instant now;
   private final List<String> lines = new ArrayList<>();
   private final ObjectNode json = ApiJson.MAPPER.createObjectNode().put("valid", false);
+
+  private final Set<String> unchecked = new LinkedHashSet<>();
 
   VerifyReport(Instant now) {
     this.now = now;
@@ -57,6 +61,18 @@ final class VerifyReport {
     if (!lines.getFirst().contains(sentence)) {
       lines.set(0, lines.getFirst() + " " + sentence);
     }
+  }
+
+  /** Nothing is wrong with the file, but this part of what was asked for has no verdict. */
+  void couldNotCheck(String what) {
+    if (unchecked.add(what)) {
+      json.withArrayProperty("could_not_check").add(what);
+      warn("COULD NOT CHECK " + what + ".");
+    }
+  }
+
+  boolean checkedAll() {
+    return unchecked.isEmpty();
   }
 
   void roster(Verdict.Valid proof, Trust trust) {
@@ -90,16 +106,23 @@ final class VerifyReport {
             .mapToLong(e -> e.size())
             .sum();
     json.put("status", proof.label().text()).put("hub", proof.hub().name()).put("root", root);
-    json.put("units", roster.units().size()).put("records", records);
+    boolean forked = isForked(proof);
+    json.put("units", roster.units().size()).put(forked ? "records_at_most" : "records", records);
     String label = proof.label() == Label.PROVISIONAL ? "but PROVISIONAL" : proof.label().text();
     lines.add("Valid, " + label + ", signed by " + proof.hub().name() + ".");
     fact(
         "Complete",
         "at root %s: %s of %s",
         root,
-        Words.count(records, "record"),
+        (forked ? "at most " : "") + Words.count(records, "record"),
         Words.count(roster.units().size(), "unit"));
     currency(proof.currency(), new Names(roster));
+  }
+
+  /** A proof does not show how many records the branches of a log share. */
+  private static boolean isForked(Verdict.Valid proof) {
+    return proof.roster().units().stream()
+        .anyMatch(unit -> proof.frontier().entriesOf(unit.id()).size() > 1);
   }
 
   private void currency(Currency currency, Names names) {
@@ -143,6 +166,7 @@ final class VerifyReport {
     }
     if (reply == null || !current) {
       fact("Challenge", "the hub cannot show that it is current now");
+      couldNotCheck("that the hub is current");
       return;
     }
     boolean same = reply.frontier().equals(file.frontier());
@@ -170,10 +194,16 @@ final class VerifyReport {
                 100 * Audit.CONFIDENCE);
         fact("Records", "%,d served, %s", records, share == 0 ? "which is all of them" : power);
       }
-      case Findings.Full(long records, long skipped, int _) -> {
+      case Findings.Full(long records, long skipped, _, _) -> {
         json.putObject("audit").put("type", "full").put("records", records).put("skipped", skipped);
         String rest = skipped == 0 ? "" : "; " + Words.count(skipped, "record") + " audited before";
-        fact("Records", "all %,d served and hashed to the root, the roster's too%s", records, rest);
+        String shared = isForked(proof) ? ", and shared ones once for each branch" : "";
+        fact(
+            "Records",
+            "all %,d served and hashed to the root, the roster's too%s%s",
+            records,
+            shared,
+            rest);
       }
     }
     answers(proof, answers);

@@ -16,14 +16,20 @@ import muster.cli.read.RunningCluster.Ran;
 import muster.client.decision.Decision;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
+import muster.client.read.Evidence;
 import muster.client.read.Question;
+import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.unit.Unit;
 import muster.io.folder.NodeFolder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.file.Attestation;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Report;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,20 +166,7 @@ class DecisionAuditTest {
     decide(R12_OPEN).exitedWith(0);
     String first = query("--unit=u2", "--json").json().at("/results/0/record_id").asText();
     cluster.save(1, ROAD.formatted("recall", "T", ",'supersedes':['" + first + "']"));
-    Path change = temp.resolve("change");
-    Path hub = cluster.folder.hub(1);
-    muster(
-            "roster",
-            "revoke",
-            cluster.folder.path().resolve("authority"),
-            "u2",
-            "--keep=1",
-            "--hub",
-            hub,
-            "-o",
-            change)
-        .exitedWith(0);
-    muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
+    revokeDispatcher(1);
     Path file = temp.resolve("history");
     query("--kind=decision", "--history", "--output=" + file);
 
@@ -197,6 +190,59 @@ class DecisionAuditTest {
     assertThat(query("--unit=u2", "--json").json().path("results")).hasSize(3);
     assertThat(audit.path("decisions").findValuesAsText("verdict")).containsExactly("go");
     assertThat(audit.at("/decisions/0/values_recomputed").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aDecisionWhosePartsHaveNotComeIsNotCheckedAndNotInvalid() throws IOException {
+    cluster.save(
+        0,
+        ROAD.formatted("A", "a".repeat(900_000), ""),
+        ROAD.formatted("B", "b".repeat(900_000), ""));
+    decide(R12_OPEN, "--read=road:A", "--read=road:B").exitedWith(0);
+    revokeDispatcher(2);
+
+    assertThat(verify(decisions()).exitedWith(3).out())
+        .startsWith("Valid")
+        .contains("T by u2", "NOT CHECKED, since part 1");
+  }
+
+  private void revokeDispatcher(int keep) {
+    Path change = temp.resolve("change");
+    Path hub = cluster.folder.hub(1);
+    muster(
+            "roster",
+            "revoke",
+            cluster.folder.path().resolve("authority"),
+            "u2",
+            "--keep=" + keep,
+            "--hub",
+            hub,
+            "-o",
+            change)
+        .exitedWith(0);
+    muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
+  }
+
+  @Test
+  void aCopyOfADecisionHoldsOnlyIfItsKeyIsRevokedAndThenSaysSo() throws IOException {
+    decide(R12_OPEN).exitedWith(0);
+    Evidence listing =
+        cluster
+            .client(0)
+            .query(
+                Question.ofUnit("u2", 0).withBlobs(),
+                ReadOptions.RECENT.withFresh(RunningCluster.PATIENCE))
+            .evidence();
+    FieldRecord made = ((Report) Answer.decode(listing.answer()).results().getFirst()).toRecord();
+    try (Unit other = Unit.open(cluster.folder.unit(3))) {
+      other.append(List.of(made).iterator(), null);
+    }
+    muster("flush", cluster.folder.unit(3), "--wait=60s").exitedWith(0);
+    assertThat(verify(decisions()).exitedWith(1).out()).contains("did not sign it");
+
+    revokeDispatcher(0);
+
+    assertThat(verify(decisions()).exitedWith(0).out()).contains("whose key is now REVOKED");
   }
 
   @Test

@@ -28,7 +28,10 @@ import muster.proof.claim.LossNotice;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.protocol.Moment;
+import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus.Reach;
@@ -377,5 +380,17 @@ class SharingProofsTest {
     now =
         new Moment(
             now.monotonicNanos() + monotonicMillis * 1_000_000, now.wallMillis() + wallMillis);
+  }
+
+  @Test
+  void aProofIsHeldToItsOwnRostersMaximumAgeAfterThatIsRaised() {
+    Claim made = Prover.prove(after, between, Long.MAX_VALUE);
+    Roster strict = made.roster().apply(new RosterChange.SetMaxAge(1_000).toRecord(0));
+    Claim earlier = new Claim(made.proof(), strict, made.asOf(), made.reasons(), made.version());
+    now = made.asOf();
+    pass(2_000, 2_000);
+
+    assertThat(made.completeAt(now, Long.MAX_VALUE, after)).isTrue();
+    assertThat(earlier.completeAt(now, Long.MAX_VALUE, after)).isFalse();
   }
 }

@@ -3,6 +3,7 @@ package muster.client.decision;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.client.read.ApiJson;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
@@ -14,12 +15,12 @@ import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
-import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 
 /**
  * A decision as a {@code log} record. The value is the {@link Decision}; the blob is a version, the
@@ -31,6 +32,13 @@ public final class DecisionRecord {
   private static final int OVERHEAD_BYTES = 2_048;
 
   private static final int ROOM_BYTES = FieldRecord.MAX_BYTES - OVERHEAD_BYTES;
+
+  /**
+   * A decision that holds.
+   *
+   * @param signer the unit whose log has it or, if it was carried there, a revoked one
+   */
+  public record Checked(Ruling ruling, UnitInfo signer) {}
 
   private DecisionRecord() {}
 
@@ -80,7 +88,8 @@ public final class DecisionRecord {
    * @param roster any roster that has the dispatcher on it
    * @throws MalformedException saying what does not hold
    */
-  public static Ruling check(Report record, ProofParts parts, Roster roster, Checker checker) {
+  public static Checked check(Report record, ProofParts parts, Roster roster, Checker checker)
+      throws ProofParts.MissingPartException {
     MalformedException.require(
         record.content().blobLength() > 0, "it has no proof, so `muster decide` did not make it");
     Bytes blob = record.content().blob();
@@ -100,10 +109,14 @@ public final class DecisionRecord {
         partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
     in.end();
     byte[] value = record.content().value().toArray();
-    VerifyingKey key = roster.keyOf(unit);
-    MalformedException.require(
-        key != null && key.verifies(message(roster.cluster(), occasion, value, file), signature),
-        "the dispatcher did not sign it");
+    byte[] message = message(roster.cluster(), occasion, value, file);
+    UnitInfo signer =
+        Stream.concat(
+                Stream.ofNullable(roster.unit(unit)),
+                roster.units().stream().filter(UnitInfo::revoked))
+            .filter(one -> one.key().verifies(message, signature))
+            .findFirst()
+            .orElseThrow(() -> new MalformedException("the dispatcher did not sign it"));
     Decision recorded = Decision.parse(value);
     if (recorded == null) {
       throw new MalformedException("its value is not a decision");
@@ -113,7 +126,7 @@ public final class DecisionRecord {
         record.series().key().equals(recorded.ref())
             && again.decision().withoutWords().equals(recorded.withoutWords()),
         "it does not follow from its own proof");
-    return again.with(recorded);
+    return new Checked(again.with(recorded), signer);
   }
 
   private static Terms termsOf(Decision recorded) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
-import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
@@ -22,6 +21,15 @@ public final class ProofParts {
 
   private static final Pattern VALUE =
       Pattern.compile("\\{\"proof_part\":[0-9]+,\"proof_sha256\":\"[0-9a-f]{64}\"\\}");
+
+  /** A decision can be saved before its parts, so this says nothing against it. */
+  public static final class MissingPartException extends Exception {
+    private static final long serialVersionUID = 1;
+
+    private MissingPartException(int index) {
+      super("part " + index + " of its proof is not in this file");
+    }
+  }
 
   private record PartName(long unit, String value) {}
 
@@ -52,13 +60,12 @@ public final class ProofParts {
     return parts;
   }
 
-  /** Throws {@link MalformedException} if a part is missing. */
-  byte[] join(long unit, Hash file, int count) {
+  byte[] join(long unit, Hash file, int count) throws MissingPartException {
     Encoder whole = new Encoder();
     for (int index = 0; index < count; index++) {
       Bytes blob = blobs.get(new PartName(unit, valueOf(index, file)));
       if (blob == null) {
-        throw new MalformedException("part " + index + " of its proof is not in this file");
+        throw new MissingPartException(index);
       }
       whole.raw(blob.toArray());
     }

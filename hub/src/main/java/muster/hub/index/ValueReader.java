@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import muster.hub.index.Fold.Tally;
@@ -159,10 +160,18 @@ final class ValueReader {
     if (tally != null && tally.position() >= end) {
       tally = refold(strand, end);
     }
-    while (tally != null && source.marks().outranked(series, strand, tally.position())) {
-      tally = refold(strand, tally.position());
+    if (tally == null || !source.marks().outranked(series, strand, tally.position())) {
+      return tally;
     }
-    return tally;
+    Set<Long> outranked = source.marks().outranked(series, strand, 0, end).keySet();
+    Tally counted =
+        reader
+            .foldOnly(posting ->
+                posting.strand() == strand
+                    && posting.position() < end
+                    && !outranked.contains(posting.position()))
+            .of(strand);
+    return counted == null ? null : refold(strand, counted.position() + 1);
   }
 
   private @Nullable Tally refold(int strand, long end) {

@@ -11,6 +11,7 @@ import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
@@ -38,6 +39,13 @@ final class ProofPicker {
   /** The part of a wanted proof that the index had reached. */
   private record Substitute(SharedProof.Name wanted, SharedProof proof) {}
 
+  /** A past proof carries the hub's newest roster, which a checker may have pinned. */
+  private record Past(Hash stateRoot, Entry carriedRoster) {
+    Past(Frontier frontier, Published state) {
+      this(frontier.root(), state.view().roster().entry());
+    }
+  }
+
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
 
@@ -52,7 +60,7 @@ final class ProofPicker {
   private final BoundedCache<SharedProof.Name, SharedProof> paged =
       new BoundedCache<>(16 << 20, SharedProof::heldBytes);
 
-  private final BoundedCache<Hash, SharedProof> pastByRoot =
+  private final BoundedCache<Past, SharedProof> pastByRoot =
       new BoundedCache<>(8 << 20, SharedProof::heldBytes);
 
   /** By state root, proofs that were cited. Most frontiers that callers name are from these. */
@@ -175,19 +183,20 @@ final class ProofPicker {
 
   private SharedProof past(Frontier frontier, Published state)
       throws ApiException, InterruptedException, Lacking {
-    SharedProof known = unlessWithdrawn(pastByRoot.get(frontier.root()), state);
+    Past wanted = new Past(frontier, state);
+    SharedProof known = unlessWithdrawn(pastByRoot.get(wanted), state);
     if (known != null) {
       return known;
     }
     SharedProof.Name name = namesByRoot.get(frontier.root());
     SharedProof earlier = name == null ? null : kept(name, state);
-    if (earlier != null) {
+    if (earlier != null && earlier.claim().roster().entry().equals(wanted.carriedRoster())) {
       Moment now = clock.get();
       return keepPast(Prover.recall(state.view(), earlier.claim(), now), state, now);
     }
     pastBuilds.acquire();
     try {
-      known = unlessWithdrawn(pastByRoot.get(frontier.root()), state);
+      known = unlessWithdrawn(pastByRoot.get(wanted), state);
       return known != null ? known : buildPast(frontier, state);
     } finally {
       pastBuilds.release();
@@ -210,7 +219,7 @@ final class ProofPicker {
 
   private SharedProof keepPast(Claim claim, Published state, Moment now) {
     var proof = new SharedProof(claim, state.era(), now, SharedProof.Choice.NAMED);
-    pastByRoot.put(proof.frontier().root(), proof);
+    pastByRoot.put(new Past(proof.frontier(), state), proof);
     return proof;
   }
 

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -25,9 +26,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLContext;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
+import muster.client.read.ChangeFilter;
+import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -38,6 +43,7 @@ import muster.protocol.Moment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -189,10 +195,7 @@ class ApiServerTest {
 
   @Test
   void overTlsAClientTrustsOnlyTheCertificateInApiJson() throws Exception {
-    X509Bundle identity = selfSigned();
-    Path both = folder.resolve("api.pem");
-    Files.writeString(both, identity.getCertificatePEM() + identity.getPrivateKeyPEM());
-    restart(new ApiListener(InetAddress.getLoopbackAddress(), 0, new ApiListener.Tls(both, both)));
+    serveTls(selfSigned());
 
     ApiAccess access = ApiAccess.read(folder);
     assertThat(access.url()).startsWith("https://127.0.0.1:");
@@ -202,6 +205,54 @@ class ApiServerTest {
     assertThatThrownBy(() -> new HubClient(misled, Duration.ofSeconds(30)).status())
         .isNotInstanceOf(ApiException.class)
         .hasMessageContaining("No answer");
+  }
+
+  @Test
+  void aCertificateThatThePinnedOneSignedIsRefused() throws Exception {
+    X509Bundle pinned = selfSigned();
+    serveTls(
+        new CertificateBuilder()
+            .subject("CN=other")
+            .addSanIpAddress("127.0.0.1")
+            .buildIssuedBy(pinned));
+    var access =
+        new ApiAccess(server.access().url(), server.access().token(), pinned.getCertificatePEM());
+
+    assertThatThrownBy(() -> new HubClient(access, Duration.ofSeconds(30)).status())
+        .isNotInstanceOf(ApiException.class);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anUploadOverTlsEndsIfTheFarSideStopsReading() throws Exception {
+    X509Bundle identity = selfSigned();
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(identity.toKeyManagerFactory().getKeyManagers(), null, null);
+    try (ServerSocket listener =
+        tls.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var access =
+          new ApiAccess(
+              "https://127.0.0.1:" + listener.getLocalPort(),
+              "token",
+              identity.getCertificatePEM());
+      List<FeedCursor.Prefix> log = Collections.nCopies(100, new FeedCursor.Prefix(1, 1));
+      var huge = new FeedCursor(0, 1, Collections.nCopies(40_000, log));
+      var upload =
+          new FutureTask<>(() ->
+              new HubClient(access, Duration.ofSeconds(5))
+                  .changes(ChangeFilter.ALL, huge, ReadOptions.RECENT));
+      Thread.ofPlatform().daemon().start(upload);
+      try (Socket frozen = listener.accept()) {
+        assertThat(frozen.getInputStream().read()).isEqualTo('P');
+        assertThatThrownBy(upload::get).hasMessageContaining("No answer");
+      }
+    }
+  }
+
+  private void serveTls(X509Bundle identity) throws IOException {
+    Path both = folder.resolve("api.pem");
+    Files.writeString(both, identity.getCertificatePEM() + identity.getPrivateKeyPEM());
+    restart(new ApiListener(InetAddress.getLoopbackAddress(), 0, new ApiListener.Tls(both, both)));
   }
 
   @Test

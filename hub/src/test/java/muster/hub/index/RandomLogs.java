@@ -22,6 +22,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.FirstUses;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
@@ -75,18 +76,22 @@ final class RandomLogs {
 
     Answer merge(Query query) {
       Merge merge = new Merge(query, frontier(), roster);
-      Merge batched = new Merge(query, frontier(), roster);
+      Query other = query.with(new Page(1, query.page().blobs(), null));
+      Merge batched = new Merge(List.of(other, query), frontier(), roster);
       for (Log log : logs) {
         log.records().forEach(record -> merge.add(log.entry(), record));
         Peaks before = Peaks.EMPTY;
+        FirstUses firstUses = new FirstUses();
         for (var records : log.records().stream().gather(Gatherers.windowFixed(7)).toList()) {
-          RecordBatch batch = new RecordBatch(before, records);
+          RecordBatch batch = new RecordBatch(before, records, firstUses);
           batched.add(log.entry(), batch, records.size());
           before = batch.after(records.size());
         }
       }
       Answer answer = merge.finish();
-      assertThat(batched.finish()).as("merged in batches").isEqualTo(answer);
+      assertThat(batched.finishPages().getLast())
+          .as("merged in batches, beside another page")
+          .isEqualTo(answer);
       return answer;
     }
   }

@@ -23,6 +23,12 @@ public final class TrustFile {
   public static final String NAME = "trust.json";
 
   private static final int VERSION = 1;
+
+  /**
+   * A program that knows no pins then refuses the file, where it would pass what the pin forbids.
+   */
+  private static final int PINNED_VERSION = 2;
+
   private static final String HASH = "[0-9a-f]{64}";
   private static final int MAX_BYTES = 4096;
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -45,11 +51,12 @@ public final class TrustFile {
       throw unusable(file, "is not a trust file");
     }
     String cluster = trust.path("cluster").asText();
-    if (trust.path("version").intValue() != VERSION || !cluster.matches(HASH)) {
-      throw unusable(file, "is not a trust file of version " + VERSION);
+    int version = trust.path("version").intValue();
+    if ((version != VERSION && version != PINNED_VERSION) || !cluster.matches(HASH)) {
+      throw unusable(file, "is not a trust file of version " + VERSION + " or " + PINNED_VERSION);
     }
     JsonNode pin = trust.path("roster");
-    if (pin.isMissingNode()) {
+    if (version == VERSION && pin.isMissingNode()) {
       return new Trust(Hash.fromHex(cluster), null);
     }
     JsonNode size = pin.path("size");
@@ -67,9 +74,11 @@ public final class TrustFile {
   }
 
   public static byte[] encode(Trust trust) {
-    ObjectNode json =
-        JSON.createObjectNode().put("version", VERSION).put("cluster", trust.cluster().hex());
     Entry pin = trust.roster();
+    ObjectNode json =
+        JSON.createObjectNode()
+            .put("version", pin == null ? VERSION : PINNED_VERSION)
+            .put("cluster", trust.cluster().hex());
     if (pin != null) {
       json.putObject("roster").put("size", pin.size()).put("root", pin.root().hex());
     }

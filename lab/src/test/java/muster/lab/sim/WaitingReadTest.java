@@ -2,6 +2,7 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import muster.hub.read.Need;
 import muster.hub.read.ProofBuilder;
@@ -39,6 +40,28 @@ class WaitingReadTest {
     turnsIn(60);
 
     assertThat(read).isCompleted();
+  }
+
+  @Test
+  void aHubWhoseClockIsFarBehindIsAWitnessOnlyIfItIsNeeded() {
+    stage.hub(1).setClockOff(-3_600_000);
+    stage.run(5_000);
+    for (int read = 0; read < 10; read++) {
+      assertThat(freshWitnesses()).doesNotContain(1);
+    }
+
+    stage.isolate(stage.unit(0), 0, 1, 2);
+
+    assertThat(freshWitnesses()).contains(1);
+  }
+
+  private List<Integer> freshWitnesses() {
+    CompletableFuture<SharedProof> read = ask(0);
+    turnsIn(5_300);
+    assertThat(read).isCompleted();
+    return read.join().claim().proof().parse().testimonies().stream()
+        .map(testimony -> testimony.witness().inventory().hub())
+        .toList();
   }
 
   private CompletableFuture<SharedProof> ask(long records) {

@@ -11,14 +11,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.FirstUses;
 import muster.proof.merge.RecordBatch;
 import muster.proof.tree.Peaks;
 
@@ -34,6 +37,9 @@ public final class Audit {
 
   /** One at a time, the default samples would take 37 s over a round trip of 80 ms. */
   private static final int SAMPLES_AT_ONCE = 16;
+
+  /** Forks multiply the samples by at most this. Past it, the audit reports a larger share. */
+  private static final int MAX_INFLATION = 16;
 
   /**
    * A checked file inside the audited one, such as a decision's, and what to call it if it fails.
@@ -89,7 +95,11 @@ public final class Audit {
     return since(checked, file, source, audited, List.of());
   }
 
-  /** The same, which also recomputes the answers of enclosed files, from the same stream. */
+  /**
+   * The same, which also recomputes the answers of enclosed files, from the same stream. One may
+   * rest on records that were never saved, so the hub is held only to those of the file's own
+   * frontier.
+   */
   public static Verdict since(
       Verdict.Valid checked,
       ProofFile file,
@@ -107,12 +117,15 @@ public final class Audit {
     }
   }
 
-  private Findings sample(int samples, RandomGenerator random) throws IOException {
+  private Findings sample(int unforkedSamples, RandomGenerator random) throws IOException {
     long total = 0;
     for (Entry entry : checked.frontier().entries()) {
       total += entry.size();
       MalformedException.require(total >= 0, "the frontier has more records than any hub can hold");
     }
+    // Branches may share most of their records, which then draw samples away from the others.
+    double inflation = (double) total / distinctAtLeast();
+    int samples = (int) Math.ceil(unforkedSamples * Math.min(inflation, MAX_INFLATION));
     boolean all = total <= samples;
     long[] indexes =
         (all ? LongStream.range(0, total) : random.longs(samples, 0, total)).sorted().toArray();
@@ -130,7 +143,18 @@ public final class Audit {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
-    return new Findings.Spot((int) served, all ? 0 : 1 - Math.pow(1 - CONFIDENCE, 1.0 / samples));
+    double share = inflation * (1 - Math.pow(1 - CONFIDENCE, 1.0 / samples));
+    return new Findings.Spot((int) served, all ? 0 : Math.min(1, share));
+  }
+
+  /** Each log's longest branch. */
+  private long distinctAtLeast() {
+    Map<Long, Long> longest = new HashMap<>();
+    checked
+        .frontier()
+        .entries()
+        .forEach(entry -> longest.merge(entry.unit(), entry.size(), Math::max));
+    return longest.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private RecordProof fetch(Pick pick) {
@@ -165,23 +189,38 @@ public final class Audit {
       }
     }
     recounts.forEach(Recount::requireSameAnswers);
-    return new Findings.Full(served, skipped, recounts.getFirst().answerCount());
+    Set<Hash> lacked =
+        recounts.stream()
+            .filter(Recount::lacksRecords)
+            .map(recount -> recount.frontier().root())
+            .collect(Collectors.toSet());
+    return new Findings.Full(served, skipped, recounts.getFirst().answerCount(), lacked);
   }
 
   /**
    * The unit's entries in all the frontiers, in lists that one stream serves, shortest first. Only
-   * a log that no frontier shows as forked or revoked is sure to be a single chain.
+   * a log that no frontier shows as forked or revoked is likely to be a single chain, and the hub
+   * is sure to hold it only as far as the audited file's entry.
    */
-  private static List<List<Entry>> chains(long unit, List<Recount> recounts) {
+  private List<List<Entry>> chains(long unit, List<Recount> recounts) {
     List<Entry> entries =
         recounts.stream()
             .flatMap(recount -> recount.frontier().entriesOf(unit).stream())
             .distinct()
-            .sorted(Comparator.comparingLong(Entry::size))
+            .sorted(Comparator.comparingLong(Entry::size).thenComparing(this::isOwn))
             .toList();
-    return recounts.stream().allMatch(recount -> recount.hasOneBranchOf(unit))
-        ? List.of(entries)
-        : entries.stream().map(List::of).toList();
+    List<Entry> own = checked.frontier().entriesOf(unit);
+    int chained =
+        !own.isEmpty() && recounts.stream().allMatch(recount -> recount.hasOneBranchOf(unit))
+            ? entries.indexOf(own.getFirst()) + 1
+            : 1;
+    return Stream.concat(
+            Stream.of(entries.subList(0, chained)), entries.stream().skip(chained).map(List::of))
+        .toList();
+  }
+
+  private boolean isOwn(Entry entry) {
+    return checked.frontier().entriesOf(entry.unit()).contains(entry);
   }
 
   /** The peaks of the longest audited entry that is a prefix of this one. */
@@ -202,19 +241,30 @@ public final class Audit {
       throws IOException {
     Entry longest = prefixes.getLast();
     Peaks peaks = start;
+    FirstUses firstUses = new FirstUses();
     while (peaks.size() < longest.size()) {
       long from = peaks.size();
       List<FieldRecord> batch = source.records(longest, from, longest.size());
+      if (batch.isEmpty() && !isOwn(longest)) {
+        recounts.forEach(recount -> recount.doWithout(longest));
+        return;
+      }
       if (batch.isEmpty() || batch.size() > longest.size() - from) {
         throw lacks(longest, from);
       }
-      RecordBatch shared = new RecordBatch(peaks, batch);
+      RecordBatch shared = new RecordBatch(peaks, batch, firstUses);
       peaks = extended(longest, peaks, FieldRecord.leafHashes(batch));
       served += batch.size();
       for (Entry prefix : prefixes) {
         int count = Math.clamp(prefix.size() - from, 0, batch.size());
         if (count > 0 && from + count == prefix.size()) {
-          requireRoot(prefix, count == batch.size() ? peaks : shared.after(count));
+          Peaks end = count == batch.size() ? peaks : shared.after(count);
+          if (prefix.equals(longest)) {
+            requireRoot(prefix, end);
+          } else if (!end.root().equals(prefix.root())) {
+            // It lies on a branch that the audited file does not have.
+            recounts.forEach(recount -> recount.doWithout(prefix));
+          }
         }
         recounts.forEach(recount -> recount.add(prefix, shared, count));
       }

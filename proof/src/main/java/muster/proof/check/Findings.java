@@ -1,5 +1,8 @@
 package muster.proof.check;
 
+import java.util.Set;
+import muster.proof.crypto.Hash;
+
 /** What a passed audit shows. */
 public sealed interface Findings {
   /** How many records the hub served. */
@@ -18,6 +21,9 @@ public sealed interface Findings {
    *
    * @param skipped how many the earlier audit covered
    * @param answersRecomputed none if records were skipped, since an answer rests on all of them
+   * @param lackedRoots the state roots of enclosed files that could not be recomputed, since they
+   *     have records that neither the audited file nor the hub has
    */
-  record Full(long records, long skipped, int answersRecomputed) implements Findings {}
+  record Full(long records, long skipped, int answersRecomputed, Set<Hash> lackedRoots)
+      implements Findings {}
 }

@@ -1,11 +1,16 @@
 package muster.proof.check;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Query;
 import muster.proof.merge.RecordBatch;
@@ -15,19 +20,27 @@ import muster.proof.merge.Revocation;
 final class Recount {
   private final String name;
   private final Verdict.Valid verdict;
-  private final List<Attestation> answered;
-  private final List<Merge> merges;
+  private final Map<Merge, List<Hash>> signedAnswers = new HashMap<>();
+  private boolean lacksRecords;
 
   Recount(String name, Verdict.Valid verdict, List<Attested> reads) {
     this.name = name;
     this.verdict = verdict;
-    this.answered =
-        reads.stream().map(Attested::attestation).filter(Attestation::hasQuery).toList();
-    this.merges =
-        answered.stream()
-            .map(attestation -> Query.decode(attestation.query().toArray()))
-            .map(query -> new Merge(query, verdict.frontier(), verdict.roster()))
-            .toList();
+    reads.stream()
+        .map(Attested::attestation)
+        .filter(Attestation::hasQuery)
+        .collect(Collectors.groupingBy(page -> Merge.questionOf(queryOf(page))))
+        .forEach((_, pages) ->
+            signedAnswers.put(
+                new Merge(
+                    pages.stream().map(Recount::queryOf).toList(),
+                    verdict.frontier(),
+                    verdict.roster()),
+                pages.stream().map(Attestation::answer).toList()));
+  }
+
+  private static Query queryOf(Attestation page) {
+    return Query.decode(page.query().toArray());
   }
 
   Frontier frontier() {
@@ -35,7 +48,23 @@ final class Recount {
   }
 
   int answerCount() {
-    return merges.size();
+    return signedAnswers.values().stream().mapToInt(List::size).sum();
+  }
+
+  /** Gives up, if this frontier has that entry. */
+  void doWithout(Entry entry) {
+    if (has(entry)) {
+      lacksRecords = true;
+      signedAnswers.clear();
+    }
+  }
+
+  boolean lacksRecords() {
+    return lacksRecords;
+  }
+
+  boolean has(Entry entry) {
+    return frontier().entriesOf(entry.unit()).contains(entry);
   }
 
   boolean hasOneBranchOf(long unit) {
@@ -44,16 +73,15 @@ final class Recount {
 
   /** Takes an entry's next records, and ignores those of other frontiers' entries. */
   void add(Entry entry, RecordBatch batch, int count) {
-    if (count > 0 && frontier().entriesOf(entry.unit()).contains(entry)) {
-      merges.forEach(merge -> merge.add(entry, batch, count));
+    if (count > 0 && has(entry)) {
+      signedAnswers.keySet().forEach(merge -> merge.add(entry, batch, count));
     }
   }
 
   void requireSameAnswers() {
-    for (int i = 0; i < merges.size(); i++) {
-      MalformedException.require(
-          merges.get(i).finish().hash().equals(answered.get(i).answer()),
-          "the records give another answer than the one that the hub signed in " + name);
-    }
+    signedAnswers.forEach((merge, signed) ->
+        MalformedException.require(
+            merge.finishPages().stream().map(Answer::hash).toList().equals(signed),
+            "the records give another answer than the one that the hub signed in " + name));
   }
 }

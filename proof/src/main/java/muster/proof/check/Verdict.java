@@ -48,6 +48,12 @@ public sealed interface Verdict {
       return audit instanceof Findings.Full full && full.answersRecomputed() > 0;
     }
 
+    /** Whether a full audit had to pass over that enclosed file, for lack of its records. */
+    public boolean auditLacked(Valid enclosed) {
+      return audit instanceof Findings.Full full
+          && full.lackedRoots().contains(enclosed.frontier().root());
+    }
+
     /** Whether this proof's roster has taken that hub out of service. */
     public boolean hasRetired(HubInfo other) {
       Roster chosen = Roster.choose(rosterBranches);

@@ -1,28 +1,36 @@
 package muster.proof.merge;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the records of one unit that lose their request id to a different record. */
-final class FirstUses {
-  private record FirstUse(long digest, List<Integer> branches) {}
-
-  private final Map<String, List<FirstUse>> byRequestId = new HashMap<>();
-
-  /**
-   * Takes standing records in id order. A record is compared with its id's first use on its own
-   * branch or, if it is that, with the lower first uses on other branches.
-   */
-  boolean clashes(String requestId, long digest, List<Integer> branches) {
-    List<FirstUse> firsts = byRequestId.computeIfAbsent(requestId, _ -> new ArrayList<>(1));
-    for (FirstUse first : firsts) {
-      if (first.branches().contains(branches.getFirst())) {
-        return first.digest() != digest;
-      }
+/**
+ * The first record with each request id on one branch. That depends on no query and no frontier, so
+ * all merges that read the branch share one of these.
+ */
+public final class FirstUses {
+  record FirstUse(long position, Hash root, long digest) {
+    RecordId idIn(long unit) {
+      return new RecordId(unit, position, root);
     }
-    firsts.add(new FirstUse(digest, branches));
-    return firsts.stream().anyMatch(first -> first.digest() != digest);
+  }
+
+  private final Map<String, FirstUse> byRequestId = new HashMap<>();
+
+  /** Takes the branch's records in order, each with the log that it ends. */
+  void note(FieldRecord record, Peaks after) {
+    byRequestId.computeIfAbsent(
+        record.requestId(),
+        _ -> new FirstUse(after.size() - 1, after.root(), Retries.digest(record)));
+  }
+
+  /** Null unless one of the branch's first {@code size} records has that id. */
+  @Nullable FirstUse of(String requestId, long size) {
+    FirstUse first = byRequestId.get(requestId);
+    return first != null && first.position() < size ? first : null;
   }
 }

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,22 +17,34 @@ import org.jspecify.annotations.Nullable;
  * <p>Give it each entry's records from position 0, with all entries of one unit together. Units,
  * and the entries of a unit, may come in any order. The roster's own records are ignored.
  *
- * <p>It holds one page of rows, the ids that records supersede, and the request ids of one unit. Of
+ * <p>It holds each page's rows, the ids that records supersede, and the request ids of one unit. Of
  * a forked or revoked unit it also holds the records that the query selects, without their blobs
  * unless those are asked for, until that unit ends.
  */
 public final class Merge {
   private final Frontier frontier;
   private final Roster roster;
-  private final Rows rows;
+  private final List<Rows> pages = new ArrayList<>();
   private final Set<Long> finished = new HashSet<>();
   private @Nullable UnitMerge current;
 
   /** The roster is the frontier's own: only its cut-offs are used. */
   public Merge(Query query, Frontier frontier, Roster roster) {
+    this(List.of(query), frontier, roster);
+  }
+
+  /** Makes several pages in one pass. They must all have the same {@link #questionOf}. */
+  public Merge(List<Query> queries, Frontier frontier, Roster roster) {
     this.frontier = frontier;
     this.roster = roster;
-    this.rows = new Rows(query);
+    for (Query query : queries) {
+      pages.add(pages.isEmpty() ? new Rows(query) : pages.getFirst().beside(query));
+    }
+  }
+
+  /** What the pages of one answer have in common. */
+  public static Query questionOf(Query query) {
+    return query.with(query.page().blobs() ? Page.FIRST.withBlobs() : Page.FIRST);
   }
 
   /**
@@ -41,7 +54,7 @@ public final class Merge {
    */
   public void add(Entry entry, FieldRecord record) {
     if (entry.unit() != UnitId.ROSTER) {
-      add(entry, new RecordBatch(unitOf(entry).given(entry), List.of(record)), 1);
+      add(entry, unitOf(entry).batchOf(entry, record), 1);
     }
   }
 
@@ -60,7 +73,7 @@ public final class Merge {
         throw new IllegalArgumentException("the records of a unit must come together: " + entry);
       }
       List<Entry> entries = frontier.entriesOf(entry.unit());
-      unit = new UnitMerge(entry.unit(), entries, Revocation.of(roster, entry.unit()), rows);
+      unit = new UnitMerge(entry.unit(), entries, Revocation.of(roster, entry.unit()), pages);
       current = unit;
     }
     return unit;
@@ -72,13 +85,18 @@ public final class Merge {
    * @throws IllegalArgumentException if the records were not those of the frontier
    */
   public Answer finish() {
+    return finishPages().getFirst();
+  }
+
+  /** The same, with an answer for each query. */
+  public List<Answer> finishPages() {
     finishUnit();
     for (Entry entry : frontier.entries()) {
       if (entry.unit() != UnitId.ROSTER && entry.size() > 0 && !finished.contains(entry.unit())) {
         throw new IllegalArgumentException("no records were given for " + entry);
       }
     }
-    return rows.answer();
+    return pages.stream().map(Rows::answer).toList();
   }
 
   private void finishUnit() {

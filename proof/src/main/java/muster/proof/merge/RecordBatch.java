@@ -26,12 +26,17 @@ public final class RecordBatch {
   /** The log before the batch, and after each record as far as anyone has asked. */
   private final List<Peaks> logs = new ArrayList<>();
 
-  /** The records that can change which others count. */
+  /** The records that supersede others. */
   private final BitSet referring = new BitSet();
 
   private final Map<Spelt, List<Integer>> bySpelling = new HashMap<>();
 
-  public RecordBatch(Peaks before, List<FieldRecord> records) {
+  private final FirstUses firstUses;
+  private boolean noted;
+
+  /** All batches of one branch are given the same {@code firstUses}. */
+  public RecordBatch(Peaks before, List<FieldRecord> records, FirstUses firstUses) {
+    this.firstUses = firstUses;
     this.records = records;
     logs.add(before);
   }
@@ -42,6 +47,17 @@ public final class RecordBatch {
       logs.add(logs.getLast().append(records.get(logs.size() - 1).leafHash()));
     }
     return logs.get(count);
+  }
+
+  /** Those of the branch, as far as the end of this batch. */
+  FirstUses firstUses() {
+    for (int index = 0; !noted && index < records.size(); index++) {
+      if (!records.get(index).requestId().isEmpty()) {
+        firstUses.note(records.get(index), after(index + 1));
+      }
+    }
+    noted = true;
+    return firstUses;
   }
 
   FieldRecord get(int index) {
@@ -64,7 +80,7 @@ public final class RecordBatch {
   private void sort() {
     for (int index = 0; index < records.size(); index++) {
       FieldRecord record = records.get(index);
-      referring.set(index, !record.requestId().isEmpty() || !record.supersedes().isEmpty());
+      referring.set(index, !record.supersedes().isEmpty());
       bySpelling
           .computeIfAbsent(Spelt.of(record.kind(), record.key()), _ -> new ArrayList<>(1))
           .add(index);

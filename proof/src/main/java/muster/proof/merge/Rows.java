@@ -29,12 +29,23 @@ final class Rows {
   private final Query query;
   private final PageBuilder page;
   private final TreeMap<Place, Row> rows = new TreeMap<>();
-  private final Set<RecordId> superseded = new HashSet<>();
-  private final Set<RecordId> overruled = new HashSet<>();
+  private final Set<RecordId> superseded;
+  private final Set<RecordId> overruled;
 
   private final @Nullable DoubtedRecords doubted;
 
   Rows(Query query) {
+    this(query, new HashSet<>(), new HashSet<>());
+  }
+
+  /** Another page of the same question, which learns from this one what is superseded. */
+  Rows beside(Query other) {
+    return new Rows(other, superseded, overruled);
+  }
+
+  private Rows(Query query, Set<RecordId> superseded, Set<RecordId> overruled) {
+    this.superseded = superseded;
+    this.overruled = overruled;
     this.query = query;
     this.doubted = query instanceof Query.Doubts doubts ? new DoubtedRecords(doubts.keys()) : null;
     this.page = new PageBuilder(query);

@@ -5,11 +5,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.FirstUses.FirstUse;
 import muster.proof.merge.Report.Status;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -28,26 +32,36 @@ final class UnitMerge {
   private final long unit;
   private final List<Entry> entries;
   private final @Nullable Revocation revocation;
+  private final List<Rows> pages;
+
+  /** The pages select the same records, so any one can speak for all. */
   private final Rows rows;
+
   private final Map<Entry, Peaks> peaks = new HashMap<>();
   private final Set<Entry> includingCutOff = new HashSet<>();
   private final TreeMap<RecordId, Seen> undecided = new TreeMap<>();
-  private final Set<String> requestIds = new HashSet<>();
-  private final FirstUses firstUses = new FirstUses();
+  private final Map<Entry, FirstUses> firstUses = new HashMap<>();
 
-  UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, Rows rows) {
+  UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, List<Rows> pages) {
     this.unit = unit;
     this.entries = entries;
     this.revocation = revocation;
-    this.rows = rows;
+    this.pages = pages;
+    this.rows = pages.getFirst();
   }
 
   long unit() {
     return unit;
   }
 
+  /** The entry's next record, as a batch. */
+  RecordBatch batchOf(Entry entry, FieldRecord record) {
+    return new RecordBatch(
+        given(entry), List.of(record), firstUses.computeIfAbsent(entry, _ -> new FirstUses()));
+  }
+
   /** The entry's records so far. */
-  Peaks given(Entry entry) {
+  private Peaks given(Entry entry) {
     return peaks.getOrDefault(entry, Peaks.EMPTY);
   }
 
@@ -59,6 +73,7 @@ final class UnitMerge {
           "a record is beyond the frontier, or out of place, in " + entry);
     }
     peaks.put(entry, batch.after(count));
+    firstUses.put(entry, batch.firstUses());
     if (revocation != null) {
       long toCutOff = revocation.cutOff().size() - before.size();
       if (toCutOff > 0
@@ -72,7 +87,7 @@ final class UnitMerge {
 
   private void see(int branch, FieldRecord record, Peaks after) {
     boolean selected = rows.selects(unit, after.size() - 1, record);
-    if (!selected && record.requestId().isEmpty() && record.supersedes().isEmpty()) {
+    if (!selected && record.supersedes().isEmpty()) {
       return;
     }
     RecordId id = new RecordId(unit, after.size() - 1, after.root());
@@ -101,27 +116,46 @@ final class UnitMerge {
     long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
-      Status status = statusOf(seen);
+      Status status = statusOf(seen, standing);
       if (status == Status.COUNTED) {
         rows.supersede(unit, seen.supersedes());
       }
-      boolean clashes =
-          status != Status.EXCLUDED
-              && rows.listsClashes()
-              && !seen.requestId().isEmpty()
-              && firstUses.clashes(seen.requestId(), seen.digest(), seen.branches());
       if (seen.selected() != null) {
-        rows.add(seen.selected().marked(status, false), seen.branches(), clashes);
+        Report report = seen.selected().marked(status, false);
+        boolean clashes = status == Status.REPEAT && rows.listsClashes() && clashes(seen, standing);
+        pages.forEach(page -> page.add(report, seen.branches(), clashes));
       }
     }
     undecided.clear();
   }
 
-  private Status statusOf(Seen seen) {
+  private Status statusOf(Seen seen, long[] standing) {
     if (seen.branches().isEmpty()) {
       return Status.EXCLUDED;
     }
-    boolean first = seen.requestId().isEmpty() || requestIds.add(seen.requestId());
+    boolean first = seen.requestId().isEmpty() || lowerUses(seen, standing).findAny().isEmpty();
     return first ? Status.COUNTED : Status.REPEAT;
+  }
+
+  /**
+   * Whether a repeat loses its request id to a different record. It is compared with the id's first
+   * use on its own branch or, if it is that, with the lower first uses on other branches.
+   */
+  private boolean clashes(Seen seen, long[] standing) {
+    FirstUse own = Objects.requireNonNull(firstUse(seen, seen.branches().getFirst(), standing));
+    return (own.position() < seen.id().position() ? Stream.of(own) : lowerUses(seen, standing))
+        .anyMatch(use -> use.digest() != seen.digest());
+  }
+
+  /** Each branch's first use of the record's request id, if it stands and has a lower id. */
+  private Stream<FirstUse> lowerUses(Seen seen, long[] standing) {
+    return IntStream.range(0, entries.size())
+        .mapToObj(branch -> firstUse(seen, branch, standing))
+        .filter(use -> use != null && use.idIn(unit).compareTo(seen.id()) < 0);
+  }
+
+  private @Nullable FirstUse firstUse(Seen seen, int branch, long[] standing) {
+    FirstUses uses = firstUses.get(entries.get(branch));
+    return uses == null ? null : uses.of(seen.requestId(), standing[branch]);
   }
 }

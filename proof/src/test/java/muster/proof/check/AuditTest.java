@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,6 +53,9 @@ class AuditTest extends CheckerCase {
 
     @Override
     public List<FieldRecord> records(Entry entry, long from, long to) {
+      if (logs.stream().noneMatch(log -> log.entry().equals(entry))) {
+        return List.of();
+      }
       return LongStream.range(from, Math.min(to, from + 2))
           .mapToObj(position -> at(entry, position))
           .takeWhile(Objects::nonNull)
@@ -91,7 +95,7 @@ class AuditTest extends CheckerCase {
   void aFullAuditRecomputesTheAnswerOverEveryBranch() throws IOException {
     List<TestLog> held = List.of(roster, u0, u0.prefix(2).plus(-1), u1, u2);
     Verdict.Valid verdict = valid(full(file(held, merged(WATER, held)), Source.honest(held)));
-    assertThat(verdict.audit()).isEqualTo(new Findings.Full(12, 0, 1));
+    assertThat(verdict.audit()).isEqualTo(new Findings.Full(12, 0, 1, Set.of()));
     assertThat(verdict.answerRecomputed()).isTrue();
   }
 
@@ -129,7 +133,7 @@ class AuditTest extends CheckerCase {
   void anAuditSinceAFrontierReadsOnlyWhatIsNewAndLeavesTheAnswerOpen() throws IOException {
     List<TestLog> audited = List.of(roster, u0.prefix(3), u1, u2);
     Verdict.Valid verdict = valid(since(audited, Source.honest(logs)));
-    assertThat(verdict.audit()).isEqualTo(new Findings.Full(2, 7, 0));
+    assertThat(verdict.audit()).isEqualTo(new Findings.Full(2, 7, 0, Set.of()));
     assertThat(verdict.answerRecomputed()).isFalse();
     assertThat(reason(since(audited, new Source(logs, u0.records().get(3), null))))
         .contains("record 3 of u0");
@@ -199,5 +203,44 @@ class AuditTest extends CheckerCase {
       missed += Audit.spot(checked, lacking, 44, random) instanceof Verdict.Valid ? 1 : 0;
     }
     assertThat(missed).isBetween(5, 40);
+  }
+
+  @Test
+  void anEnclosedFileWithARecordThatWasLostIsPassedOverAndTheOthersAreNot() throws IOException {
+    ProofFile file = file(logs, merged(WATER, logs));
+    List<Audit.Enclosed> enclosed = new ArrayList<>();
+    for (TestLog read :
+        List.of(u0.prefix(3), u0.plus(7), u0.prefix(2).plus(-1), u0.prefix(4).plus(-1))) {
+      List<TestLog> held = List.of(roster, read, u1, u2);
+      ProofFile inner = file(held, merged(WATER, held));
+      enclosed.add(new Audit.Enclosed("inner", inner, valid(checker.check(inner))));
+    }
+
+    Verdict.Valid verdict =
+        valid(
+            Audit.since(
+                valid(checker.check(file)),
+                file,
+                Source.honest(logs),
+                TestCluster.frontier(List.of()),
+                enclosed));
+
+    assertThat(verdict.answerRecomputed()).isTrue();
+    assertThat(enclosed)
+        .extracting(inner -> verdict.auditLacked(inner.verdict()))
+        .containsExactly(false, true, true, true);
+  }
+
+  @Test
+  void aForkTakesNoSamplesFromOtherLogs() throws IOException {
+    TestLog shared = u2.plus(LongStream.range(0, 1_000).toArray());
+    List<TestLog> held = List.of(roster, u0, u1, shared.plus(1), shared.plus(2));
+    Verdict.Valid checked = valid(check(held, List.of(), Label.PROVISIONAL));
+
+    Findings.Spot spot =
+        (Findings.Spot) valid(Audit.spot(checked, Source.honest(held), 44, new Random(1))).audit();
+
+    assertThat(spot.records()).isEqualTo(88);
+    assertThat(spot.caughtShare()).isBetween(0.099, 0.103);
   }
 }

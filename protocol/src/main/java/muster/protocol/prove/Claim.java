@@ -17,13 +17,15 @@ import org.jspecify.annotations.Nullable;
 public record Claim(
     Proof proof, Roster roster, @Nullable Moment asOf, Reasons reasons, long version) {
   /**
-   * Whether a read from this proof is {@code complete} now.
+   * Whether a read from this proof is {@code complete} now. A checker holds it to the maximum age
+   * of its own roster, whatever the newest says.
    *
    * @param view the newest view, since a lost mark or damage withdraws earlier claims
    */
   public boolean completeAt(Moment now, long maxAgeMillis, HubView view) {
     return asOf != null
         && now.millisSince(asOf) <= Math.min(maxAgeMillis, view.roster().maxAgeMillis())
+        && now.millisSince(asOf) <= roster.maxAgeMillis()
         && Reasons.faultsOf(view).isEmpty();
   }
 }

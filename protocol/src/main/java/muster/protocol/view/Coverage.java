@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,12 @@ public final class Coverage {
 
   /** All that it lists is held already, so without a handicap it would be among the first. */
   private static final long STRAGGLER_WAIT_MILLIS = 400;
+
+  /** A proof is dated by its oldest witness, so one whose clock is this far behind spoils it. */
+  private static final long MISDATED_MILLIS = 30_000;
+
+  /** Long enough for an idle hub with a right clock to be heard in its place. */
+  private static final long MISDATED_WAIT_MILLIS = 2_000;
 
   /** How much of a revoked unit's log must be held. */
   public enum Extent {
@@ -41,21 +48,41 @@ public final class Coverage {
     this.held = held;
     this.needed = needed;
     long leastRecords = held.records() - STRAGGLER_RECORDS;
-    long latestMillis = Long.MIN_VALUE;
+    List<ReceivedInventory> heard =
+        logs.stream().map(WitnessLog::newest).filter(Objects::nonNull).toList();
+    long latestMillis = heard.stream().mapToLong(one -> one.arrivedAt().millis()).max().orElse(0);
+    boolean enoughOnTime =
+        heard.stream()
+                .filter(one ->
+                    !isMisdated(one)
+                        && one.arrivedAt().millis() > latestMillis - MISDATED_WAIT_MILLIS)
+                .count()
+            >= needed;
     List<WitnessLog> stragglers = new ArrayList<>();
+    List<WitnessLog> misdated = new ArrayList<>();
     for (WitnessLog log : logs) {
       ReceivedInventory newest = log.newest();
       if (newest != null) {
-        latestMillis = Math.max(latestMillis, newest.arrivedAt().millis());
-        if (newest.records() < leastRecords || log.isBulky(held)) {
+        if (enoughOnTime && isMisdated(newest)) {
+          misdated.add(log);
+        } else if (newest.records() < leastRecords || log.isBulky(held)) {
           stragglers.add(log);
         } else {
           takeOldest(log, admitted);
         }
       }
     }
-    long byMillis = latestMillis - STRAGGLER_WAIT_MILLIS;
-    for (WitnessLog log : stragglers) {
+    takeIfNeeded(stragglers, admitted, latestMillis - STRAGGLER_WAIT_MILLIS);
+    takeIfNeeded(misdated, admitted, latestMillis - MISDATED_WAIT_MILLIS);
+  }
+
+  private static boolean isMisdated(ReceivedInventory received) {
+    return received.inventory().timeMillis() < received.arrivedAt().wallMillis() - MISDATED_MILLIS;
+  }
+
+  private void takeIfNeeded(
+      List<WitnessLog> logs, Predicate<ReceivedInventory> admitted, long byMillis) {
+    for (WitnessLog log : logs) {
       if (whole.size() < needed) {
         takeOldest(log, admitted.and(received -> received.arrivedAt().millis() <= byMillis));
       }
