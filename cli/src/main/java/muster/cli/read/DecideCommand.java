@@ -16,6 +16,7 @@ import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
+import muster.client.decision.Item;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.outbox.IdInUseException;
@@ -81,6 +82,11 @@ public final class DecideCommand implements Callable<Integer> {
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Dispatcher.Recorded recorded =
           new Dispatcher(unit, new SubmitterLog(submitter)).decide(terms, this::openHub, fresh);
+      terms.reads().stream()
+          .map(Item::text)
+          .filter(read -> !recorded.ruling().decision().read().contains(read))
+          .forEach(
+              read -> output.progress("This token may not read " + read + ", which is left out."));
       // The verdict is shown once it is on this unit's disk: a truck need not wait for receipts.
       if (!output.json()) {
         DecisionText.lines(recorded.ruling(), Instant.now()).forEach(output::line);

@@ -9,6 +9,10 @@ import java.util.concurrent.Callable;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.write.Delivery;
+import muster.cli.write.Sent;
+import muster.cli.write.Submitter;
+import muster.cli.write.SubmitterLog;
+import muster.client.decision.OwnLog;
 import muster.client.read.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,10 +58,18 @@ public final class ResolveCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
-    Resolver.Resolution resolution = Hubs.use(hub, client -> resolver.resolve(unit, client, fresh));
-    output.progress(
-        "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
-    int saving = delivery.deliver(unit, resolution.records(), output).print(output);
+    try (Submitter submitter = delivery.submitter(unit, output)) {
+      OwnLog log = new SubmitterLog(submitter);
+      Resolver.Resolution resolution =
+          Hubs.use(hub, client -> resolver.resolve(unit, log, client, fresh));
+      output.progress(
+          "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
+      return finish(resolution, delivery.await(submitter, resolution.from(), resolution.to()));
+    }
+  }
+
+  private int finish(Resolver.Resolution resolution, Sent sent) throws IOException {
+    int saving = sent.print(output);
     if (resolution.reading().complete()) {
       return saving;
     }

@@ -6,17 +6,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.client.decision.OwnKnowledge;
+import muster.client.decision.OwnLog;
+import muster.client.outbox.Outbox;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.io.json.CanonicalJson;
 import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -24,7 +28,6 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
-import muster.proof.merge.Mention;
 import muster.proof.merge.Page;
 import muster.proof.merge.Result;
 
@@ -33,14 +36,19 @@ import muster.proof.merge.Result;
  * CommandFailure}.
  */
 public final class Resolver {
-  /** The records to append, with the read that they rest on. */
-  public record Resolution(Reading reading, List<RecordId> superseded, List<FieldRecord> records) {}
+  private static final int MAX_READS = 3;
+  private static final int MAX_NAMED = 20;
+
+  /** The records {@code [from, to)} are queued, and rest on that read. */
+  public record Resolution(Reading reading, List<RecordId> superseded, long from, long to) {}
+
+  private record Draft(Reading reading, Settlement settlement) {}
 
   private final Keys keys;
   private final String json;
   private final Set<RecordId> seen;
 
-  /** Unless {@code seen} is empty, no candidate is superseded that it does not name. */
+  /** Unless {@code seen} is empty, nothing is superseded or corrected that it does not show. */
   public Resolver(String kind, String key, String value, List<String> seen) {
     try {
       this.json = CanonicalJson.of(value);
@@ -56,12 +64,25 @@ public final class Resolver {
     }
   }
 
-  public Resolution resolve(Path unit, HubClient hub, Duration fresh) throws IOException {
-    OwnKnowledge known = OwnKnowledge.of(UnitFolder.read(unit, UnitOptions.defaults()));
-    Reading reading =
-        hub.query(
-            Question.ofKey(keys.kind(), keys.text()).canonicalOnly(),
-            ReadOptions.RECENT.withFresh(fresh));
+  /** Reads the key with all that the unit has queued on it, and queues the records. */
+  public Resolution resolve(Path unit, OwnLog log, HubClient hub, Duration fresh)
+      throws IOException {
+    for (int reads = 0; reads < MAX_READS; reads++) {
+      OwnKnowledge known = new OwnKnowledge(unit, log, List.of(keys));
+      Draft draft = known.read(fresh, options -> draft(hub, options, known));
+      Outbox.Span span =
+          known.appendUnless(known::bearsOn, records(draft.reading, draft.settlement));
+      if (span != null) {
+        return new Resolution(draft.reading, draft.settlement.superseded(), span.from(), span.to());
+      }
+    }
+    throw CommandFailure.failed(
+        "This unit keeps writing to the key. Nothing was written.",
+        "Try again once it has stopped.");
+  }
+
+  private Draft draft(HubClient hub, ReadOptions options, OwnKnowledge known) throws IOException {
+    Reading reading = hub.query(Question.ofKey(keys.kind(), keys.text()).canonicalOnly(), options);
     Evidence signed = evidenceIn(reading);
     Reading doubts =
         hub.query(
@@ -69,23 +90,30 @@ public final class Resolver {
                 .withLimit(Page.MAX_LIMIT)
                 .canonicalOnly(),
             ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())).withProof());
+    Verdict.Valid proof = checked(List.of(signed, evidenceIn(doubts)), known);
+    // Even after a provisional read, the new record would bury this unit's own by its position.
     if (reading.complete()) {
-      requireCurrent(List.of(signed, evidenceIn(doubts)), known);
+      known.require(proof);
+    } else {
+      known.requireOwnRecords(proof.frontier());
     }
     Answer values = answerIn(signed);
-    requireSeen(values);
-    Settlement settlement = new Settlement(keys, values, answerIn(evidenceIn(doubts)));
-    return new Resolution(reading, settlement.superseded(), records(reading, settlement));
+    Answer doubted = answerIn(evidenceIn(doubts));
+    Settlement settlement = new Settlement(keys, values, doubted);
+    if (!seen.isEmpty()) {
+      requireSeen(
+          settlement,
+          Stream.concat(values.results().stream(), doubted.results().stream()),
+          new Names(proof.roster()));
+    }
+    return new Draft(reading, settlement);
   }
 
-  /** A correction that is worked out from an old total would leave a wrong one. */
-  private static void requireCurrent(List<Evidence> answers, OwnKnowledge known) {
+  private static Verdict.Valid checked(List<Evidence> answers, OwnKnowledge known) {
     try {
-      Checker checker = new Checker(known.folder().roster().cluster());
-      String lack = known.objection(checker.check(Evidence.toFile(answers)).orThrow());
-      if (lack != null) {
-        throw new MalformedException(lack);
-      }
+      return new Checker(known.folder().roster().cluster())
+          .check(Evidence.toFile(answers))
+          .orThrow();
     } catch (MalformedException e) {
       throw CommandFailure.failed(
           "The hub's proof will not do: " + e.getMessage() + ". Nothing was written.",
@@ -93,15 +121,24 @@ public final class Resolver {
     }
   }
 
-  private void requireSeen(Answer values) {
-    for (Result result : values.results()) {
-      if (result instanceof Result.Latest latest
-          && !seen.isEmpty()
-          && !latest.mentions().stream().map(Mention::id).allMatch(seen::contains)) {
-        throw CommandFailure.badInput(
-            "The key has a report that is not among those seen. Nothing was written.",
-            "Read it again.");
-      }
+  /** A unit's share of a sum has been seen if its last record has. */
+  private void requireSeen(Settlement settlement, Stream<Result> rows, Names names) {
+    Stream<String> reports =
+        settlement.superseded().stream().filter(id -> !seen.contains(id)).map(RecordId::text);
+    Stream<String> additions =
+        rows.filter(row ->
+                keys.contains(row.series()) ? settlement.op() == Op.ADD : KeyDoubt.isOpen(row))
+            .flatMap(row -> row instanceof Result.Sum sum ? sum.parts().stream() : Stream.empty())
+            .filter(part ->
+                seen.stream()
+                    .noneMatch(id -> id.unit() == part.unit() && id.position() == part.position()))
+            .map(part -> names.unit(part.unit()) + " #" + part.position());
+    List<String> unseen = Stream.concat(reports, additions).limit(MAX_NAMED).toList();
+    if (!unseen.isEmpty()) {
+      throw CommandFailure.badInput(
+          "The key, or one that looks like it, has a report that is not among those seen: %s. Nothing was written."
+              .formatted(String.join(", ", unseen)),
+          "Read it again. `muster query --history` gives the ids of a sum's records.");
     }
   }
 

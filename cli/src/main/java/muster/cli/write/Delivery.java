@@ -3,10 +3,7 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import muster.cli.Output;
-import muster.client.outbox.Outbox.Span;
-import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,18 +31,5 @@ public final class Delivery {
 
   Duration patience() {
     return wait;
-  }
-
-  /** Queues a few records, all or none, and waits for them to be saved. */
-  public Sent deliver(Path unitFolder, List<FieldRecord> records, Output output)
-      throws IOException {
-    try (Submitter submitter = submitter(unitFolder, output);
-        Spool spool = new Spool(unitFolder)) {
-      for (FieldRecord record : records) {
-        spool.add(record);
-      }
-      Span span = submitter.append(spool);
-      return await(submitter, span.from(), span.to());
-    }
   }
 }

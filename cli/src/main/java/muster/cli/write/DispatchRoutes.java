@@ -14,8 +14,8 @@ import muster.cli.read.DecisionText;
 import muster.cli.read.Resolver;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
+import muster.client.decision.OwnLog;
 import muster.client.decision.Terms;
-import muster.client.outbox.Outbox;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
@@ -80,9 +80,8 @@ final class DispatchRoutes {
     Resolver.Resolution resolution =
         new Resolver(
                 fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
-            .resolve(folder, openHub(), fresh);
-    Outbox.Span span = unit.append(resolution.records().iterator(), null);
-    Sent sent = saving.await(span.from(), span.to());
+            .resolve(folder, OwnLog.of(unit), openHub(), fresh);
+    Sent sent = saving.await(resolution.from(), resolution.to());
     ObjectNode json =
         ApiJson.MAPPER.createObjectNode().put("status", resolution.reading().status());
     resolution.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);

@@ -2,24 +2,32 @@ package muster.cli.write;
 
 import java.io.IOException;
 import java.util.List;
-import muster.client.decision.Dispatcher;
+import muster.client.decision.OwnLog;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.Placement;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A dispatcher's log, whoever has the unit open. */
-public record SubmitterLog(Submitter submitter) implements Dispatcher.OwnLog {
+public record SubmitterLog(Submitter submitter) implements OwnLog {
   @Override
-  public Outbox.Span append(List<FieldRecord> records) throws IOException {
+  public Entry end() throws IOException {
+    return submitter.end();
+  }
+
+  @Override
+  public Placement place(Entry entry) throws IOException {
+    return submitter.place(entry);
+  }
+
+  @Override
+  public Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException {
     try (Spool spool = new Spool(submitter.folder().path())) {
       for (FieldRecord record : records) {
         spool.add(record);
       }
-      return submitter.append(spool);
+      return submitter.append(after, spool);
     }
-  }
-
-  @Override
-  public void send() throws IOException {
-    submitter.handle();
   }
 }

@@ -18,7 +18,6 @@ import muster.client.decision.DecisionRecord;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
-import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.Question;
@@ -28,7 +27,6 @@ import muster.client.unit.Unit;
 import muster.io.folder.NodeFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.AfterEach;
@@ -136,9 +134,12 @@ class DecideTest {
   void aGoThatDoesNotFollowFromItsProofFailsTheAudit() throws Exception {
     NodeFolder dispatcher = NodeFolder.open(cluster.folder.unit(2));
     var terms = Terms.parse("T", List.of("road:R12:state=open"), List.of(), List.of(), null);
-    var unwritten = new Dispatcher(dispatcher.path(), _ -> new Outbox.Span(Peaks.EMPTY, 1));
-    Ruling real =
-        unwritten.decide(terms, () -> cluster.client(0), RunningCluster.PATIENCE).ruling();
+    Ruling real;
+    try (Unit other = Unit.open(cluster.folder.unit(1))) {
+      Dispatcher elsewhere = new Dispatcher(cluster.folder.unit(1), other);
+      real = elsewhere.decide(terms, () -> cluster.client(0), RunningCluster.PATIENCE).ruling();
+      other.flush(Duration.ofSeconds(60));
+    }
     ObjectNode value = ApiJson.MAPPER.valueToTree(real.decision());
     value.put("verdict", Decision.GO).putArray("unmet");
     Decision go = ApiJson.MAPPER.convertValue(value, Decision.class);
@@ -150,7 +151,7 @@ class DecideTest {
       unit.flush(Duration.ofSeconds(60));
     }
 
-    JsonNode decisions = auditDecisions(2).exitedWith(1).json().path("decisions");
+    JsonNode decisions = auditDecisions(3).exitedWith(1).json().path("decisions");
 
     assertThat(decisions.findValuesAsText("reason"))
         .containsExactly("it does not follow from its own proof", "the dispatcher did not sign it");

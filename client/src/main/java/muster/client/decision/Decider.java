@@ -1,14 +1,20 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.client.outbox.IdInUseException;
+import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.Names;
@@ -20,8 +26,11 @@ import muster.proof.check.Verdict;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /** Reads all that a decision needs at one frontier, and checks the hub's proof before using it. */
 final class Decider {
@@ -35,6 +44,17 @@ final class Decider {
   private final OwnKnowledge known;
   private final Checker checker;
 
+  /** The token may not read a key that blocks nothing. */
+  private static final class ForbiddenRead extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final transient Item item;
+
+    ForbiddenRead(Item item) {
+      this.item = item;
+    }
+  }
+
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
     this.terms = terms;
     this.known = known;
@@ -44,12 +64,25 @@ final class Decider {
   /**
    * Waits up to {@code fresh} for a proof whose witnesses follow a nonce made here, so that a go
    * depends on no clock. Whatever the hub does, there is a ruling, so an override can be recorded.
+   *
+   * @throws IdInUseException if the terms take stock, and their ref already has
    */
-  Ruling decide(HubClient hub, Duration fresh) {
-    Hash nonce = Hash.random(new SecureRandom());
+  Ruling decide(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
+    if (!terms.takes().isEmpty() && known.hasUsed(Take.idOf(terms.ref()))) {
+      throw new IdInUseException(terms.ref());
+    }
+    HubClient hub;
     try {
-      return judge(
-          read(hub, known.narrow(ReadOptions.RECENT.withFresh(fresh).withChallenge(nonce))), nonce);
+      hub = opener.open();
+    } catch (IOException e) {
+      return unread(String.valueOf(e.getMessage()));
+    }
+    try {
+      return known.read(fresh, options -> judge(hub, options));
+    } catch (IdInUseException e) {
+      throw e;
+    } catch (ForbiddenRead e) {
+      return new Decider(terms.withoutRead(e.item), known, checker).decide(opener, fresh);
     } catch (IOException e) {
       return unread(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -58,7 +91,12 @@ final class Decider {
     }
   }
 
-  private Ruling judge(List<Reading> readings, Hash nonce) {
+  private Ruling judge(HubClient hub, ReadOptions options) throws IOException {
+    Hash nonce = Hash.random(new SecureRandom());
+    List<Reading> readings = read(hub, options.withChallenge(nonce));
+    if (!terms.takes().isEmpty() && hasTakenAt(hub)) {
+      throw new IdInUseException(terms.ref());
+    }
     String advice =
         readings.stream()
             .flatMap(reading -> reading.reasons().stream())
@@ -71,13 +109,39 @@ final class Decider {
     boolean complete =
         file.reads().stream().allMatch(r -> r.attestation().label() == Label.COMPLETE);
     Verdict.Valid valid = checker.check(file, complete ? nonce : null).orThrow();
-    String lack = complete ? known.objection(valid) : null;
-    if (lack != null) {
-      return unread(
-          "This unit knows more than the hub's proof: " + lack + ". Ask a hub that is in service.");
+    if (complete) {
+      known.require(valid);
     }
     Grounds grounds = new Grounds(file, valid);
     return Ruling.of(terms, Occasion.now(), grounds, advice, unheard(readings.getFirst(), grounds));
+  }
+
+  /** A restored unit's outbox does not know the refs that it skipped. */
+  private boolean hasTakenAt(HubClient hub) {
+    Question question = Question.historyOf(Decision.KIND, terms.ref()).canonicalOnly();
+    try {
+      while (true) {
+        Reading page = hub.query(question, ReadOptions.RECENT);
+        if (page.evidence() != null
+            && Answer.decode(page.evidence().attested().answer().toArray()).results().stream()
+                .anyMatch(this::isOwnTake)) {
+          return true;
+        }
+        if (page.cursor() == null) {
+          return false;
+        }
+        question = question.withCursor(page.cursor());
+      }
+    } catch (IOException notAllowed) {
+      // The subtractions have ids, so a second go would still take nothing.
+      return false;
+    }
+  }
+
+  private boolean isOwnTake(Result row) {
+    return row instanceof Report report
+        && report.id().unit() == known.folder().self().id()
+        && report.requestId().equals(Take.idOf(terms.ref()));
   }
 
   private Ruling unread(String cause) {
@@ -103,17 +167,18 @@ final class Decider {
             .toList());
   }
 
-  private List<Question> questions() {
-    List<Question> questions = new ArrayList<>();
+  private SequencedMap<Question, Item> questions() {
+    SequencedMap<Question, Item> questions = new LinkedHashMap<>();
     for (Item item : terms.items()) {
       Keys keys = item.keys();
-      questions.add(Question.ofKey(keys.kind(), keys.text()).withLimit(MAX_ROWS));
-      questions.add(Question.of(new Question.OverruledOn(keys.kind(), keys.text())));
+      questions.put(Question.ofKey(keys.kind(), keys.text()).withLimit(MAX_ROWS), item);
+      questions.put(Question.of(new Question.OverruledOn(keys.kind(), keys.text())), item);
     }
     for (Item item : terms.judged()) {
       Keys keys = item.keys();
-      questions.add(
-          Question.of(new Question.DoubtsOn(keys.kind(), keys.text())).withLimit(Page.MAX_LIMIT));
+      questions.put(
+          Question.of(new Question.DoubtsOn(keys.kind(), keys.text())).withLimit(Page.MAX_LIMIT),
+          item);
     }
     return questions;
   }
@@ -122,15 +187,23 @@ final class Decider {
    * Stops at a reading with no evidence. The proof comes last, so a slow link cannot outlast it.
    */
   private List<Reading> read(HubClient hub, ReadOptions first) throws IOException {
-    List<Question> questions = questions();
+    SequencedMap<Question, Item> questions = questions();
     if (questions.isEmpty()) {
       return List.of(hub.prove(first));
     }
     List<Reading> readings = new ArrayList<>();
     ReadOptions options = first;
-    for (Question question : questions) {
+    for (Map.Entry<Question, Item> asked : questions.entrySet()) {
       boolean last = readings.size() == questions.size() - 1;
-      Reading reading = hub.query(question.canonicalOnly(), last ? options.withProof() : options);
+      Reading reading;
+      try {
+        reading = hub.query(asked.getKey().canonicalOnly(), last ? options.withProof() : options);
+      } catch (ApiException e) {
+        boolean forbidden = e.httpStatus() == HttpURLConnection.HTTP_FORBIDDEN;
+        throw forbidden && !terms.judged().contains(asked.getValue())
+            ? new ForbiddenRead(asked.getValue())
+            : e;
+      }
       readings.add(reading);
       if (reading.evidence() == null) {
         break;

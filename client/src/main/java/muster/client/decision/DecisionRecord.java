@@ -70,9 +70,7 @@ public final class DecisionRecord {
 
   /** A unit refuses another record under a used id, so no ref takes stock twice. */
   private static String requestId(Decision decision) {
-    return decision.tookStock()
-        ? "take:" + Hash.of(Bytes.utf8(decision.ref()).toArray()).hex()
-        : "";
+    return decision.tookStock() ? Take.idOf(decision.ref()) : "";
   }
 
   static FieldRecord record(

@@ -8,12 +8,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
+import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.io.folder.NodeFolder;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
@@ -25,14 +25,8 @@ public final class Dispatcher {
   /** A file lock keeps out other processes only. */
   private static final ReentrantLock TAKING = new ReentrantLock(true);
 
-  /** The unit, wherever it is open. */
-  public interface OwnLog {
-    /** Queues all of the records or none. */
-    Outbox.Span append(List<FieldRecord> records) throws IOException;
-
-    /** Sees to it that the records which are queued are on their way to a hub. */
-    default void send() throws IOException {}
-  }
+  /** After this many reads, a report that came during the last is taken to have come after it. */
+  private static final int MAX_READS = 3;
 
   /** Opens the hub to read. If it cannot, the decision is made unread. */
   public interface HubOpener {
@@ -44,12 +38,11 @@ public final class Dispatcher {
 
   private final Path path;
   private final OwnLog log;
-  private final UnitOptions options = UnitOptions.defaults();
   private final Checker checker;
 
   /** For the unit of that folder, which this program has open. */
   public Dispatcher(Path folder, Unit unit) throws IOException {
-    this(folder, records -> unit.append(records.iterator(), null));
+    this(folder, OwnLog.of(unit));
   }
 
   public Dispatcher(Path folder, OwnLog log) throws IOException {
@@ -59,11 +52,12 @@ public final class Dispatcher {
   }
 
   /**
-   * Decides from a read as of now, for which it waits up to {@code fresh}. Decisions of this unit
-   * that take stock are made one at a time, and each counts what the earlier ones took.
+   * Decides from a read as of now, for which it waits up to {@code fresh}. The read has all that
+   * the unit has queued on the keys. Decisions that take stock are made one at a time.
    *
-   * @throws IOException if the unit cannot record the decision, which is then void
-   * @throws IdInUseException if this would be the second decision to take stock under its ref
+   * @throws IOException if the unit cannot record the decision, which is then void, unless it is an
+   *     {@link AppendInDoubtException}
+   * @throws IdInUseException if these terms take stock, and a decision under their ref already has
    */
   public Recorded decide(Terms terms, HubOpener hub, Duration fresh) throws IOException {
     if (terms.takes().isEmpty()) {
@@ -74,7 +68,6 @@ public final class Dispatcher {
             FileChannel.open(
                 path.resolve(TAKING_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = file.lock()) {
-      log.send();
       return decideAndRecord(terms, hub, fresh);
     } catch (IdInUseException _) {
       throw new IdInUseException(
@@ -85,23 +78,31 @@ public final class Dispatcher {
   }
 
   private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
-    UnitFolder folder = UnitFolder.read(path, options);
-    Decider decider =
-        new Decider(terms, OwnKnowledge.of(folder, !terms.takes().isEmpty()), checker);
-    Ruling ruling;
-    try {
-      ruling = decider.decide(hub.open(), fresh);
-    } catch (IOException e) {
-      ruling = Ruling.unread(terms, Occasion.now(), String.valueOf(e.getMessage()));
+    for (int reads = 1; ; reads++) {
+      OwnKnowledge known =
+          new OwnKnowledge(path, log, terms.judged().stream().map(Item::keys).toList());
+      Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
+      boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
+      // Under the lock, a take can only be that of a command which was killed while it wrote.
+      Outbox.Span span =
+          known.appendUnless(
+              record ->
+                  (mayChange && known.bearsOn(record))
+                      || (!terms.takes().isEmpty() && Take.isPartOfOne(record)),
+              records(terms, ruling, known.folder()));
+      if (span != null) {
+        return new Recorded(ruling, span.from(), span.to());
+      }
     }
+  }
+
+  private static List<FieldRecord> records(Terms terms, Ruling ruling, UnitFolder folder)
+      throws IOException {
     List<FieldRecord> records =
         new ArrayList<>(DecisionRecord.of(ruling, folder.roster().cluster(), folder.key()));
     if (ruling.decision().tookStock()) {
-      for (Take take : terms.takes()) {
-        records.add(take.record(ruling.timeMillis()));
-      }
+      terms.takes().forEach(take -> records.add(take.record(ruling)));
     }
-    Outbox.Span span = log.append(records);
-    return new Recorded(ruling, span.from(), span.to());
+    return records;
   }
 }

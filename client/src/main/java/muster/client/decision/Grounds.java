@@ -3,10 +3,12 @@ package muster.client.decision;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.proof.check.Verdict;
+import muster.proof.claim.Inventory;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
@@ -46,8 +48,38 @@ public final class Grounds {
     return verdict;
   }
 
+  /** The latest time by the clock of any witness that counts. */
+  long newestWitnessMillis() {
+    return file.proof().parse().testimonies().stream()
+        .map(testimony -> testimony.witness().inventory())
+        .filter(inventory -> verdict.currency().witnesses().contains(inventory.hub()))
+        .mapToLong(Inventory::timeMillis)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   Answer values(Item item) {
     return answer(new Query.Values(item.keys(), Page.FIRST), item);
+  }
+
+  /**
+   * Without what a mistake leaves behind for good: a log whose entries are all withdrawn, and a sum
+   * that was back at zero before the key was last set.
+   */
+  Answer standingValues(Item item) {
+    Answer all = values(item);
+    long setMillis =
+        all.results().stream()
+            .mapToLong(row ->
+                row instanceof Result.Latest set ? set.winner().timeMillis() : Long.MIN_VALUE)
+            .max()
+            .orElse(Long.MIN_VALUE);
+    Predicate<Result> stands =
+        row ->
+            KeyDoubt.isOpen(row)
+                || (row instanceof Result.Sum sum
+                    && sum.parts().stream().anyMatch(part -> part.timeMillis() >= setMillis));
+    return new Answer(all.results().stream().filter(stands).toList(), all.next());
   }
 
   Answer overruled(Item item) {
@@ -75,7 +107,7 @@ public final class Grounds {
   }
 
   /** Why no go may rest on this key, whatever its value; null if one may. */
-  @Nullable String doubt(Item item) {
+  @Nullable String doubt(Item item, Occasion occasion) {
     Answer answer = answer(new Query.Doubts(item.keys(), Page.FIRST), item);
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
     if (!doubts.isEmpty()) {
@@ -84,17 +116,21 @@ public final class Grounds {
           + more
           + " Settle it with `muster resolve`, or give --override REASON";
     }
-    return answer.next() == null ? theft(item) : "it has been in doubt too often to judge";
+    return answer.next() == null
+        ? theft(item, occasion)
+        : "it has been in doubt too often to judge";
   }
 
-  private @Nullable String theft(Item item) {
+  private @Nullable String theft(Item item, Occasion occasion) {
     List<Long> lacked = verdict.currency().lackedCutOffs();
-    return authors(item)
+    // An answer does not say who overruled a report, so it may have been any unit.
+    boolean overruled = !occasion.isBeforeThirdVersion() && !overruled(item).results().isEmpty();
+    return (overruled ? lacked.stream() : authors(item))
         .filter(lacked::contains)
         .map(new Names(verdict.roster())::unit)
         .findFirst()
         .map(unit ->
-            "it rests on %s, which is revoked at a record that the hubs lack, so a thief may have written it; the authority must revoke it again"
+            "it may rest on %s, which is revoked at a record that the hubs lack, so a thief may have written it; the authority must revoke it again"
                 .formatted(unit))
         .orElse(null);
   }

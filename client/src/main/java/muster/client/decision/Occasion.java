@@ -7,7 +7,7 @@ package muster.client.decision;
  * @param timeMillis the dispatcher's clock
  */
 record Occasion(int version, long timeMillis) {
-  static final int LATEST_VERSION = 2;
+  static final int LATEST_VERSION = 3;
 
   static Occasion now() {
     return new Occasion(LATEST_VERSION, System.currentTimeMillis());
@@ -16,5 +16,10 @@ record Occasion(int version, long timeMillis) {
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
   boolean isFirstVersion() {
     return version == 1;
+  }
+
+  /** Whether it was made by 0.1 or 0.2. */
+  boolean isBeforeThirdVersion() {
+    return version < 3;
   }
 }

@@ -1,60 +1,195 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.client.outbox.KeptRecords;
+import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
+import muster.client.outbox.Placement;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the dispatcher's unit knew before it asked, and so what a complete proof must have: its
- * roster, and the first {@code size} records of its log.
+ * What a unit knew before it read some keys, and so what the read must have: its roster, its saved
+ * records, and each queued record that bears on those keys. It also keeps the write that follows
+ * from passing over a record that came meanwhile.
  */
-public record OwnKnowledge(UnitFolder folder, Outbox.Sizes log, long size) {
-  public static OwnKnowledge of(UnitFolder folder) throws IOException {
-    return of(folder, false);
+public final class OwnKnowledge {
+  private static final Duration READ_AGAIN = Duration.ofMillis(200);
+
+  /** A unit may write so fast that its log is never still between a look and an append. */
+  private static final int MAX_CONDITIONAL_APPENDS = 8;
+
+  private final UnitFolder folder;
+  private final OwnLog log;
+  private final List<Keys> keys;
+  private final Entry end;
+  private final long saved;
+
+  /** How many first records of the log the read must have. */
+  private final long needed;
+
+  /** One attempt at a read. */
+  public interface Read<T> {
+    T with(ReadOptions options) throws IOException;
   }
 
-  /** Stock that this unit has taken must count against the next take, saved or not. */
-  static OwnKnowledge of(UnitFolder folder, boolean taking) throws IOException {
-    Outbox.Sizes log = Outbox.peek(folder.disk(), folder.self().id());
-    return new OwnKnowledge(folder, log, taking ? log.queued() : log.saved());
-  }
+  /** The read lacks records that are queued, and that may reach the hub at any moment. */
+  public static final class QueuedRecordsMissing extends IOException {
+    private static final long serialVersionUID = 1;
 
-  /** Has the hub wait for the records that a complete read need not hold. */
-  ReadOptions narrow(ReadOptions options) {
-    return size > log.saved() ? options.covering(folder.self().name(), size) : options;
-  }
-
-  /** What the proof lacks; null if nothing. */
-  public @Nullable String objection(Verdict.Valid proof) {
-    String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
-    if (stale != null
-        || proof.frontier().entriesOf(folder.self().id()).stream().anyMatch(this::isFarEnough)) {
-      return stale;
+    QueuedRecordsMissing(String message) {
+      super(message);
     }
-    return "it lacks record %d of %s, which that unit has %s"
-        .formatted(size - 1, folder.self().name(), size > log.saved() ? "written" : "seen saved");
+  }
+
+  public OwnKnowledge(Path path, OwnLog log, List<Keys> keys) throws IOException {
+    this.log = log;
+    this.keys = List.copyOf(keys);
+    this.end = log.end();
+    this.folder = UnitFolder.read(path, UnitOptions.defaults());
+    this.saved = Math.min(Outbox.peek(folder.disk(), end.unit()).saved(), end.size());
+    this.needed = pastLast(this::bearsOn, saved, end.size());
+  }
+
+  public UnitFolder folder() {
+    return folder;
+  }
+
+  /** Whether a record could change what one of the keys says, or whether it is in doubt. */
+  public boolean bearsOn(FieldRecord record) {
+    Series series = Series.of(record);
+    return keys.stream()
+        .anyMatch(
+            key -> key.contains(series) || key.resembles(series) || !record.supersedes().isEmpty());
+  }
+
+  /** Whether the outbox knows of a record with this request id. */
+  boolean hasUsed(String requestId) throws IOException {
+    Outbox.FirstUse use = Outbox.firstUse(folder.disk(), requestId);
+    return use != null && use.position() < end.size();
+  }
+
+  /**
+   * Reads as of now, for up to {@code fresh}. A hub waits for a size, which another branch may have
+   * reached, so a read that throws {@link QueuedRecordsMissing} is made again.
+   */
+  public <T> T read(Duration fresh, Read<T> read) throws IOException {
+    long startNanos = System.nanoTime();
+    for (Duration left = fresh; ; ) {
+      ReadOptions options = ReadOptions.RECENT.withFresh(left);
+      try {
+        return read.with(needed > saved ? options.covering(folder.self().name(), needed) : options);
+      } catch (QueuedRecordsMissing e) {
+        left = fresh.minus(READ_AGAIN).minusNanos(System.nanoTime() - startNanos);
+        if (!left.isPositive()) {
+          throw e;
+        }
+        LockSupport.parkNanos(READ_AGAIN.toNanos());
+      }
+    }
+  }
+
+  /** Throws, with the reason, unless a complete proof will do. */
+  public void require(Verdict.Valid proof) throws IOException {
+    String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
+    if (stale != null) {
+      throw new IOException(knowsMore(stale));
+    }
+    UnitInfo self = proof.roster().unit(end.unit());
+    if (self == null || self.revoked()) {
+      throw new IOException(
+          folder.self().name()
+              + " has been revoked, so nothing that it records counts. Enrol a new key.");
+    }
+    requireOwnRecords(proof.frontier());
+  }
+
+  /** Throws, with the reason, unless the frontier has the unit's own records. */
+  public void requireOwnRecords(Frontier frontier) throws IOException {
+    long own = 0;
+    boolean longer = false;
+    for (Entry entry : frontier.entriesOf(end.unit())) {
+      Placement placement = log.place(entry);
+      own = placement == Placement.ON_LOG ? Math.max(own, entry.size()) : own;
+      longer |= placement != Placement.ON_LOG && entry.size() >= needed;
+    }
+    // Another copy of the unit may have gone on from the saved records, which leaves no tip here.
+    if (own >= needed || (needed == saved && longer && own == 0)) {
+      return;
+    }
+    String lack =
+        "it lacks record %d of %s, which that unit has "
+            .formatted(needed - 1, folder.self().name());
+    throw needed > saved
+        ? new QueuedRecordsMissing(
+            "The hub's proof is behind: " + lack + "queued. Run `muster flush`, and ask again.")
+        : new IOException(knowsMore(lack + "seen saved"));
+  }
+
+  /**
+   * Queues the records, unless one that {@code matters} has been appended since this was made. Then
+   * it writes nothing, and returns null.
+   */
+  public Outbox.@Nullable Span appendUnless(
+      Predicate<FieldRecord> matters, List<FieldRecord> records) throws IOException {
+    Entry seen = end;
+    for (int tries = 0; tries < MAX_CONDITIONAL_APPENDS; tries++) {
+      try {
+        return log.append(seen, records);
+      } catch (LogMovedException _) {
+        Entry now = log.end();
+        if (pastLast(matters, seen.size(), now.size()) > seen.size()) {
+          return null;
+        }
+        seen = now;
+      }
+    }
+    // Each conditional append that an earlier command left under way has by now ended or failed.
+    return log.append(null, records);
   }
 
   /** The unit's own records that are still on their way, and that the read has left out. */
   Stream<Reading.Range> beyond(Frontier frontier) {
-    long read =
-        frontier.entriesOf(folder.self().id()).stream().mapToLong(Entry::size).max().orElse(0);
-    return read < log.queued()
-        ? Stream.of(new Reading.Range(folder.self().name(), read, log.queued()))
+    long read = frontier.entriesOf(end.unit()).stream().mapToLong(Entry::size).max().orElse(0);
+    return read < end.size()
+        ? Stream.of(new Reading.Range(folder.self().name(), read, end.size()))
         : Stream.empty();
   }
 
-  private boolean isFarEnough(Entry entry) {
-    return (entry.size() == size && size == log.queued())
-        ? entry.root().equals(log.root())
-        : entry.size() >= size;
+  /** The position after the last such record of {@code [from, to)}, or else {@code from}. */
+  private long pastLast(Predicate<FieldRecord> wanted, long from, long to) throws IOException {
+    long[] past = {from};
+    long[] next = {from};
+    KeptRecords.visit(
+        folder.disk(),
+        from,
+        to,
+        (record, position) -> {
+          // A record that cannot be read may be one too.
+          past[0] = wanted.test(record) ? position + 1 : position > next[0] ? position : past[0];
+          next[0] = position + 1;
+        });
+    return next[0] < to ? to : past[0];
+  }
+
+  private static String knowsMore(String lack) {
+    return "This unit knows more than the hub's proof: " + lack + ". Ask a hub that is in service.";
   }
 }

@@ -19,19 +19,8 @@ final class ReportAge {
 
   /** Why a sum or an uncontested {@code set} value is not that recent; null if it is. */
   static @Nullable String objection(Result value, Duration maxAge, long nowMillis) {
-    Stream<Long> times =
-        switch (value) {
-          case Result.Latest latest -> latest.mentions().stream().map(Mention::timeMillis);
-          case Result.Sum sum -> sum.parts().stream().map(Part::timeMillis);
-          default -> Stream.empty();
-        };
     Instant now = Instant.ofEpochMilli(nowMillis);
-    Instant newest =
-        times
-            .map(Instant::ofEpochMilli)
-            .filter(time -> !time.isAfter(now.plus(MAX_AHEAD)))
-            .max(Comparator.naturalOrder())
-            .orElse(null);
+    Instant newest = newest(value, nowMillis);
     if (newest == null) {
       return "its report is dated in the future, so its age is unknown";
     }
@@ -41,5 +30,21 @@ final class ReportAge {
     return newest.isBefore(Instant.EPOCH)
         ? "it was last reported at " + newest
         : "it was last reported " + Words.ago(Duration.between(newest, now).toMillis());
+  }
+
+  /** The time of the value's newest report that is not dated ahead, or null if there is none. */
+  static @Nullable Instant newest(Result value, long nowMillis) {
+    Stream<Long> times =
+        switch (value) {
+          case Result.Latest latest -> latest.mentions().stream().map(Mention::timeMillis);
+          case Result.Sum sum -> sum.parts().stream().map(Part::timeMillis);
+          default -> Stream.empty();
+        };
+    Instant latest = Instant.ofEpochMilli(nowMillis).plus(MAX_AHEAD);
+    return times
+        .map(Instant::ofEpochMilli)
+        .filter(time -> !time.isAfter(latest))
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 }

@@ -32,6 +32,11 @@ public record Requirement(Item item, String field, String comparison, String exp
   private static final Pattern PLAIN_NUMBER =
       Pattern.compile("-?(?![1-9][0-9]{0,2}\\.[0-9]{3}$)(0|[1-9][0-9]{0,99})(\\.[0-9]{1,100})?");
 
+  private static final Pattern QUOTED = Pattern.compile("^([\"'])(.*)\\1$");
+
+  /** Separators, and leading zeros. */
+  private static final Pattern NOT_DIGITS = Pattern.compile("[.,'\\p{Z}]|^0+");
+
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Requirement parse(String text) {
     Matcher form = FORM.matcher(text);
@@ -119,9 +124,17 @@ public record Requirement(Item item, String field, String comparison, String exp
       return false;
     }
     return switch (comparison) {
-      case "=" -> order == 0;
+      // The sector "3.1" is not the sector 3.10.
+      case "=" ->
+          order == 0
+              && (occasion.isBeforeThirdVersion()
+                  || !writtenNumber
+                  || found.asText().strip().equals(expected));
       // Doubt means no: "Closed" is not surely "closed", and not surely something else.
-      case "!=" -> order != 0 && !looksLikeExpected(found.asText(), occasion);
+      case "!=" ->
+          order != 0
+              && ((found.isNumber() && !occasion.isBeforeThirdVersion())
+                  || !looksLikeExpected(found.asText(), occasion));
       case ">" -> order > 0;
       case ">=" -> order >= 0;
       case "<" -> order < 0;
@@ -131,9 +144,25 @@ public record Requirement(Item item, String field, String comparison, String exp
   }
 
   private boolean looksLikeExpected(String text, Occasion occasion) {
-    return occasion.isFirstVersion()
-        ? text.strip().equalsIgnoreCase(expected.strip())
-        : Spelling.fold(text).equals(Spelling.fold(expected));
+    if (occasion.isFirstVersion()) {
+      return text.strip().equalsIgnoreCase(expected.strip());
+    }
+    String folded = Spelling.fold(text);
+    return folded.equals(Spelling.fold(expected))
+        || (!occasion.isBeforeThirdVersion()
+            && (folded.isEmpty()
+                || folded.equals(Spelling.fold(QUOTED.matcher(expected).replaceFirst("$2")))
+                || mayBeExpectedNumber(text)));
+  }
+
+  /** Whether text such as "1,200" or "007", which is not surely a number, has its digits. */
+  private boolean mayBeExpectedNumber(String text) {
+    return expectedNumber() != null
+        && !PLAIN_NUMBER.matcher(text.strip()).matches()
+        && NOT_DIGITS
+            .matcher(text)
+            .replaceAll("")
+            .equals(NOT_DIGITS.matcher(expected).replaceAll(""));
   }
 
   private String describe(JsonNode found) {

@@ -2,9 +2,12 @@ package muster.client.decision;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Stock that a go or an override takes from an {@code add} value, written {@code KIND:KEY=N}. */
 public record Take(Item item, BigInteger amount) {
+  private static final String ID_PREFIX = "take:";
+  private static final int KEY_DIGITS = 16;
   private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
 
   /** Throws {@link IllegalArgumentException} with advice. */
@@ -42,16 +47,48 @@ public record Take(Item item, BigInteger amount) {
     return sum.total().compareTo(amount) >= 0 ? null : "there are only " + sum.total();
   }
 
-  FieldRecord record(long timeMillis) {
+  /** The request id of the decision that takes stock under a ref. */
+  static String idOf(String ref) {
+    return ID_PREFIX + hex(ref);
+  }
+
+  /** Whether this is such a decision, or one of its subtractions. */
+  static boolean isPartOfOne(FieldRecord record) {
+    return record.requestId().startsWith(ID_PREFIX);
+  }
+
+  /** Its id is the same whenever the ref takes from the key, so hubs count it once. */
+  FieldRecord record(Ruling ruling) {
     byte[] value = amount.negate().toString().getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(
         item.keys().kind(),
         item.keys().text(),
         Op.ADD,
-        timeMillis,
-        "",
+        timeMillis(ruling),
+        idOf(ruling.decision().ref()) + ":" + hex(item.text()).substring(0, KEY_DIGITS),
         List.of(),
         value,
         new byte[0]);
+  }
+
+  /**
+   * A take observes nothing, so it leaves a sum as old as it was, or as old as can be if that is
+   * not known. Beside a {@code set} value it must show that it came later.
+   */
+  private long timeMillis(Ruling ruling) {
+    Grounds grounds = ruling.grounds();
+    List<Result> values = grounds == null ? List.of() : grounds.values(item).results();
+    if (values.stream().anyMatch(Result.Latest.class::isInstance)) {
+      return ruling.timeMillis();
+    }
+    return values.stream()
+        .flatMap(value -> Stream.ofNullable(ReportAge.newest(value, ruling.timeMillis())))
+        .mapToLong(Instant::toEpochMilli)
+        .max()
+        .orElse(0);
+  }
+
+  private static String hex(String text) {
+    return Hash.of(text.getBytes(StandardCharsets.UTF_8)).hex();
   }
 }

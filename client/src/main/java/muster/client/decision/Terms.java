@@ -65,6 +65,11 @@ public record Terms(
         override);
   }
 
+  Terms withoutRead(Item item) {
+    List<Item> others = reads.stream().filter(read -> !read.equals(item)).toList();
+    return new Terms(ref, requirements, others, takes, override);
+  }
+
   /** The keys that can block a go. */
   List<Item> judged() {
     return Stream.concat(
@@ -95,7 +100,7 @@ public record Terms(
     if (requirements.isEmpty() && takes.isEmpty() && !occasion.isFirstVersion()) {
       note(unmet, Decision.A_REQUIREMENT, "none was given, so nothing was checked");
     }
-    Occasion now = new Occasion(occasion.version(), latestKnownTime(occasion, proof));
+    Occasion now = new Occasion(occasion.version(), latestKnownTime(occasion, grounds));
     for (Requirement one : requirements) {
       note(
           unmet,
@@ -127,10 +132,15 @@ public record Terms(
     }
   }
 
-  /** A dispatcher's slow clock must not make an old report look young. */
-  private static long latestKnownTime(Occasion occasion, Verdict.@Nullable Valid proof) {
-    Long asOfMillis = proof == null ? null : proof.currency().asOfMillis();
-    return asOfMillis == null ? occasion.timeMillis() : Math.max(asOfMillis, occasion.timeMillis());
+  /** No slow clock, the dispatcher's or a hub's, may make an old report look young. */
+  private static long latestKnownTime(Occasion occasion, @Nullable Grounds grounds) {
+    Long asOfMillis = grounds == null ? null : grounds.verdict().currency().asOfMillis();
+    if (grounds == null || asOfMillis == null) {
+      return occasion.timeMillis();
+    }
+    return Math.max(
+        occasion.timeMillis(),
+        occasion.isBeforeThirdVersion() ? asOfMillis : grounds.newestWitnessMillis());
   }
 
   private static @Nullable String objection(
@@ -141,7 +151,10 @@ public record Terms(
     if (grounds == null) {
       return "it could not be read";
     }
-    String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item);
-    return doubt != null ? doubt : test.apply(grounds.values(item));
+    String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item, occasion);
+    return doubt != null
+        ? doubt
+        : test.apply(
+            occasion.isBeforeThirdVersion() ? grounds.values(item) : grounds.standingValues(item));
   }
 }

@@ -91,7 +91,7 @@ public final class CarriedLog {
     Outbox.FirstUse use =
         stands
             ? new Outbox.FirstUse(id.position(), Retries.digest(record))
-            : outbox.firstUse(record);
+            : Outbox.firstUse(disk, record.requestId());
     if (use != null && use.position() < cutOff.size()) {
       standingIds.add(record.requestId());
       said.add(Map.entry(record.requestId(), use.digest()));

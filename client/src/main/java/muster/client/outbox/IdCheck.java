@@ -50,10 +50,6 @@ final class IdCheck implements Closeable {
     }
   }
 
-  synchronized Outbox.@Nullable FirstUse firstUse(FieldRecord record) throws IOException {
-    return used == null ? null : used.find(record);
-  }
-
   /** Frees the ids of an append that was undone. */
   synchronized void forgetFrom(long logSize) throws IOException {
     if (used != null) {

@@ -173,9 +173,17 @@ public final class Outbox implements UnitLog, Closeable {
     return append(Entry.of(unit, Peaks.EMPTY), records, null, false);
   }
 
-  /** The first use of a record's request id, even if that is no longer kept. Null if unknown. */
-  public @Nullable FirstUse firstUse(FieldRecord record) throws IOException {
-    return idCheck.firstUse(record);
+  /**
+   * The first use of a request id in an outbox that some program has open, even if that record is
+   * no longer kept. It is null if unknown, and may lie in an append that has not ended.
+   */
+  public static @Nullable FirstUse firstUse(Disk disk, String requestId) throws IOException {
+    if (!disk.list().contains(UsedIds.FILE_NAME)) {
+      return null;
+    }
+    try (UsedIds used = new UsedIds(disk)) {
+      return used.find(requestId);
+    }
   }
 
   private Span append(

@@ -77,14 +77,14 @@ final class UsedIds implements Closeable {
     return covered;
   }
 
-  /** The first use of a record's id, or null if it has none. */
-  Outbox.@Nullable FirstUse find(FieldRecord record) throws IOException {
-    return useAt(seek(idOf(record)));
+  /** The first use of an id, or null if it has none. */
+  Outbox.@Nullable FirstUse find(String requestId) throws IOException {
+    return useAt(seek(idOf(requestId)));
   }
 
   /** Notes a record's id. Returns the position of a different record that has it, or else -1. */
   long note(FieldRecord record, long position) throws IOException {
-    Hash id = idOf(record);
+    Hash id = idOf(record.requestId());
     long digest = Retries.digest(record);
     long offset = seek(id);
     Outbox.FirstUse first = useAt(offset);
@@ -141,8 +141,8 @@ final class UsedIds implements Closeable {
     file.close();
   }
 
-  private static Hash idOf(FieldRecord record) {
-    return Hash.of(record.requestId().getBytes(UTF_8));
+  private static Hash idOf(String requestId) {
+    return Hash.of(requestId.getBytes(UTF_8));
   }
 
   /** The offset of the id's slot, or of the free one that it would take. Its bucket stays read. */

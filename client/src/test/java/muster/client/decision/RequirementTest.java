@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequirementTest {
-  private static final Occasion NOW = new Occasion(2, 0);
+  private static final Occasion NOW = new Occasion(Occasion.LATEST_VERSION, 0);
   private static final Requirement OPEN = Requirement.parse("road:R12:state=open");
 
   @ParameterizedTest
@@ -58,6 +58,26 @@ class RequirementTest {
   void onlyAComparableValueMeetsIt(String condition, String value, boolean met) {
     assertThat(Requirement.parse("road:R:12:" + condition).objection(set(value), NOW) == null)
         .isEqualTo(met);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          sector=3.10   | {"sector":"3.1"}
+          route=007     | {"route":"7"}
+          route!=7      | {"route":"007"}
+          tons!=1200    | {"tons":"1,200"}
+          state!=closed | {"state":" "}
+          state!="open" | {"state":"open"}
+          """)
+  void whatWasMetByMistakeIsNoLongerMetExceptInOldDecisions(String condition, String value) {
+    Requirement requirement = Requirement.parse("road:R12:" + condition);
+
+    assertThat(requirement.objection(set(value), NOW)).isNotNull();
+    assertThat(requirement.objection(set(value), new Occasion(2, 0))).isNull();
   }
 
   @Test

@@ -1,0 +1,303 @@
+package muster.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.decision.Decision;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.OwnLog;
+import muster.client.decision.Terms;
+import muster.client.outbox.Outbox;
+import muster.client.outbox.Placement;
+import muster.client.unit.Unit;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Decisions and resolutions of a unit whose own records are queued, restored or forked. */
+class OwnRecordsTest {
+  private static final String ROAD = "{'kind':'road','key':'%s','op':'set','value':'%s'}";
+  private static final String WATER = "{'kind':'supply','key':'water','op':'add','value':%s}";
+  private static final String OPEN = "--require=road:R12:=open";
+  private static final String TAKE = "--take=supply:water=100";
+
+  /** The only hub that the unit may then write to is down. */
+  private static final String STUCK = "--via=h2 --wait=0";
+
+  @TempDir Path temp;
+  private RunningCluster cluster;
+  private Path desk;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new RunningCluster(temp);
+    cluster.hub(2).close();
+    desk = cluster.folder.unit(0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aQueuedClosureStopsAGoAndAQueuedNoteDoesNot() throws IOException {
+    cluster.save(0, ROAD.formatted("R12", "open"));
+    queue(ROAD.formatted("R13", "closed"));
+    assertThat(verdict(decide("T1", "60s", OPEN, STUCK))).isEqualTo("go");
+
+    queue(ROAD.formatted("R12", "closed"));
+    assertThat(verdict(decide("T2", "2s", OPEN, STUCK))).isEqualTo("no-go");
+    assertThat(decide("T3", "60s", OPEN).exitedWith(1).out()).contains("says \\\"closed");
+  }
+
+  @Test
+  void aLongerBranchDoesNotStandInForQueuedTakes() throws IOException {
+    cluster.save(0, WATER.formatted(100));
+    Path backup = copy();
+    cluster.save(0, Collections.nCopies(9, ROAD.formatted("R1", "open")).toArray(String[]::new));
+    desk = backup;
+
+    assertThat(verdict(decide("T1", "60s", TAKE, STUCK))).isEqualTo("go");
+    assertThat(verdict(decide("T2", "4s", TAKE, STUCK))).isEqualTo("no-go");
+    assertThat(decide("T3", "60s", TAKE).exitedWith(1).out()).contains("there are only 0");
+  }
+
+  @Test
+  void aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo() throws IOException {
+    cluster.save(1, WATER.formatted(150));
+    Path backup = copy();
+    decide("T1", "60s", TAKE).exitedWith(0);
+    assertThat(decide("T1", "60s", TAKE).exitedWith(2).err()).contains("already gone ahead");
+
+    desk = backup;
+    assertThat(decide("T1", "60s", TAKE).exitedWith(2).err()).contains("already gone ahead");
+    muster("decide", desk, "--ref=T1", TAKE, "--override=no hub to read", "--wait=60s")
+        .exitedWith(4);
+    assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);
+  }
+
+  @Test
+  void aTakeThatLandsDuringTheReadIsCounted() throws IOException {
+    cluster.save(1, WATER.formatted(100));
+    try (Unit unit = Unit.open(desk)) {
+      OwnLog real = OwnLog.of(unit);
+      Queue<FieldRecord> late = new ArrayDeque<>();
+      late.add(
+          FieldRecord.of(
+              "supply",
+              "water",
+              Op.ADD,
+              0,
+              "take:killed",
+              List.of(),
+              "-100".getBytes(UTF_8),
+              new byte[0]));
+      OwnLog overtaken =
+          new OwnLog() {
+            @Override
+            public Entry end() throws IOException {
+              return real.end();
+            }
+
+            @Override
+            public Placement place(Entry entry) throws IOException {
+              return real.place(entry);
+            }
+
+            @Override
+            public Outbox.Span append(Entry after, List<FieldRecord> records) throws IOException {
+              if (!late.isEmpty()) {
+                unit.append(late.remove());
+              }
+              return real.append(after, records);
+            }
+          };
+      Terms terms = Terms.parse("T", List.of(), List.of(), List.of("supply:water=100"), null);
+
+      Decision made =
+          new Dispatcher(desk, overtaken)
+              .decide(terms, () -> cluster.client(0), RunningCluster.PATIENCE)
+              .ruling()
+              .decision();
+
+      assertThat(made.unmet()).extracting(Decision.Unmet::why).containsExactly("there are only 0");
+    }
+  }
+
+  @Test
+  void aRevokedUnitGivesNoGoThoughOnlyItsReadShowsThat() throws IOException {
+    cluster.save(1, WATER.formatted(100));
+    Path change = temp.resolve("change");
+    muster(
+            "roster",
+            "revoke",
+            cluster.folder.authority(),
+            "u0",
+            "--keep=0",
+            "--hub",
+            hub(),
+            "-o",
+            change)
+        .exitedWith(0);
+    muster("roster", "submit", hub(), change, "--wait=60s").exitedWith(0);
+
+    assertThat(decide("T", "60s", TAKE, STUCK).exitedWith(1).out()).contains("u0 has been revoked");
+  }
+
+  @Test
+  void aTakeLeavesACountAsOldAsItWas() throws IOException {
+    cluster.save(1, WATER.formatted("500,'time':'2021-03-01T00:00:00Z'"));
+    decide("T1", "60s", TAKE).exitedWith(0);
+
+    assertThat(decide("T2", "60s", "--require=supply:water:@age<=6h").exitedWith(1).out())
+        .contains("days ago");
+  }
+
+  @Test
+  void aResolutionDoesNotBuryTheUnitsOwnQueuedReport() throws IOException {
+    cluster.save(1, ROAD.formatted("R12", "slow"));
+    String seen = seen("road", "R12");
+    queue(ROAD.formatted("R12", "closed"));
+
+    assertThat(resolve("road", "R12", "\"open\"", seen).exitedWith(2).err())
+        .contains("not among those seen");
+  }
+
+  @Test
+  void aResolutionDoesNotBuryAnUnseenLookAlike() throws IOException {
+    cluster.save(1, ROAD.formatted("R12", "slow"));
+    String seen = seen("road", "R12");
+    cluster.save(2, ROAD.formatted("r12", "closed"));
+
+    resolve("road", "R12", "\"open\"", seen).exitedWith(2);
+    resolve("road", "R12", "\"open\"", seen, seen("road", "r12")).exitedWith(0);
+  }
+
+  @Test
+  void aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    String seen = seen("supply", "water");
+    cluster.save(1, WATER.formatted(-60));
+    assertThat(resolve("supply", "water", "100", seen).exitedWith(2).err()).contains("u1 #1");
+
+    queue(WATER.formatted(-30));
+    resolve("supply", "water", "10").exitedWith(0);
+    assertThat(water().at("/results/0/value").asInt()).isEqualTo(10);
+  }
+
+  @Test
+  void aWithdrawnLogEntryAndAReversedTakeBlockNothing() throws IOException {
+    cluster.save(1, "{'kind':'supply','key':'water','op':'log','value':'stray'}");
+    String stray = seen("supply", "water").substring("--seen=".length());
+    cluster.save(
+        1, "{'kind':'supply','key':'water','op':'set','value':500,'supersedes':['" + stray + "']}");
+    decide("T1", "60s", TAKE, "--override=counted").exitedWith(4);
+    cluster.save(0, WATER.formatted(100));
+    decide("T2", "60s", "--require=supply:water:>=100").exitedWith(1);
+
+    resolve("supply", "water", "400").exitedWith(0);
+    decide("T3", "60s", "--require=supply:water:>=100").exitedWith(0);
+  }
+
+  @Test
+  void aKeyThatTheTokenMayNotReadBlocksNothingIfItIsOnlyForTheRecord() throws IOException {
+    cluster.save(1, ROAD.formatted("R12", "open"));
+    Path access = temp.resolve("access.json");
+    muster("token", "add", hub(), "--name=desk", "--kind=road", "-o", access).exitedWith(0);
+
+    Ran made =
+        muster(
+            "decide",
+            desk,
+            "--hub",
+            access,
+            "--ref=T",
+            "--fresh=60s",
+            "--wait=60s",
+            OPEN,
+            "--read=weather:R12");
+
+    assertThat(made.exitedWith(0).err()).contains("may not read weather:R12");
+  }
+
+  private Path hub() {
+    return cluster.folder.hub(0);
+  }
+
+  private void queue(String line) throws IOException {
+    Path file = Files.writeString(temp.resolve("queued"), line.replace('\'', '"'));
+    run(List.of("append", desk, file), STUCK).exitedWith(3);
+  }
+
+  private Ran decide(String ref, String fresh, String... options) {
+    return run(
+        List.of("decide", desk, "--hub", hub(), "--ref", ref, "--fresh", fresh, "--json"), options);
+  }
+
+  private Ran resolve(String kind, String key, String value, String... options) {
+    return run(
+        List.of(
+            "resolve",
+            desk,
+            "--hub",
+            hub(),
+            "--kind",
+            kind,
+            "--key",
+            key,
+            "--value",
+            value,
+            "--fresh=60s"),
+        options);
+  }
+
+  private static Ran run(List<Object> command, String... options) {
+    Stream<String> words = Stream.of(options).flatMap(option -> Stream.of(option.split(" ")));
+    return muster(Stream.concat(command.stream(), words).toArray());
+  }
+
+  private static String verdict(Ran decided) {
+    return decided.json().path("verdict").asText();
+  }
+
+  private String seen(String kind, String key) {
+    Ran history =
+        muster("query", hub(), "--kind", kind, "--key", key, "--history", "--fresh=60s", "--json");
+    return "--seen="
+        + String.join(" --seen=", history.exitedWith(0).json().findValuesAsText("record_id"));
+  }
+
+  private JsonNode water() {
+    return muster("query", hub(), "--kind=supply", "--key=water", "--fresh=60s", "--json")
+        .exitedWith(0)
+        .json();
+  }
+
+  private Path copy() throws IOException {
+    Path target = temp.resolve("backup");
+    try (Stream<Path> paths = Files.walk(desk)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(desk.relativize(path)));
+      }
+    }
+    return target;
+  }
+}

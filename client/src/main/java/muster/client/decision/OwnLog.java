@@ -1,0 +1,43 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import java.util.List;
+import muster.client.outbox.Outbox;
+import muster.client.outbox.Placement;
+import muster.client.unit.Unit;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The log of the unit that decides or resolves, wherever that unit is open. */
+public interface OwnLog {
+  /** See {@link Unit#end}. From then on, queued records are on their way to a hub. */
+  Entry end() throws IOException;
+
+  /** See {@link Unit#place}. */
+  Placement place(Entry entry) throws IOException;
+
+  /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
+  Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException;
+
+  /** Of a unit that this program has open. */
+  static OwnLog of(Unit unit) {
+    return new OwnLog() {
+      @Override
+      public Entry end() throws IOException {
+        return unit.end();
+      }
+
+      @Override
+      public Placement place(Entry entry) throws IOException {
+        return unit.place(entry);
+      }
+
+      @Override
+      public Outbox.Span append(@Nullable Entry after, List<FieldRecord> records)
+          throws IOException {
+        return unit.append(after, records.iterator(), null);
+      }
+    };
+  }
+}
