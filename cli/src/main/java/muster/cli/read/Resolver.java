@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.client.read.ApiException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,7 +70,14 @@ public final class Resolver {
       throws IOException {
     for (int reads = 0; reads < MAX_READS; reads++) {
       OwnKnowledge known = new OwnKnowledge(unit, log, List.of(keys));
-      Draft draft = known.read(fresh, options -> draft(hub, options, known));
+      Draft draft;
+      try {
+        draft = known.read(fresh, options -> draft(hub, options, known));
+      } catch (ApiException e) {
+        throw e;
+      } catch (IOException e) {
+        throw new IOException(e.getMessage() + " Nothing was written.", e);
+      }
       Outbox.Span span =
           known.appendUnless(known::bearsOn, records(draft.reading, draft.settlement));
       if (span != null) {
@@ -99,7 +107,7 @@ public final class Resolver {
     }
     Answer values = answerIn(signed);
     Answer doubted = answerIn(evidenceIn(doubts));
-    Settlement settlement = new Settlement(keys, values, doubted);
+    Settlement settlement = new Settlement(keys, values, doubted, json);
     if (!seen.isEmpty()) {
       requireSeen(
           settlement,
@@ -125,9 +133,9 @@ public final class Resolver {
   private void requireSeen(Settlement settlement, Stream<Result> rows, Names names) {
     Stream<String> reports =
         settlement.superseded().stream().filter(id -> !seen.contains(id)).map(RecordId::text);
+    boolean correctsSum = settlement.op() == Op.ADD;
     Stream<String> additions =
-        rows.filter(row ->
-                keys.contains(row.series()) ? settlement.op() == Op.ADD : KeyDoubt.isOpen(row))
+        rows.filter(row -> keys.contains(row.series()) ? correctsSum : KeyDoubt.isOpen(row))
             .flatMap(row -> row instanceof Result.Sum sum ? sum.parts().stream() : Stream.empty())
             .filter(part ->
                 seen.stream()
@@ -144,7 +152,7 @@ public final class Resolver {
 
   private static Evidence evidenceIn(Reading reading) throws IOException {
     if (reading.evidence() == null) {
-      throw new IOException(String.join(" ", reading.reasons()) + " Nothing was written.");
+      throw new IOException(String.join(" ", reading.reasons()));
     }
     return reading.evidence();
   }
@@ -167,7 +175,7 @@ public final class Resolver {
           "Try again, or ask another hub.");
     }
     try {
-      return settlement.records(op, json, System.currentTimeMillis());
+      return settlement.records(op, System.currentTimeMillis());
     } catch (MalformedException e) {
       throw CommandFailure.badInput("Nothing was written: " + e.getMessage() + ".", "");
     }

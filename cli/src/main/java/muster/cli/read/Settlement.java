@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
@@ -28,20 +29,27 @@ final class Settlement {
   private final Keys keys;
   private final Answer values;
   private final Answer doubts;
+  private final String json;
 
-  /** Both answers are at one frontier. */
-  Settlement(Keys keys, Answer values, Answer doubts) {
+  /** Both answers are at one frontier, and {@code json} is what is true. */
+  Settlement(Keys keys, Answer values, Answer doubts, String json) {
+    this.json = json;
     this.keys = keys;
     this.values = values;
     this.doubts = doubts;
   }
 
   /**
-   * The op of the key's value: {@code set}, or else {@code add} if it is in doubt, or else null.
+   * The op of the value that is settled: {@code set}, or else {@code add} if it is in doubt, or
+   * else null. A key with both has its sum settled first, if that is in doubt and the truth is a
+   * number.
    */
   @Nullable Op op() {
-    List<Result> open = open().toList();
+    List<Result> open = openRows().toList();
     boolean isSum = values.results().stream().anyMatch(Result.Sum.class::isInstance);
+    if (isWhole() && open.stream().anyMatch(row -> isOwn(row, Op.ADD))) {
+      return Op.ADD;
+    }
     if (values.results().stream().anyMatch(Result.Latest.class::isInstance)) {
       return Op.SET;
     }
@@ -50,7 +58,7 @@ final class Settlement {
 
   /** The candidates, and the records in doubt. */
   List<RecordId> superseded() {
-    return Stream.concat(values.results().stream(), open())
+    return Stream.concat(values.results().stream().filter(isSettled()), open())
         .flatMap(row ->
             switch (row) {
               case Result.Latest latest -> latest.mentions().stream().map(Mention::id);
@@ -66,13 +74,13 @@ final class Settlement {
    * makes up the difference. Each supersedes its share of the others. Look-alike sums are brought
    * to zero.
    */
-  List<FieldRecord> records(Op op, String json, long nowMillis) {
+  List<FieldRecord> records(Op op, long nowMillis) {
     List<FieldRecord> records = new ArrayList<>();
     List<List<RecordId>> shares =
         superseded().stream().gather(Gatherers.windowFixed(FieldRecord.MAX_SUPERSEDES)).toList();
     Series own = new Series(keys.kind(), keys.text(), op);
     for (List<RecordId> share : shares.isEmpty() ? List.of(List.<RecordId>of()) : shares) {
-      String value = op != Op.ADD ? json : records.isEmpty() ? difference(json) : "0";
+      String value = op != Op.ADD ? json : records.isEmpty() ? difference() : "0";
       records.add(record(own, value, share, nowMillis, records.size()));
     }
     for (Result row : open().toList()) {
@@ -84,12 +92,33 @@ final class Settlement {
     return records;
   }
 
+  /** The doubts that are ended. */
   private Stream<Result> open() {
+    return openRows().filter(isSettled());
+  }
+
+  private Stream<Result> openRows() {
     return doubts.results().stream().filter(KeyDoubt::isOpen);
   }
 
-  private String difference(String json) {
-    MalformedException.require(json.matches("-?[0-9]+"), "a sum needs a whole number as --value");
+  /**
+   * Of a key with a sum and a {@code set} value, the one that is not corrected is left as it is.
+   */
+  private Predicate<Result> isSettled() {
+    Op other = op() == Op.ADD ? Op.SET : Op.ADD;
+    return row -> !isOwn(row, other);
+  }
+
+  private boolean isOwn(Result row, Op op) {
+    return row.series().op() == op && keys.contains(row.series());
+  }
+
+  private boolean isWhole() {
+    return json.matches("-?[0-9]+");
+  }
+
+  private String difference() {
+    MalformedException.require(isWhole(), "a sum needs a whole number as --value");
     BigInteger difference = new BigInteger(json);
     for (Result row : values.results()) {
       difference = row instanceof Result.Sum sum ? difference.subtract(sum.total()) : difference;

@@ -8,10 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.decision.Decision;
@@ -21,9 +23,15 @@ import muster.client.decision.Terms;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import muster.hub.HubOptions;
+import muster.hub.HubParts;
+import muster.hub.api.ApiListener;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.protocol.Moment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,7 +77,7 @@ class OwnRecordsTest {
   @Test
   void aLongerBranchDoesNotStandInForQueuedTakes() throws IOException {
     cluster.save(0, WATER.formatted(100));
-    Path backup = copy();
+    Path backup = copy(desk);
     cluster.save(0, Collections.nCopies(9, ROAD.formatted("R1", "open")).toArray(String[]::new));
     desk = backup;
 
@@ -81,7 +89,7 @@ class OwnRecordsTest {
   @Test
   void aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo() throws IOException {
     cluster.save(1, WATER.formatted(150));
-    Path backup = copy();
+    Path backup = copy(desk);
     decide("T1", "60s", TAKE).exitedWith(0);
     assertThat(decide("T1", "60s", TAKE).exitedWith(2).err()).contains("already gone ahead");
 
@@ -238,6 +246,75 @@ class OwnRecordsTest {
     assertThat(made.exitedWith(0).err()).contains("may not read weather:R12");
   }
 
+  @Test
+  void aDoubledSumBesideAStocktakeIsCorrectedOrStaysInDoubt() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row, "{'kind':'supply','key':'water','op':'set','value':100}");
+    cluster.save(2, row);
+
+    resolve("supply", "water", "\"plenty\"").exitedWith(0);
+    assertThat(water().path("doubts")).isNotEmpty();
+    resolve("supply", "water", "100").exitedWith(0);
+    assertThat(water().path("doubts")).isEmpty();
+    assertThat(water().at("/results/1/value").asInt()).isEqualTo(100);
+  }
+
+  @Test
+  void aReportIsAsOldAsTheLatestWitnessSays() throws IOException {
+    cluster.save(1, ROAD.formatted("R12", "open"));
+    cluster.hub(1).close();
+    HubFolder ahead = HubFolder.open(cluster.folder.hub(1));
+    HubParts parts =
+        HubParts.real(ahead)
+            .withClock(() ->
+                new Moment(
+                    System.nanoTime(), System.currentTimeMillis() + Duration.ofDays(1).toMillis()));
+
+    try (Hub _ = Hub.start(ahead, new HubOptions(false, null, ApiListener.loopback(0)), parts)) {
+      assertThat(decide("T", "60s", "--require=road:R12:@age<=6h").exitedWith(1).out())
+          .contains("last reported");
+    }
+  }
+
+  @Test
+  void aClosureThatAThiefMayHaveSupersededGivesNoGo() throws Exception {
+    cluster.save(1, ROAD.formatted("R12", "closed"));
+    String closure = seen("road", "R12").substring("--seen=".length());
+    cluster.save(2, ROAD.formatted("R12", "open"));
+    Path owner = copy(cluster.folder.unit(3));
+    cluster.save(
+        3, "{'kind':'note','key':'n','op':'set','value':1,'supersedes':['" + closure + "']}");
+    cluster.hub(0).close();
+    cluster.hub(1).close();
+    cluster.start(2, UnaryOperator.identity());
+    Path notes =
+        Files.writeString(
+            temp.resolve("notes"), (WATER.formatted(1).replace('\'', '"') + "\n").repeat(3));
+    muster("append", owner, notes, "--via=h2", "--wait=0").exitedWith(3);
+    RunningCluster.eventually(
+        () -> muster("flush", owner, "--via=h2", "--wait=1s"),
+        ran -> ran.out().contains("accepted"));
+    Path change = temp.resolve("change");
+    muster(
+            "roster",
+            "revoke",
+            cluster.folder.authority(),
+            "u3",
+            "--keep=3",
+            "--hub",
+            cluster.folder.hub(2),
+            "--unsaved",
+            "-o",
+            change)
+        .exitedWith(0);
+    cluster.hub(2).close();
+    cluster.start(0, UnaryOperator.identity());
+    cluster.start(1, UnaryOperator.identity());
+    muster("roster", "submit", hub(), change, "--wait=60s").exitedWith(0);
+
+    assertThat(decide("T", "60s", OPEN).exitedWith(1).out()).contains("a thief may have");
+  }
+
   private Path hub() {
     return cluster.folder.hub(0);
   }
@@ -291,11 +368,11 @@ class OwnRecordsTest {
         .json();
   }
 
-  private Path copy() throws IOException {
+  private Path copy(Path unit) throws IOException {
     Path target = temp.resolve("backup");
-    try (Stream<Path> paths = Files.walk(desk)) {
+    try (Stream<Path> paths = Files.walk(unit)) {
       for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(desk.relativize(path)));
+        Files.copy(path, target.resolve(unit.relativize(path)));
       }
     }
     return target;

@@ -1,0 +1,18 @@
+# A go on a road whose closure is in the unit's own outbox
+
+Status: fixed
+
+Found by the independent test of dispatch at f41f734.
+
+**How it showed.** The unit had reported the road closed, with no hub in reach, and then decided on it.
+
+**Cause.** Only a take demanded queued records, and the unit was opened only after the read.
+
+**Fix.** The unit is opened first, and every read must hold its queued records on the judged keys. See [reading
+and then writing](../read-then-write.md).
+
+**Test.** `OwnRecordsTest.aQueuedClosureStopsAGoAndAQueuedNoteDoesNot`. It was not run without the fix. The
+script exits with 0.
+
+**Cost.** `decide` has the unit open during its read, so other commands on that folder wait unless `muster unit`
+runs.

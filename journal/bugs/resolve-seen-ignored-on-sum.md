@@ -1,0 +1,17 @@
+# `resolve` ignores `--seen` on a sum
+
+Status: fixed
+
+Found by the independent test of dispatch at f41f734.
+
+**How it showed.** A withdrawal that came after the read was wiped out.
+
+**Cause.** Only `set` candidates were checked.
+
+**Fix.** Each unit's last record in a sum that is corrected or zeroed must be among those seen. A sum gives only
+its position, so a record at that position on another branch would pass.
+
+**Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It was not run without
+the fix. The script exits with 0.
+
+**Cost.** None.

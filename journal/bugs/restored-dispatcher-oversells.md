@@ -1,0 +1,17 @@
+# A restored dispatcher takes its own queued stock again
+
+Status: fixed
+
+Found by the independent test of dispatch at f41f734.
+
+**How it showed.** One unit gave two goes for the last 100.
+
+**Cause.** An entry of the unit counted if it was long enough, on whatever branch.
+
+**Fix.** An entry counts only if it lies on the unit's own log, by root. The hub waits by size, so the read is
+made again until it has the records or `--fresh` is over. See [reading and then writing](../read-then-write.md).
+
+**Test.** `OwnRecordsTest.aLongerBranchDoesNotStandInForQueuedTakes`. It was not run without the fix. The script
+exits with 0.
+
+**Cost.** None.
