@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import muster.client.read.ApiException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import muster.cli.CommandFailure;
 import muster.client.decision.OwnKnowledge;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Outbox;
+import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.KeyDoubt;

@@ -2,9 +2,11 @@ package muster.client.outbox;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Retries;
 import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ final class IdCheck implements Closeable {
     for (int i = 0; i < records.size(); i++) {
       FieldRecord record = records.get(i);
       long first = isChecked(record) ? used(start).note(record, position + i) : -1;
-      if (first >= 0 && strict) {
+      if (first >= 0 && strict && !(first < start && isRetryOf(first, record))) {
         throw new IdInUseException(
             record.requestId(),
             position + i - start,
@@ -92,6 +94,13 @@ final class IdCheck implements Closeable {
   private static boolean isChecked(FieldRecord record) {
     String id = record.requestId();
     return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
+  }
+
+  /** The table has no checksums, and a retry that was refused might be sent under a new id. */
+  private boolean isRetryOf(long position, FieldRecord record) throws IOException {
+    List<FieldRecord> kept = new ArrayList<>();
+    KeptRecords.visit(disk, position, position + 1, (first, _) -> kept.add(first));
+    return kept.stream().anyMatch(first -> Retries.digest(first) == Retries.digest(record));
   }
 
   private UsedIds used(long logSize) throws IOException {

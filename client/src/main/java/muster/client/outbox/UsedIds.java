@@ -60,8 +60,11 @@ final class UsedIds implements Closeable {
       read(0, bucket);
       long version = bucket.getLong(0);
       if (version != 0 && version != VERSION) {
-        throw new IOException(
-            FILE_NAME + " in " + disk + " is damaged, or needs another version of Muster.");
+        // It is damaged, and the records that are kept fill it again.
+        file.truncate(0);
+        fileBytes = 0;
+        read(0, bucket);
+        version = 0;
       }
       covered = bucket.getLong(Long.BYTES);
       ceiling = version == 0 ? Long.MAX_VALUE : bucket.getLong(2 * Long.BYTES);

@@ -78,6 +78,24 @@ class UsedIdsTest {
     }
   }
 
+  @Test
+  void rotInTheTableNeverRefusesARetry() throws IOException {
+    try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
+      append(outbox, records(0, 1, 1));
+    }
+    int size = disk.readAll("used-ids").length;
+    disk.replace("used-ids", disk.readAll("used-ids"));
+    for (int fromEdge = 0; fromEdge < 32; fromEdge++) {
+      for (int offset : List.of(fromEdge, size - 1 - fromEdge)) {
+        MemoryDisk rotten = disk.afterPowerCut();
+        rotten.rot("used-ids", offset);
+        Outbox outbox = Outbox.open(rotten, UNIT, KEEP_ALL);
+        append(outbox, records(0, 1, 1));
+        assertThat(outbox.queued().size()).isEqualTo(2);
+      }
+    }
+  }
+
   private static void requireRefused(Outbox outbox, int id) {
     assertThatThrownBy(() -> append(outbox, records(id, id + 1, 2)))
         .isInstanceOf(IdInUseException.class)
