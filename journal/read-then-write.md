@@ -21,3 +21,7 @@ during that unconditional append, before `muster unit` has begun to write it.
 
 Holding the unit's lock for appends through the whole read would need no loop, but would stop every report for
 seconds. It was not tried.
+
+`DispatchModelTest` plays seeded reports, takes, double imports, undos, resolutions and restores at three units
+and real hubs. Each verdict must be the one that a plain model gives, so a needless no-go fails it too. Its
+commands run one at a time, and it makes no forks.

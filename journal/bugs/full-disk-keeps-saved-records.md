@@ -13,6 +13,6 @@ disk has the unit make room, wherever it is open, and tries again. `muster unit`
 while it waits for room to write `api.json`, which was a lead of the same test.
 
 **Test.** `OutboxTest.savedRecordsGiveWayToTheFirstAppendOnAFullDisk`. It was seen to fail at f41f734. The spool
-and `muster unit` need a small file system, and have no test in the repo. The script exits with 0.
+and `muster unit` need a small file system, and have no test in the repo. The latter was tried by hand on a full tmpfs. The script exits with 0.
 
 **Cost.** An append asks for the free space while saved files are kept.

@@ -14,5 +14,9 @@ and then writing](../read-then-write.md).
 **Test.** `OwnRecordsTest.aQueuedClosureStopsAGoAndAQueuedNoteDoesNot`. It was not run without the fix. The
 script exits with 0.
 
+`StaleProofTest.aDispatcherIsToldOfItsOwnReportThatNoHubHas` relied on this bug: its queued report closed the
+judged road, and `decide` did not send it. That report is now on another road, and the unit's only hub is down.
+The assertion is the same.
+
 **Cost.** `decide` has the unit open during its read, so other commands on that folder wait unless `muster unit`
 runs.

@@ -125,10 +125,10 @@ class StaleProofTest {
   @Test
   void aDispatcherIsToldOfItsOwnReportThatNoHubHas() throws IOException {
     site.stop("h0", "h1");
-    site.append("u1", "0s", ROAD.formatted("closed")).exitedWith(3);
+    site.append("u1", "0s", ROAD.formatted("closed").replace("R12", "R13")).exitedWith(3);
     site.start("h0", "h1");
 
-    assertThat(decide("u1", "h0").out()).contains("at no hub yet: u1 #0");
+    assertThat(decide("u1", "h0", "--via=h2", "--wait=0").out()).contains("at no hub yet: u1 #0");
   }
 
   @Test

@@ -369,12 +369,6 @@ class OwnRecordsTest {
   }
 
   private Path copy(Path unit) throws IOException {
-    Path target = temp.resolve("backup");
-    try (Stream<Path> paths = Files.walk(unit)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(unit.relativize(path)));
-      }
-    }
-    return target;
+    return Backups.copy(unit, temp.resolve("backup"));
   }
 }
