@@ -20,7 +20,6 @@
       <groupId>muster</groupId>
       <artifactId>client</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

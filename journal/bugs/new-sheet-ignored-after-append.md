@@ -8,9 +8,9 @@ Status: fixed
 
 **Cause.** Only a later import could overtake an earlier one.
 
-**Fix.** A `set` sheet with no times that was saved later is a new report if it has another path, or if any later
-record of the unit touches its keys. Another path is enough by itself, since another unit may have overruled the
-first sheet. At the same path it is not, or a job that downloads an unchanged sheet every five minutes would grow
+**Fix.** A `set` sheet with no times that was saved later is a new report if it has another name, or if any later
+record of the unit touches its keys. Another name is enough by itself, since another unit may have overruled the
+first sheet. Under the same name it is not, or a job that downloads an unchanged sheet every five minutes would grow
 the log and overrule people for ever.
 
 **Test.** `ImportHistoryTest.aNewSheetClosesARoadThatAnAppendOpened` and
@@ -18,3 +18,5 @@ the log and overrule people for ever.
 `new-sheet-ignored-after-append` now exits with 0.
 
 **Cost.** A newer copy of such a sheet under another name is appended again.
+
+**A wrong guess.** We first went by the whole path. `FixturesTest`, which copies a folder of 0.1 and runs its import again, failed.

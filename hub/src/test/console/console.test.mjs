@@ -112,6 +112,16 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
   });
 
+  test('a long list is in doubt if two keys far down it look alike', async (t) => {
+    await cluster.save('u1', ...numbered(1200, (index) => set('well', `w${index}`, 'dry')), set('well', 'W999', 'wet'));
+    await shows(await open(t, { kind: 'well' }), '#search-label', 'IN DOUBT');
+  });
+
+  test('a list that is cut short is not green', async (t) => {
+    await cluster.save('u1', ...numbered(10_500, (index) => set('ford', `f${index}`, 'open')));
+    await shows(await open(t, { kind: 'ford' }), '#search-label', 'PARTIAL LIST');
+  });
+
   test('words stand in reading order, in Arabic with Latin in it and the other way round', async (t) => {
     const page = await search(t, { kind: 'arabic' });
     const leftToRight = (sentence) => page.getByText(sentence).evaluate((shown, text) => {

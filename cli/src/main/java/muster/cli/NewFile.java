@@ -37,9 +37,14 @@ public final class NewFile implements Closeable {
     return out;
   }
 
-  public void commit() throws IOException {
+  /** Puts the content on the disk, still under another name. */
+  public void sync() throws IOException {
     out.flush();
     channel.force(true);
+  }
+
+  public void commit() throws IOException {
+    sync();
     Files.move(part, target, StandardCopyOption.ATOMIC_MOVE);
     FolderDisk.at(folder()).syncFolder();
   }

@@ -109,7 +109,8 @@ public final class Hub implements AutoCloseable {
             parts.links(),
             sampler.before(loop::accept),
             pull -> donor.join().answer(pull),
-            key -> Introducer.introduce(key, view, store));
+            key -> Introducer.introduce(key, view, store),
+            new RosterEnquiry(node.key(), () -> view, loop::ingest)::refusedBy);
     reads =
         own(
             new ReadService(

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param catchUp null unless it has been far behind them for some seconds
  * @param unindexedRecords how many of those that it holds are not yet ready for queries
  * @param lost whether the hub lost its disk and has not recovered yet
+ * @param uncounted whether it is lost, damaged, retired or has yet to take over, so that its word
+ *     does not count
  * @param safeToStop whether saving and proving would go on without this hub, and nothing is held by
  *     it alone
  * @param stopAdvice why it is or is not safe to stop
@@ -41,6 +43,7 @@ public record HubStatus(
     @Nullable CatchUp catchUp,
     long unindexedRecords,
     boolean lost,
+    boolean uncounted,
     boolean safeToStop,
     String stopAdvice,
     Budget budget,
@@ -70,6 +73,7 @@ public record HubStatus(
         catchUp,
         unindexedRecords,
         lost,
+        uncounted,
         safeToStop,
         stopAdvice,
         budget,
@@ -98,11 +102,17 @@ public record HubStatus(
     return 1 + peers.stream().filter(Peer::inReach).count();
   }
 
-  /** Those of them whose receipts can save a record. */
+  /** Those of them that are not lost, and so can hand records over. */
+  public long hubsSound() {
+    return (lost ? 0 : 1) + peers.stream().filter(peer -> peer.inReach() && !peer.lost()).count();
+  }
+
+  /** Those in reach whose receipts can save a record. */
   public long hubsSaving() {
-    return (disk.writable() && !lost ? 1 : 0)
+    return (disk.writable() && !lost && !uncounted ? 1 : 0)
         + peers.stream()
-            .filter(peer -> peer.inReach() && !peer.refusesWrites() && !peer.lost())
+            .filter(peer ->
+                peer.inReach() && !peer.refusesWrites() && !peer.lost() && !peer.uncounted())
             .count();
   }
 
@@ -123,6 +133,7 @@ public record HubStatus(
    * @param reach {@code direct}, {@code routed} through other hubs, or {@code none}
    * @param heardMillis the age of its newest inventory; null if there is none
    * @param lagRecords records that this hub holds and that inventory does not list
+   * @param uncounted as for this hub, by that inventory
    * @param refusesWrites whether it last said that its disk is full or failing
    * @param suspicion what it has done wrong, if anything
    */
@@ -135,6 +146,7 @@ public record HubStatus(
       @JsonProperty("round_trip_ms") long roundTripMillis,
       long lagRecords,
       boolean lost,
+      boolean uncounted,
       boolean refusesWrites,
       @Nullable String suspicion) {
     public boolean inReach() {

@@ -38,7 +38,29 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     @JsonProperty("hidden_report")
     HIDDEN_REPORT,
     @JsonProperty("imported_twice")
-    IMPORTED_TWICE
+    IMPORTED_TWICE,
+    @JsonProperty("lacked_cut_off")
+    LACKED_CUT_OFF,
+    /** There are more than the list has. Its key is the prefix that was read. */
+    @JsonProperty("more")
+    MORE
+  }
+
+  public static KeyDoubt more(Keys keys) {
+    return new KeyDoubt(
+        keys.kind(),
+        keys.text(),
+        Cause.MORE,
+        "There may be more doubts than are named here. Read a key by itself to see its own.");
+  }
+
+  public static KeyDoubt lackedCutOff(Series series, String unit) {
+    return new KeyDoubt(
+        series.kind(),
+        series.key(),
+        Cause.LACKED_CUT_OFF,
+        "%s rests on %s, which is revoked at a record that this hub lacks, so a thief may have written it. If that lasts, the authority must revoke it again."
+            .formatted(series.key(), unit));
   }
 
   /** What the answer to a {@link Query.Doubts} on these keys says. */
@@ -61,7 +83,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
       Series series = row.series();
       Series first =
           isOpen(row) ? firstByFold.putIfAbsent(Spelling.fold(series.key()), series) : null;
-      if (first != null && !first.key().equals(series.key()) && doubts.size() < ROWS) {
+      if (first != null && !first.key().equals(series.key())) {
         doubts.add(lookAlike(row, Keys.one(first.kind(), first.key())));
       }
     }

@@ -61,6 +61,11 @@ public record ReadOptions(
     return new ReadOptions(maxAge, fresh, covers, challenge, at, recentProof, includeProof);
   }
 
+  /** What the next page of changes must still meet. A hub's later proofs are no older. */
+  public ReadOptions after(Reading page) {
+    return page.complete() ? new ReadOptions(maxAge, null, null, null, null, null, false) : this;
+  }
+
   public ReadOptions withProof() {
     return new ReadOptions(maxAge, fresh, covers, challenge, at, proof, true);
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent units that have not been heard from lately
  * @param unoffered records that a signed head promises and no hub offers
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
- * @param doubts on the first page of rendered values, what they leave out or count twice; else null
+ * @param doubts on rendered values and changes, what they leave out or count twice; else null
  * @param cursor asks for the next page, at the same frontier; null on the last
  * @param evidence what a checker needs; null if the hub can make no claim, because it lacks the
  *     frontier that was named or has found damage
@@ -58,21 +58,27 @@ public record Reading(
 
   /** The label and its reasons alone, with no results, cursor or evidence. */
   public Reading label() {
-    return with(reasons, List.of(), null, null);
+    return with(reasons, doubts, List.of(), null, null);
   }
 
   /** The same label over other results. */
   public Reading withPage(List<JsonNode> others, @Nullable String next) {
-    return with(reasons, others, next, evidence);
+    return with(reasons, doubts, others, next, evidence);
   }
 
   public Reading withReasons(List<String> others) {
-    return with(others, results, cursor, evidence);
+    return with(others, doubts, results, cursor, evidence);
+  }
+
+  public Reading withDoubts(List<KeyDoubt> found) {
+    return with(reasons, found.isEmpty() ? null : found, results, cursor, evidence);
   }
 
   /** The same with this proof in its evidence, if it has any. */
   public Reading withProof(byte @Nullable [] proof) {
-    return evidence == null ? this : with(reasons, results, cursor, evidence.withProof(proof));
+    return evidence == null
+        ? this
+        : with(reasons, doubts, results, cursor, evidence.withProof(proof));
   }
 
   public boolean complete() {
@@ -85,6 +91,7 @@ public record Reading(
 
   private Reading with(
       List<String> reasons,
+      @Nullable List<KeyDoubt> doubts,
       List<JsonNode> results,
       @Nullable String cursor,
       @Nullable Evidence evidence) {

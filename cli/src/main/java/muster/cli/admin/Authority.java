@@ -51,11 +51,14 @@ final class Authority implements Closeable {
     return roster;
   }
 
-  /** Signs a roster, and durably makes it this folder's. */
-  SignedRoster adopt(Roster next) throws IOException {
-    SignedRoster signed = SignedRoster.sign(next, folder.key(), System.currentTimeMillis());
+  /** The result must not be let out before it is adopted. */
+  SignedRoster sign(Roster next) {
+    return SignedRoster.sign(next, folder.key(), System.currentTimeMillis());
+  }
+
+  /** Durably makes a roster this folder's. */
+  void adopt(SignedRoster signed) throws IOException {
     NodeFolder.enrol(folder.path(), folder.key(), folder.cluster(), signed.whole());
-    return signed;
   }
 
   /** The roster with these changes, each of which must apply. Nothing is signed yet. */

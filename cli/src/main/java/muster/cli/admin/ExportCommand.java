@@ -13,7 +13,6 @@ import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
 import muster.cli.read.ProofFiles;
-import muster.client.read.ReadOptions;
 import muster.client.read.Words;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
@@ -76,7 +75,7 @@ public final class ExportCommand implements Callable<Integer> {
           Hubs.use(
               hub,
               client -> {
-                boolean complete = client.prove(ReadOptions.RECENT).complete();
+                boolean complete = Hubs.isCurrent(client);
                 return copy(client.export(known), target.out(), replaced, complete);
               });
       target.commit();
@@ -89,7 +88,7 @@ public final class ExportCommand implements Callable<Integer> {
             + (done.complete()
                 ? ""
                 : "\nThe hub's copy is provisional, so saved records may be missing."));
-    return Exit.DONE;
+    return done.complete() ? Exit.DONE : Exit.NOT_YET;
   }
 
   private int exportUnit() throws IOException {

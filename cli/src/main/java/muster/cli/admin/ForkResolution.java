@@ -95,15 +95,28 @@ public final class ForkResolution {
     return new NewHub(name, hub.region(), hub.key(), hub.host(), hub.port());
   }
 
+  /** If both branches have set a unit's cut-off, the lower is the one that keeps a thief out. */
+  private boolean movesCutOff(Entry cutOff, Roster tip) {
+    Entry own = cutOffIn(kept, cutOff.unit());
+    if (own == null) {
+      return true;
+    }
+    boolean abandonedEarlier = kept.equals(Roster.choose(List.of(kept, tip)));
+    boolean setSinceFork = !own.equals(cutOffIn(kept.at(kept.sharedSize(tip)), cutOff.unit()));
+    return !abandonedEarlier && (!setSinceFork || cutOff.size() < own.size());
+  }
+
+  private static @Nullable Entry cutOffIn(Roster roster, long unit) {
+    UnitInfo info = roster.unit(unit);
+    return info == null ? null : info.cutOff();
+  }
+
   private boolean carriesOver(RosterChange change, Roster tip) {
     return switch (change) {
       case RosterChange.EnrolUnits(List<RosterChange.NewUnit> units) ->
           !units.isEmpty()
               && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
-      case RosterChange.Revoke(Entry cutOff) -> {
-        UnitInfo own = kept.unit(cutOff.unit());
-        yield own == null || !own.revoked();
-      }
+      case RosterChange.Revoke(Entry cutOff) -> movesCutOff(cutOff, tip);
       default -> false;
     };
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 
@@ -30,13 +31,17 @@ final class HandOver {
       return;
     }
     Quorum old = change.quorum(epoch);
-    int needed = Math.max(old.receipts(), old.witnesses());
     long startNanos = System.nanoTime();
-    for (long inReach; (inReach = client.status().hubsInReach()) < needed; ) {
+    for (HubStatus status = client.status();
+        status.hubsInReach() < old.receipts() || status.hubsSound() < old.witnesses();
+        status = client.status()) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
-            "This change of hubs needs a hand-over by %d of the present hubs, and only %d are in reach. It would stop both saving and proving, so it was not submitted."
-                .formatted(needed, inReach),
+            "This change of hubs needs a hand-over by %d of the present hubs, and only %d are in reach%s. It would stop both saving and proving, so it was not submitted."
+                .formatted(
+                    status.hubsSound() < old.witnesses() ? old.witnesses() : old.receipts(),
+                    status.hubsSound(),
+                    status.hubsSound() < status.hubsInReach() ? " and not lost" : ""),
             "Bring hubs back, or submit at a hub that reaches more. If they are gone for good, add"
                 + " `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
       }

@@ -9,6 +9,7 @@ import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
+import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -16,7 +17,6 @@ import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
-import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -40,7 +40,8 @@ interface ListedUnit {
               client ->
                   page(
                       client,
-                      Question.ofUnit(unit.name() + "@" + UnitId.ordinal(unit.id()), from),
+                      Question.ofUnit(
+                          new Names(client.roster().getFirst().roster()).unit(unit.id()), from),
                       unit,
                       action));
     }

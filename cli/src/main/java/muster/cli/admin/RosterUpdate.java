@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.read.Hubs;
 import muster.client.read.Words;
 import muster.proof.roster.Roster;
 import picocli.CommandLine.Command;
@@ -31,17 +32,24 @@ final class RosterUpdate implements Callable<Integer> {
     }
     try (Authority authority = Authority.open(dir)) {
       Roster own = authority.roster();
+      Path hub = sources.hub();
+      boolean current = hub == null || Hubs.use(hub, Hubs::isCurrent);
       List<Roster> tips = Sources.tips(own, sources.rosters(own.cluster()));
       Roster chosen = Roster.choose(tips);
       if (chosen == null) {
         throw RosterText.forked(tips);
       }
-      authority.adopt(chosen);
+      authority.adopt(authority.sign(chosen));
       output.result(
           Map.of("roster_size", chosen.size(), "changed", !chosen.equals(own)),
           "The roster in %s has %s; it had %d."
               .formatted(dir, Words.count(chosen.size(), "record"), own.size()));
-      return Exit.DONE;
+      if (!current) {
+        output.progress(
+            "The hub is PROVISIONAL, so a later roster may have been saved, and signing from this"
+                + " one would fork it. Update again at a hub that is complete.");
+      }
+      return current ? Exit.DONE : Exit.NOT_YET;
     }
   }
 }

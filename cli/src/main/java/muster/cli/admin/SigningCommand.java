@@ -10,6 +10,7 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.read.Words;
+import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -92,9 +93,23 @@ abstract class SigningCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "There is nowhere to write the change.", "Give -o CHANGE, or --dry-run to only look.");
     }
+    SignedRoster signed = authority.sign(next);
+    boolean adopted = false;
     try (NewFile change = new NewFile(file)) {
-      authority.adopt(next).writeTo(change.out());
+      signed.writeTo(change.out());
+      change.sync();
+      adopted = true;
+      authority.adopt(signed);
       change.commit();
+    } catch (IOException e) {
+      throw CommandFailure.failed(
+          "Cannot write " + file + ": " + e.getMessage() + ".",
+          adopted
+              ? "The change may be signed all the same, and would go out with the next one. See"
+                  + " `muster roster show "
+                  + dir
+                  + "`."
+              : "Nothing was signed.");
     }
   }
 

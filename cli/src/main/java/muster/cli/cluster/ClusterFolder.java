@@ -140,7 +140,7 @@ public record ClusterFolder(Path path) {
     }
     if (Files.isDirectory(path)) {
       try (Stream<Path> entries = Files.list(path)) {
-        if (entries.findAny().isEmpty()) {
+        if (entries.allMatch(entry -> entry.endsWith("lost+found"))) {
           return;
         }
       }

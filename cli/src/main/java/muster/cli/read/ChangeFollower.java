@@ -61,12 +61,9 @@ final class ChangeFollower {
 
   private Reading catchUp(HubClient client, ReadOptions options) throws IOException {
     Changes page = client.changes(filter, cursor, options);
-    // One wait for a fresh proof is enough: the hub's later proofs are no older.
-    ReadOptions later =
-        options.maxAge() == null
-            ? ReadOptions.RECENT
-            : ReadOptions.RECENT.withMaxAge(options.maxAge());
+    ReadOptions later = options;
     while (print(page) && page.more()) {
+      later = later.after(page.reading());
       page = client.changes(filter, cursor, later);
     }
     return page.reading();
@@ -90,7 +87,8 @@ final class ChangeFollower {
       ResultText text = new ResultText(Instant.now());
       reading.results().forEach(record -> text.lines(record).forEach(output::line));
       if (page.rosterChanged()) {
-        output.line("The roster has changed. A revocation may exclude records that were shown.");
+        output.line(
+            "The roster has changed, or records were withdrawn. Some that were shown may no longer count.");
       }
       if (relabelled) {
         ReadingText.lines(reading).forEach(output::line);

@@ -3,10 +3,12 @@ package muster.cli.read;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
+import java.time.Duration;
 import muster.cli.CommandFailure;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
+import muster.client.read.ReadOptions;
 
 /** Opens the hub that a command names, and sorts its refusals into bad input and failure. */
 public final class Hubs {
@@ -27,6 +29,11 @@ public final class Hubs {
       }
       throw e;
     }
+  }
+
+  /** Whether the hub shows, within a few seconds, that it has all that was saved before now. */
+  public static boolean isCurrent(HubClient hub) throws IOException {
+    return hub.prove(ReadOptions.RECENT.withFresh(Duration.ofSeconds(5))).complete();
   }
 
   private static HubClient open(Path hub) throws IOException {

@@ -53,7 +53,9 @@ public final class SampleCommand implements Callable<Integer> {
 
   private static String summary(Availability found) {
     if (found.stripes().isEmpty()) {
-      return "Nothing to sample: no hub in reach lists any such record.";
+      return found.verdict().equals("available")
+          ? "Nothing to sample: no hub in reach lists any such record."
+          : "at_risk: this hub has no such record, and hears too few hubs to know that none was saved.";
     }
     String sampled =
         String.format(

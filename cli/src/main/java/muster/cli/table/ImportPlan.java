@@ -103,7 +103,7 @@ record ImportPlan(
     if (sheet.isReport() && sheet.isNewerThan(same, imports.book())) {
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
-      if (overtaken || separate || !same.file().equals(sheet.path())) {
+      if (overtaken || separate || !sheet.hasNameOf(same)) {
         return fresh(sheet, sheet.occasion(), null, overtaken ? null : same);
       }
     }

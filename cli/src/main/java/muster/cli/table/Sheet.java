@@ -43,6 +43,11 @@ record Sheet(CheckedRows rows, String path, long savedMillis) {
     return ImportEntry.suffixOf(Long.toString(savedMillis));
   }
 
+  /** A file keeps its name when its folder is moved or copied. */
+  boolean hasNameOf(ImportEntry entry) {
+    return Path.of(entry.file()).endsWith(Path.of(path).getFileName());
+  }
+
   boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {
     AtomicLong latest = new AtomicLong(Long.MIN_VALUE);
     book.forEachRecord(entry, row -> latest.accumulateAndGet(row.timeMillis(), Math::max));

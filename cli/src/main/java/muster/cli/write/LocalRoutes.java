@@ -165,9 +165,13 @@ final class LocalRoutes {
     refuse(app, HTTP_UNAVAILABLE, text);
   }
 
-  private void route(HttpRequest request, LocalConnection app) throws IOException {
+  boolean hasToken(HttpRequest request) {
     String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    if (!MessageDigest.isEqual(authorization, offered.getBytes(UTF_8))) {
+    return MessageDigest.isEqual(authorization, offered.getBytes(UTF_8));
+  }
+
+  private void route(HttpRequest request, LocalConnection app) throws IOException {
+    if (!hasToken(request)) {
       HttpResponse refusal =
           refusal(
               HTTP_UNAUTHORIZED, "Send `Authorization: Bearer TOKEN`, from the unit's api.json.");

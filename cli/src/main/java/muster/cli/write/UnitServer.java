@@ -11,7 +11,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerExpectContinueHandler;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -26,10 +25,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import muster.hub.api.Strangers;
 
 /** Serves {@link LocalRoutes} on loopback, with a virtual thread for each connection. */
 final class UnitServer implements Closeable {
-  /** Those past it get a 503. Past twice as many, they are closed unanswered. */
+  /**
+   * Of those that have shown the token. Those past it get a 503. Past twice as many, they are
+   * closed unanswered.
+   */
   private static final int MAX_CONNECTIONS = 1024;
 
   private final EventLoopGroup loop =
@@ -38,10 +41,12 @@ final class UnitServer implements Closeable {
   private final AtomicInteger connections = new AtomicInteger();
   private final ReadWriteLock answering = new ReentrantReadWriteLock();
   private final LocalRoutes routes;
+  private final Strangers strangers;
   private final Channel listener;
 
   UnitServer(LocalRoutes routes, int port) throws BindException {
     this.routes = routes;
+    this.strangers = new Strangers(routes::hasToken);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loop)
@@ -82,11 +87,12 @@ final class UnitServer implements Closeable {
 
   private void accept(Channel channel) {
     LocalConnection app = new LocalConnection(channel);
-    if (connections.get() >= 2 * MAX_CONNECTIONS) {
+    if (connections.get() - strangers.count() >= 2 * MAX_CONNECTIONS) {
       app.close();
       return;
     }
-    channel.pipeline().addLast(new HttpServerCodec(), new HttpServerExpectContinueHandler(), app);
+    strangers.admit(channel);
+    channel.pipeline().addLast(new HttpServerExpectContinueHandler(), app);
     connections.incrementAndGet();
     Thread.ofVirtual().name("unit-app").start(() -> serve(app));
   }
@@ -112,7 +118,7 @@ final class UnitServer implements Closeable {
   private void answer(HttpRequest request, LocalConnection app) throws IOException {
     answering.readLock().lock();
     try {
-      if (connections.get() > MAX_CONNECTIONS) {
+      if (connections.get() - strangers.count() > MAX_CONNECTIONS) {
         routes.fail(app, new IOException("Over 1,024 connections are open. Nothing was written."));
       } else {
         routes.answer(request, app);

@@ -161,7 +161,7 @@ class ExportIngestTest {
 
     assertThat(behind.exitedWith(1).err()).contains("this hub lacks");
     assertThat(backup).hasSameBinaryContentAs(since);
-    assertThat(muster("export", site.dir("h1"), "-o", root.resolve("new")).exitedWith(0).out())
+    assertThat(muster("export", site.dir("h1"), "-o", root.resolve("new")).exitedWith(3).out())
         .contains("provisional");
   }
 
@@ -457,8 +457,11 @@ class ExportIngestTest {
 
   private Path export(String hub, String name, Object... more) {
     Path file = root.resolve(name);
-    muster(Stream.concat(Stream.of("export", site.dir(hub), "-o", file), Stream.of(more)).toArray())
-        .exitedWith(0);
+    Ran ran =
+        muster(
+            Stream.concat(Stream.of("export", site.dir(hub), "-o", file), Stream.of(more))
+                .toArray());
+    ran.exitedWith(ran.out().contains("copy is provisional") ? 3 : 0);
     return file;
   }
 

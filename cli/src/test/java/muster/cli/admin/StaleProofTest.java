@@ -117,6 +117,11 @@ class StaleProofTest {
     JsonNode refused = decide("u1", "h1", "--json").exitedWith(1).json();
     assertThat(refused.at("/results/0/value").asText()).isEqualTo("open");
     assertThat(refused.at("/unmet/0/why").asText()).contains("revoke it again");
+    assertThat(
+            muster("query", site.dir("h1"), "--kind=road", "--fresh=60s", "--json")
+                .json()
+                .findValuesAsText("cause"))
+        .containsExactly("lacked_cut_off");
     site.sign("revoke", "u0", "--keep=1", "--hub", site.dir("h1")).exitedWith(0);
     site.submit("h1").exitedWith(0);
     decide("u1", "h1").exitedWith(0);

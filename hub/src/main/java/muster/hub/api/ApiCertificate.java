@@ -1,7 +1,11 @@
 package muster.hub.api;
 
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -11,7 +15,9 @@ import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import javax.net.ssl.SSLException;
 import muster.io.disk.BoundedFile;
+import muster.io.folder.BadFolderException;
 
 /**
  * The API's TLS identity, and what clients need to know of it.
@@ -37,16 +43,45 @@ record ApiCertificate(SslContext context, String host, String pem) {
               .sslProvider(SslProvider.JDK)
               .protocols("TLSv1.3")
               .build();
+      requireHandshake(context, leaf);
       String pem =
           "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
               .formatted(
                   Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(leaf.getEncoded()));
       return new ApiCertificate(context, hostOf(leaf), pem);
     } catch (CertificateException | IllegalArgumentException e) {
-      throw new IOException(
-          "Cannot use %s and %s for the API: %s. It needs a PEM certificate and a PKCS #8 PEM key."
+      throw new BadFolderException(
+          "Cannot use %s and %s for the API: %s."
               .formatted(files.certificate(), files.key(), e.getMessage()),
-          e);
+          "It needs a PEM certificate, and its own RSA or EC key as PKCS #8 PEM.");
+    }
+  }
+
+  /** Nothing else compares the key with the certificate before a reader connects. */
+  private static void requireHandshake(SslContext context, X509Certificate leaf)
+      throws SSLException, CertificateException {
+    SslHandler reader =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .endpointIdentificationAlgorithm(null)
+            .trustManager(leaf)
+            .build()
+            .newHandler(UnpooledByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(reader);
+    EmbeddedChannel server = new EmbeddedChannel(context.newHandler(client.alloc()));
+    try {
+      while (!reader.handshakeFuture().isDone() && !client.outboundMessages().isEmpty()) {
+        pass(client, server);
+        pass(server, client);
+      }
+    } catch (DecoderException e) {
+      throw new CertificateException("the key is not that of the certificate", e);
+    }
+  }
+
+  private static void pass(EmbeddedChannel from, EmbeddedChannel to) {
+    for (Object bytes; (bytes = from.readOutbound()) != null; ) {
+      to.writeInbound(bytes);
     }
   }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One reader's connection: answers its requests one at a time, in order, off the event loop. */
 final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int MAX_PIPELINED = 16;
+  private static final int MAX_PIPELINED_BY_STRANGERS = 2;
 
   @SuppressWarnings("ArrayRecordComponent")
   private record Call(
@@ -33,12 +34,15 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final Executor workers;
   private final ApiMemory memory;
   private final BodyLeases bodies;
+  private final Strangers strangers;
   private final Caller caller = new Caller();
 
   /** The first is being answered. Touched only on the event loop. */
   private final Queue<Call> calls = new ArrayDeque<>();
 
-  ApiConnection(Router router, Executor workers, ApiMemory memory, BodyLeases bodies) {
+  ApiConnection(
+      Router router, Executor workers, ApiMemory memory, BodyLeases bodies, Strangers strangers) {
+    this.strangers = strangers;
     this.router = router;
     this.workers = workers;
     this.memory = memory;
@@ -47,7 +51,8 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    if (calls.size() == MAX_PIPELINED || request.decoderResult().isFailure()) {
+    int most = strangers.has(context.channel()) ? MAX_PIPELINED_BY_STRANGERS : MAX_PIPELINED;
+    if (calls.size() >= most || request.decoderResult().isFailure()) {
       hangUp(context);
       return;
     }

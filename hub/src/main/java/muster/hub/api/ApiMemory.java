@@ -26,9 +26,21 @@ final class ApiMemory {
     private final String token;
     private long bytes;
 
-    private Lease(String token, long bytes) {
+    private Lease(String token) {
       this.token = token;
-      this.bytes = bytes;
+    }
+
+    /** Takes more, unless a lease of the new size would be refused. */
+    boolean grow(long more) {
+      synchronized (ApiMemory.this) {
+        long threshold = Math.max(maxBytes - HEADROOM * (bytes + more), maxBytes / 2);
+        if (more > 0 && heldBytes + heldByToken.getOrDefault(token, 0L) - 2 * bytes >= threshold) {
+          return false;
+        }
+        add(token, more);
+        bytes += more;
+        return true;
+      }
     }
 
     @Override
@@ -55,12 +67,8 @@ final class ApiMemory {
         authorization == null
             ? ""
             : authorization.substring(authorization.lastIndexOf(' ') + 1).strip();
-    long threshold = Math.max(maxBytes - HEADROOM * bytes, maxBytes / 2);
-    if (bytes > 0 && heldBytes + heldByToken.getOrDefault(token, 0L) >= threshold) {
-      return null;
-    }
-    add(token, bytes);
-    return new Lease(token, bytes);
+    Lease lease = new Lease(token);
+    return lease.grow(bytes) ? lease : null;
   }
 
   synchronized long heldBytes() {

@@ -11,9 +11,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,12 +33,13 @@ public final class ApiServer implements AutoCloseable {
   /** Room for the largest frontier, whose entries take at most 50 bytes each. */
   static final int MAX_BODY_BYTES = 50 * Frontier.MAX_ENTRIES;
 
-  /** Each has at most one request in progress, so this bounds waiting readers too. */
+  /**
+   * Of those that have shown a token. Each has at most one request in progress, so this bounds
+   * waiting readers too.
+   */
   static final int MAX_CONNECTIONS = 4096;
 
-  private static final int MAX_HEAD_BYTES = 16 << 10;
-
-  /** Longer than any wait. Only whole requests and progress in writing count as activity. */
+  /** Longer than any wait. Progress in reading or writing counts as activity. */
   private static final int IDLE_SECONDS = 90;
 
   private final EventLoopGroup loop =
@@ -51,6 +50,7 @@ public final class ApiServer implements AutoCloseable {
   private final ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
   private final List<String> origins;
   private final Router router;
+  private final Strangers strangers;
   private final @Nullable ApiCertificate certificate;
   private final ApiAccess access;
 
@@ -61,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
       ApiAccess last = lastAccess(hubFolder);
       String token = tokens.own(last == null ? null : last.token());
       router = new Router(routes, tokens);
+      strangers = new Strangers(router::hasToken);
       certificate = listener.tls() == null ? null : ApiCertificate.load(listener.tls());
       InetSocketAddress bound = bind(listener, last);
       access =
@@ -145,34 +146,24 @@ public final class ApiServer implements AutoCloseable {
 
   private void serve(Channel channel) {
     connections.add(channel);
-    int open = connections.size();
-    if (open > 2 * MAX_CONNECTIONS) {
-      // Too many even to tell them so.
-      ApiConnection.hangUp(channel);
-      return;
-    }
     if (certificate != null) {
       channel.pipeline().addLast(certificate.context().newHandler(channel.alloc()));
     }
     BodyLeases bodies = new BodyLeases(memory);
     channel
         .pipeline()
-        .addLast(
-            new HttpServerCodec(
-                new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_HEAD_BYTES)
-                    .setMaxHeaderSize(MAX_HEAD_BYTES)));
+        .addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS / 2, TimeUnit.SECONDS));
+    strangers.admit(channel);
     if (!origins.isEmpty()) {
       channel.pipeline().addLast(new CrossOrigin(origins));
     }
     channel
         .pipeline()
         .addLast(
-            new RequestFilter(router, open > MAX_CONNECTIONS),
+            new RequestFilter(router, connections.size() - strangers.count() >= MAX_CONNECTIONS),
             bodies,
             new HttpObjectAggregator(MAX_BODY_BYTES),
-            new IdleStateHandler(true, 0, 0, IDLE_SECONDS / 2, TimeUnit.SECONDS),
-            new ApiConnection(router, workers, memory, bodies));
+            new ApiConnection(router, workers, memory, bodies, strangers));
   }
 
   /** Returns once no request is running, so that what they read may be closed next. */

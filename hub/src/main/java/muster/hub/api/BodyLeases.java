@@ -3,6 +3,7 @@ package muster.hub.api;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -20,6 +21,7 @@ final class BodyLeases extends ChannelInboundHandlerAdapter {
   /** That of the request which is being read. */
   private ApiMemory.@Nullable Lease lease;
 
+  private boolean chunked;
   private boolean refused;
 
   BodyLeases(ApiMemory memory) {
@@ -28,20 +30,9 @@ final class BodyLeases extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (!refused && message instanceof HttpRequest request) {
-      long length =
-          HttpUtil.isTransferEncodingChunked(request)
-              ? ApiServer.MAX_BODY_BYTES
-              : HttpUtil.getContentLength(request, 0L);
-      free();
-      lease =
-          memory.lease(
-              request.headers().get(HttpHeaderNames.AUTHORIZATION), HELD_PER_BYTE * length);
-      if (lease == null) {
-        refused = true;
-        Responses.send(context, ApiMemory.refusal(), false)
-            .addListener(ChannelFutureListener.CLOSE);
-      }
+    if (!refused && !hasRoomFor(message)) {
+      refused = true;
+      Responses.send(context, ApiMemory.refusal(), false).addListener(ChannelFutureListener.CLOSE);
     }
     if (refused) {
       ReferenceCountUtil.release(message);
@@ -61,6 +52,21 @@ final class BodyLeases extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     free();
     context.fireChannelInactive();
+  }
+
+  /** A body in chunks has no known length, so its lease grows as they come. */
+  private boolean hasRoomFor(Object message) {
+    if (message instanceof HttpRequest request) {
+      chunked = HttpUtil.isTransferEncodingChunked(request);
+      long length = chunked ? 0 : HttpUtil.getContentLength(request, 0L);
+      free();
+      lease =
+          memory.lease(
+              request.headers().get(HttpHeaderNames.AUTHORIZATION), HELD_PER_BYTE * length);
+      return lease != null;
+    }
+    return !(chunked && lease != null && message instanceof HttpContent chunk)
+        || lease.grow((long) HELD_PER_BYTE * chunk.content().readableBytes());
   }
 
   private void free() {

@@ -17,14 +17,14 @@ final class ChangeEvents implements Reply.EventSource {
   private static final Duration POLL = Duration.ofMillis(500);
 
   /** With nothing new, an empty page this often renews the label and shows that the hub lives. */
-  private static final int POLLS_A_HEARTBEAT = 20;
+  private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
   interface Pages {
     Changes from(Start start, ReadOptions options) throws IOException, InterruptedException;
   }
 
   private final Pages pages;
-  private final ReadOptions options;
+  private ReadOptions options;
   private @Nullable Changes first;
   private String cursor = "";
   private String sentStatus = "";
@@ -35,25 +35,24 @@ final class ChangeEvents implements Reply.EventSource {
       throws IOException, InterruptedException {
     this.pages = pages;
     this.first = pages.from(start, firstOptions);
-    this.options =
-        firstOptions.maxAge() == null
-            ? ReadOptions.RECENT
-            : ReadOptions.RECENT.withMaxAge(firstOptions.maxAge());
+    this.options = firstOptions;
   }
 
   @Override
   public ByteBuf next() throws IOException, InterruptedException {
     boolean wasBehind = more;
-    for (int polls = 1; ; polls++) {
+    long startNanos = System.nanoTime();
+    while (true) {
       Changes page = poll();
       Reading reading = page.reading();
       cursor = Objects.requireNonNull(reading.cursor());
       more = page.more();
+      options = options.after(reading);
       if (!reading.results().isEmpty()
           || page.rosterChanged()
           || (wasBehind && !more)
           || !reading.status().equals(sentStatus)
-          || polls == POLLS_A_HEARTBEAT) {
+          || System.nanoTime() - startNanos >= HEARTBEAT.toNanos()) {
         sentStatus = reading.status();
         return Responses.event("id: " + cursor, page.withCursor(null));
       }

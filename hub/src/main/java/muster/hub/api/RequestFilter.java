@@ -42,12 +42,16 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       return Reply.error(503, "The hub has too many readers. Try again, or ask another hub.");
     }
     if (request.decoderResult().isFailure()) {
-      return Reply.error(400, "This is not HTTP, or its URL or headers are over 16 KiB.");
+      return Reply.error(
+          400,
+          "This is not HTTP, or its URL or headers are over 16 KiB, or it has over 128 headers.");
+    }
+    if (request.headers().contains(HttpHeaderNames.EXPECT)
+        && !HttpUtil.is100ContinueExpected(request)) {
+      return Reply.error(417, "The only Expect header that the hub knows is 100-continue.");
     }
     long length = HttpUtil.getContentLength(request, 0L);
-    if ((length > 0 || HttpUtil.isTransferEncodingChunked(request))
-        && router.grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role()
-            == Role.ANYONE) {
+    if ((length > 0 || HttpUtil.isTransferEncodingChunked(request)) && !router.hasToken(request)) {
       return Reply.error(401, String.valueOf(Router.noToken().getMessage()));
     }
     if (length > ApiServer.MAX_BODY_BYTES) {

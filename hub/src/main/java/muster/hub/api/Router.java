@@ -3,6 +3,8 @@ package muster.hub.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
@@ -25,6 +27,10 @@ final class Router {
   Router(List<Route> routes, Tokens tokens) {
     this.routes = List.copyOf(routes);
     this.tokens = tokens;
+  }
+
+  boolean hasToken(HttpRequest request) {
+    return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role() != Role.ANYONE;
   }
 
   Grant grantOf(@Nullable String authorization) {

@@ -18,6 +18,7 @@ import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -44,13 +45,14 @@ public final class ChangeScan {
   /**
    * One page.
    *
+   * @param readAgain whether records that earlier pages listed may have stopped counting
    * @param heldBack for each log that was passed over, its unit and the size that the cursor has
    */
   public record Found(
       List<HeldRecord> records,
       FeedCursor next,
       boolean more,
-      boolean rosterChanged,
+      boolean readAgain,
       Map<Long, Long> heldBack) {}
 
   private final Holdings held;
@@ -64,6 +66,7 @@ public final class ChangeScan {
   private long readRecords;
   private long readBytes;
   private boolean more;
+  private boolean readAgain;
 
   public ChangeScan(Holdings held, FeedCursor cursor, Predicate<FieldRecord> wanted, int limit) {
     this.held = held;
@@ -82,22 +85,36 @@ public final class ChangeScan {
       logs.add(List.of());
     }
     boolean atStart = logs.getFirst().isEmpty();
-    boolean rosterChanged = advance(0, frontier.entriesOf(UnitId.ROSTER), false) && !atStart;
+    List<Entry> rosters = frontier.entriesOf(UnitId.ROSTER);
+    long passedRoster = logs.getFirst().stream().mapToLong(Prefix::size).max().orElse(0);
+    if (rosters.stream().mapToLong(Entry::size).max().orElse(passedRoster) < passedRoster) {
+      heldBack.put(UnitId.ROSTER, passedRoster);
+    } else {
+      readAgain = advance(0, rosters, false) && !atStart;
+    }
+    if (!heldBack.isEmpty()) {
+      // The follower knows of a roster that may exclude what this one would list as counted.
+      return new Found(records, cursor, false, false, heldBack);
+    }
     int ordinal = cursor.nextOrdinal();
     for (int visited = 0; visited < units && !more; visited++, ordinal++) {
       ordinal = ordinal < 1 || ordinal > units ? 1 : ordinal;
-      long unit = roster.units().get(ordinal - 1).id();
+      UnitInfo info = roster.units().get(ordinal - 1);
+      long unit = info.id();
       more = full() && isAhead(ordinal, frontier.entriesOf(unit));
       if (more) {
         break;
       }
-      advance(ordinal, frontier.entriesOf(unit), wantedUnits.test(unit));
+      boolean passedSome = !logs.get(ordinal).isEmpty();
+      boolean moved = advance(ordinal, frontier.entriesOf(unit), wantedUnits.test(unit));
+      // What a cut-off excludes depends on which of the unit's branches have come.
+      readAgain |= moved && passedSome && info.revoked() && !atStart;
     }
     return new Found(
         records,
         new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs),
         more,
-        rosterChanged,
+        readAgain,
         heldBack);
   }
 
@@ -144,7 +161,7 @@ public final class ChangeScan {
               from,
               branch.sharedSize(other.branch(), Math.min(entry.size(), other.prefix().size())));
     }
-    long to = read ? read(branch, from, entry.size()) : entry.size();
+    long to = read ? read(branch, from, entry.size(), passedSize(passed)) : entry.size();
     if (to > from) {
       passed.removeIf(other -> other.prefix().size() <= to && isOn(other.prefix(), branch));
       passed.add(
@@ -153,8 +170,12 @@ public final class ChangeScan {
     return to > from;
   }
 
-  /** Returns the position that it got to. */
-  private long read(Branch branch, long from, long to) {
+  private static long passedSize(List<Passed> passed) {
+    return passed.stream().mapToLong(other -> other.prefix().size()).max().orElse(0);
+  }
+
+  /** Returns the position that it got to. Some branch has been passed up to {@code passedSize}. */
+  private long read(Branch branch, long from, long to, long passedSize) {
     Iterator<FieldRecord> batch = Collections.emptyIterator();
     long position = from;
     for (; position < to && !full(); position++) {
@@ -169,10 +190,22 @@ public final class ChangeScan {
             new HeldRecord(
                 new RecordId(branch.unit(), position, branch.rootAt(position + 1)), record));
         pageBytes += record.encodedSize();
+      } else if (!readAgain) {
+        readAgain = record.supersedes().stream().anyMatch(this::isWanted);
       }
+      // Of two records with one request id the lower counts, so this may displace a listed one.
+      readAgain |= position < passedSize && !record.requestId().isEmpty();
     }
     more |= position < to;
     return position;
+  }
+
+  /** A record that the hub has yet to get will be listed as superseded when it comes. */
+  private boolean isWanted(RecordId id) {
+    Branch branch = held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
+    readRecords++;
+    return branch != null
+        && wanted.test(branch.read(id.position(), id.position() + 1, 1).getFirst());
   }
 
   private boolean full() {

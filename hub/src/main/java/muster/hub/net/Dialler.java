@@ -81,6 +81,9 @@ final class Dialler implements TlsConnection.Owner {
           .write(
               "No link to %s at %s:%d: %s".formatted(hub.name(), hub.host(), hub.port(), reason));
     }
+    if (refused) {
+      links.refusedBy().accept(hub);
+    }
     retry(refused);
   }
 

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.io.address.AddressBook;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.roster.HubInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.PeerMessage;
 
@@ -13,6 +14,7 @@ import muster.protocol.wire.PeerMessage;
  *
  * @param node takes events on the loop
  * @param donor answers pulls, off the loop
+ * @param refusedBy told, on the loop, of each hub that refuses a link
  * @param versions of keys that have been on the roster; any thread may read it
  * @param changes links to hubs that come and go
  * @param refusals whom this hub has refused, or been refused by
@@ -26,6 +28,7 @@ record Links(
     HeadChecker heads,
     Consumer<Event> node,
     Function<PeerMessage.Pull, PeerMessage.Pulled> donor,
+    Consumer<HubInfo> refusedBy,
     Traffic hubTraffic,
     Map<VerifyingKey, PeerVersion> versions,
     LinkLog changes,

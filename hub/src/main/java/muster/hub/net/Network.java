@@ -42,6 +42,7 @@ public final class Network {
    * @param node takes events on the loop, and must not call back before an earlier call returns
    * @param donor answers pulls, on any thread
    * @param introducer says, on the loop, what to tell a node that joins
+   * @param refusedBy told, on the loop, of each hub that refuses a link
    */
   public Network(
       Threads threads,
@@ -51,7 +52,8 @@ public final class Network {
       LinkHooks hooks,
       Consumer<Event> node,
       Function<PeerMessage.Pull, PeerMessage.Pulled> donor,
-      Function<VerifyingKey, List<Message>> introducer) {
+      Function<VerifyingKey, List<Message>> introducer,
+      Consumer<HubInfo> refusedBy) {
     this.ownKey = key.verifyingKey();
     this.links =
         new Links(
@@ -63,6 +65,7 @@ public final class Network {
             new HeadChecker(threads, () -> roster),
             node,
             donor,
+            refusedBy,
             new Traffic(),
             new ConcurrentHashMap<>(),
             new LinkLog(Level.INFO, 200),

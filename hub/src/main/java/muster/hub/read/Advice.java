@@ -48,6 +48,9 @@ final class Advice {
       case LOST ->
           "This hub lost its disk and is recovering from the others. Wait, or ask another hub. If"
               + " it lasts, read its log.";
+      case NEW ->
+          "This hub is new, and counts once it has met as many hubs as it takes to save a record."
+              + " Start the other hubs, or mend the links to them.";
       case EXHAUSTED ->
           "This hub has been lost too often to count again. Use `muster roster replace-hub`.";
       case DAMAGED ->

@@ -3,10 +3,9 @@ package muster.hub.read;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
-import muster.client.read.Names;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
@@ -14,11 +13,11 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
 
 /**
  * Asks the index. An answer depends on the query and the frontier alone, so readers who share a
@@ -40,8 +39,10 @@ final class Answerer {
       new BoundedCache<>(12 << 20, Answered::heldBytes);
   private final Semaphore rendering = new Semaphore(MAX_RENDERING_BYTES, true);
   private final QueryIndex index;
+  private final Supplier<Holdings> held;
 
-  Answerer(QueryIndex index) {
+  Answerer(QueryIndex index, Supplier<Holdings> held) {
+    this.held = held;
     this.index = index;
   }
 
@@ -79,7 +80,10 @@ final class Answerer {
   }
 
   private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
-    List<KeyDoubt> doubts = rendered ? doubtsOn(query, answer, proof) : List.of();
+    List<KeyDoubt> doubts =
+        rendered && query instanceof Query.Values values
+            ? doubtsAt(proof).ofValues(values, answer)
+            : List.of();
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
@@ -90,13 +94,8 @@ final class Answerer {
     }
   }
 
-  private List<KeyDoubt> doubtsOn(Query query, Answer values, SharedProof proof) {
-    if (!(query instanceof Query.Values(Keys keys, Page page)) || page.after() != null) {
-      return List.of();
-    }
-    Answer answer = ask(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()), proof);
-    List<KeyDoubt> signed = KeyDoubt.in(answer, keys, new Names(proof.claim().roster()));
-    return Stream.concat(signed.stream(), KeyDoubt.among(values).stream()).toList();
+  PageDoubts doubtsAt(SharedProof proof) {
+    return new PageDoubts(proof, held.get(), query -> ask(query, proof));
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */

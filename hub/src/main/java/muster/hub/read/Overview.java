@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -23,7 +25,10 @@ import muster.hub.index.QueryIndex;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.SharedIds;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
@@ -118,14 +123,35 @@ public final class Overview {
                 filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
             .upTo(frontier, roster, unit -> onlyUnit == null || unit == onlyUnit);
     ResultJson json = new ResultJson(roster, true);
+    List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
     List<JsonNode> results =
-        index.reports(found.records(), filter.blobs(), frontier, roster).stream()
+        reports.stream()
             .<JsonNode>map(report -> new POJONode(new WrittenJson(json.utf8(report))))
             .toList();
     return new Changes(
-        label(basis, found.heldBack()).withPage(results, found.next().text()),
+        label(basis, found.heldBack())
+            .withPage(results, found.next().text())
+            .withDoubts(doubtsOn(reports, filter, basis)),
         found.more(),
-        found.rosterChanged());
+        found.readAgain());
+  }
+
+  /** Only a repeat or an imported amount can bring a doubt that a follower's own sums hide. */
+  private List<KeyDoubt> doubtsOn(List<Report> reports, ChangeFilter filter, Basis basis) {
+    PageDoubts doubts = answerer.doubtsAt(basis.proof());
+    String key = filter.key();
+    return reports.stream()
+        .filter(report ->
+            report.status() == Report.Status.REPEAT
+                || SharedIds.batchOf(report.series().op(), report.requestId()) != null)
+        .map(report -> report.series().kind())
+        .distinct()
+        .map(kind ->
+            key != null
+                ? Keys.one(kind, key)
+                : new Keys(kind, Objects.requireNonNullElse(filter.prefix(), ""), false))
+        .flatMap(keys -> doubts.ofKeys(keys).stream())
+        .toList();
   }
 
   /** A page that holds a log back may lack saved records, however current the copy is. */

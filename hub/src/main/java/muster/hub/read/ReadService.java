@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,7 +56,8 @@ public final class ReadService implements Reads, AutoCloseable {
     this.index = index;
     this.gauges = gauges;
     this.desk = new ProofService(clock, index::expectQuery);
-    this.answerer = new Answerer(index);
+    this.answerer =
+        new Answerer(index, () -> Objects.requireNonNull(desk.published()).view().holdings());
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, challenges);
     this.attester = new Attester(key);
@@ -110,6 +112,10 @@ public final class ReadService implements Reads, AutoCloseable {
     HubView before = state().view();
     Basis basis = picker.recent(before, clock.get(), before.roster().maxAgeMillis());
     Published state = state();
+    if (index.backlogRecords() > QueryIndex.MAX_AWAITED_RECORDS) {
+      // No query waits for an index that is so far behind.
+      basis = picker.indexed(basis, index::reflected, state);
+    }
     Moment now = clock.get();
     HubGauges measured = gauges.get();
     return new StatusReport(state.view(), now)

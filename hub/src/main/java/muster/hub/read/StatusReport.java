@@ -27,10 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes one view of the hub to its operator. */
 final class StatusReport {
-
-  /** A peer heard longer ago than this is not relied on to stand in for this hub. */
-  private static final long RECENTLY_MILLIS = 10_000;
-
   private final HubView view;
   private final Moment now;
   private final Roster roster;
@@ -55,7 +51,7 @@ final class StatusReport {
             .filter(peer -> roster.quorum().contains(peer.hub()))
             .map(peer -> peer(peer, gauges))
             .toList();
-    String objection = objectionToStopping();
+    String objection = StopAdvice.objection(view, now);
     return new HubStatus(
         names.hub(view.hub()),
         regionOf(view.hub()),
@@ -71,6 +67,7 @@ final class StatusReport {
         catchUp(),
         unindexedRecords,
         view.standing().lost(),
+        !view.standing().countsFor(view.hub(), roster, roster.quorum().epoch()) || view.damaged(),
         objection == null,
         Objects.requireNonNullElse(objection, "Safe: the others can save and prove without it."),
         budget(),
@@ -117,6 +114,7 @@ final class StatusReport {
         peer.roundTripMillis(),
         peer.lagRecords(),
         peer.lost(),
+        !peer.counts(),
         !peer.writable(),
         peer.suspicion());
   }
@@ -154,28 +152,6 @@ final class StatusReport {
               unit.revoked()));
     }
     return units;
-  }
-
-  private @Nullable String objectionToStopping() {
-    Quorum quorum = roster.quorum();
-    if (view.standing().settledEpoch() != quorum.epoch() && quorum.contains(view.hub())) {
-      return "Not safe: a change of hubs is still being handed over.";
-    }
-    long others = view.sync().peers().stream().filter(this::standsIn).count();
-    if (others < Math.max(quorum.receipts(), quorum.witnesses())) {
-      return "Not safe: %s would be left; saving needs %d and proving needs %d."
-          .formatted(Words.count(others, "working hub"), quorum.receipts(), quorum.witnesses());
-    }
-    return null;
-  }
-
-  private boolean standsIn(SyncStatus.Peer peer) {
-    return roster.quorum().contains(peer.hub())
-        && peer.reach() != SyncStatus.Reach.NONE
-        && !peer.lost()
-        && peer.writable()
-        && peer.heardAt() != null
-        && now.millisSince(peer.heardAt()) <= RECENTLY_MILLIS;
   }
 
   private String regionOf(int hub) {

@@ -32,7 +32,7 @@ final class SampleReport {
         findings.stream()
             .map(Finding::verdict)
             .max(Comparator.naturalOrder())
-            .orElse(Verdict.AVAILABLE);
+            .orElse(result.shownEmpty() ? Verdict.AVAILABLE : Verdict.AT_RISK);
     return new Availability(
         word(worst),
         names.hub(view.hub()),
@@ -41,7 +41,9 @@ final class SampleReport {
             : null,
         findings.size(),
         result.stripes(),
-        result.stripes() == 0 ? 1 : (double) findings.size() / result.stripes(),
+        result.stripes() == 0
+            ? (worst == Verdict.AVAILABLE ? 1 : 0)
+            : (double) findings.size() / result.stripes(),
         findings.stream().map(this::stripe).toList(),
         Availability.NOTE);
   }

@@ -80,6 +80,7 @@ final class Committer {
       parts.segments.restore(blocks);
     }
     parts.segments.append(batch.address, bytes);
+    parts.syncedEnd.advanceTo(batch.address + batch.byteSize());
   }
 
   /** Reuses one buffer for all but outsize batches. */

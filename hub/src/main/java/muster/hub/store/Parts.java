@@ -26,7 +26,7 @@ final class Parts implements Closeable {
     segments = new SegmentFiles(disk, limits);
     pages = new PageFile(disk.open(PageFile.NAME));
     try {
-      syncedEnd = new SyncedEnd(disk.open(SyncedEnd.NAME));
+      syncedEnd = new SyncedEnd(disk);
     } catch (IOException failure) {
       pages.close();
       throw failure;

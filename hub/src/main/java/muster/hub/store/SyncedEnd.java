@@ -4,11 +4,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
+import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 
 /**
  * A file that says how far the segments are known to have been synced. Without it, a segment that
- * had lost its end would pass for whole. It lags by a second or so, to keep it off the commit path.
+ * had lost its end would pass for whole, and a last batch that had rotted for a torn one. A batch
+ * is signed for only once this file covers it.
  */
 final class SyncedEnd implements Closeable {
   static final String NAME = "synced";
@@ -19,12 +21,14 @@ final class SyncedEnd implements Closeable {
   /** Two slots are written in turn, in different sectors, so that a failed write spoils one. */
   private static final int SLOT_BYTES = 512;
 
-  private final DiskFile file;
+  private final Disk disk;
+  private DiskFile file;
   private long recorded = -1;
   private int nextSlot;
 
-  SyncedEnd(DiskFile file) {
-    this.file = file;
+  SyncedEnd(Disk disk) throws IOException {
+    this.disk = disk;
+    this.file = disk.open(NAME);
   }
 
   synchronized OptionalLong load() {
@@ -57,14 +61,24 @@ final class SyncedEnd implements Closeable {
 
   private void write(long address) throws IOException {
     byte[] content = ByteBuffer.allocate(1 + Long.BYTES).put(VERSION).putLong(address).array();
-    file.write((long) nextSlot * SLOT_BYTES, Checksum.block(content, nextSlot));
-    file.sync();
+    try {
+      file.write((long) nextSlot * SLOT_BYTES, Checksum.block(content, nextSlot));
+      file.sync();
+    } catch (IOException badSector) {
+      // A write into a sector that cannot be read fails for good, and a new file lies elsewhere.
+      ByteBuffer both = ByteBuffer.allocate(SLOT_BYTES + BLOCK_BYTES);
+      both.put(0, Checksum.block(content, 0)).put(SLOT_BYTES, Checksum.block(content, 1));
+      disk.replace(NAME, both.array());
+      DiskFile replaced = file;
+      file = disk.open(NAME);
+      replaced.close();
+    }
     nextSlot = 1 - nextSlot;
     recorded = address;
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     file.close();
   }
 }

@@ -34,7 +34,6 @@ final class Upkeep {
 
   synchronized void doWhatIsDue() throws IOException {
     Durable.Point point = durable.point();
-    parts.syncedEnd.advanceTo(point.address());
     long interval =
         Math.max(parts.limits.checkpointBytes(), savedBytes * BYTES_PER_CHECKPOINT_BYTE);
     long replayBytes =
@@ -56,7 +55,6 @@ final class Upkeep {
     List<Damage> damage = parts.damage.all();
     Durable.Snapshot snapshot = durable.snapshot();
     Durable.Point point = snapshot.point();
-    parts.syncedEnd.advanceTo(point.address());
     parts.pages.sync(point.pageCount());
     BatchHeader last = point.last();
     if (last != null && (point.address() != savedAddress || !damage.equals(savedDamage))) {

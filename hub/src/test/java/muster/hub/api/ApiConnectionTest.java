@@ -18,7 +18,8 @@ class ApiConnectionTest {
     ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
     EmbeddedChannel channel =
         new EmbeddedChannel(
-            new ApiConnection(router, Runnable::run, memory, new BodyLeases(memory)));
+            new ApiConnection(
+                router, Runnable::run, memory, new BodyLeases(memory), new Strangers(_ -> true)));
 
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.FIRST_ALL_IDLE_STATE_EVENT);
     assertThat(channel.isOpen()).isTrue();

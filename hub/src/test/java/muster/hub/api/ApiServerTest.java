@@ -39,6 +39,7 @@ import muster.client.read.ReadOptions;
 import muster.hub.read.Overview;
 import muster.hub.sample.Sampler;
 import muster.hub.transfer.TransferRoutes;
+import muster.io.folder.BadFolderException;
 import muster.protocol.Moment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -253,6 +254,17 @@ class ApiServerTest {
     Path both = folder.resolve("api.pem");
     Files.writeString(both, identity.getCertificatePEM() + identity.getPrivateKeyPEM());
     restart(new ApiListener(InetAddress.getLoopbackAddress(), 0, new ApiListener.Tls(both, both)));
+  }
+
+  @Test
+  void theKeyOfAnotherCertificateIsRefusedAtTheStart() throws Exception {
+    Path both = folder.resolve("api.pem");
+    Files.writeString(both, selfSigned().getCertificatePEM() + selfSigned().getPrivateKeyPEM());
+    var listener =
+        new ApiListener(InetAddress.getLoopbackAddress(), 0, new ApiListener.Tls(both, both));
+    assertThatThrownBy(() -> ApiServer.start(folder, listener, new StartingHub()))
+        .isInstanceOf(BadFolderException.class)
+        .hasMessageContaining("not that of the certificate");
   }
 
   @Test

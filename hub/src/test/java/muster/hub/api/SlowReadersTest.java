@@ -117,6 +117,14 @@ class SlowReadersTest {
     assertThat(memory.lease("Bearer other", 30)).isNotNull();
   }
 
+  @Test
+  void aBodyInChunksIsChargedForWhatHasCome() throws Exception {
+    Socket socket = ask("POST /v1/query", "Transfer-Encoding: chunked\r\n");
+    socket.getOutputStream().write("3\r\nabc\r\n".getBytes(UTF_8));
+    awaitHeld(bytes -> bytes > 0);
+    assertThat(server.heldBytes()).isLessThan(100);
+  }
+
   private Reply waitForEver() throws InterruptedException {
     waiting.countDown();
     try {

@@ -43,7 +43,8 @@ final class Station implements AutoCloseable {
             hooks,
             this::take,
             pull -> new PeerMessage.Pulled(pull.id(), List.of()),
-            _ -> List.of(new Refused(Refused.Cause.NOT_ENROLLED, "nobody joins at a station")));
+            _ -> List.of(new Refused(Refused.Cause.NOT_ENROLLED, "nobody joins at a station")),
+            _ -> {});
   }
 
   private void take(Event event) {

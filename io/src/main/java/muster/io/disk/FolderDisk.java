@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -32,6 +33,10 @@ public final class FolderDisk implements Disk {
   private static void createDurably(Path folder) throws IOException {
     Path parent = folder.getParent();
     if (parent != null && !Files.isDirectory(folder)) {
+      if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS) && !Files.isDirectory(folder)) {
+        throw new IOException(
+            folder + " is not a folder, nor a link to one. If it is on a volume, mount that.");
+      }
       createDurably(parent);
       Files.createDirectories(folder);
       sync(parent);

@@ -23,6 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class TransferReader implements Closeable {
   private static final int FRAMING_BYTES = 2 * Integer.BYTES;
 
+  /** One run fails its checksum. Those after it can be read, unless its length was hit. */
+  public static final class DamagedRunException extends MalformedException {
+    private static final long serialVersionUID = 1;
+
+    DamagedRunException(String message) {
+      super(message);
+    }
+  }
+
   private final DataInputStream in;
   private final Hash cluster;
   private final Frontier frontier;
@@ -89,9 +98,11 @@ public final class TransferReader implements Closeable {
       MalformedException.require(length >= 0 && length <= TransferFormat.MAX_FRAME_BYTES, damaged);
       byte[] content = new byte[length];
       in.readFully(content);
-      MalformedException.require(
-          in.readInt() == TransferFormat.checksum(frames++, content), damaged);
+      boolean intact = in.readInt() == TransferFormat.checksum(frames++, content);
       bytesRead += length + FRAMING_BYTES;
+      if (!intact) {
+        throw new DamagedRunException(damaged);
+      }
       return content;
     } catch (EOFException _) {
       throw new MalformedException("it is cut short after byte " + bytesRead);

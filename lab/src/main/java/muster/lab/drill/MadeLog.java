@@ -19,7 +19,12 @@ import muster.proof.tree.Peaks;
 /** A unit's whole log, made of incompressible records of 300 to 1,300 bytes, and signed. */
 record MadeLog(String unitName, Run run) {
   static MadeLog of(ClusterPlan plan, int unit, int bytes) {
-    SplittableRandom random = new SplittableRandom(unit);
+    return of(plan, unit, bytes, unit);
+  }
+
+  /** Another seed gives another branch of the same log. */
+  static MadeLog of(ClusterPlan plan, int unit, int bytes, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
     List<FieldRecord> records = new ArrayList<>();
     for (int made = 0; made < bytes; made += records.getLast().encodedSize()) {
       byte[] blob = new byte[random.nextInt(300, 1_300)];

@@ -262,6 +262,22 @@ class SamplingTest {
     assertThat(rig.sample(hubs.getLast(), log).tally().passed()).isEqualTo(9);
   }
 
+  @Test
+  void theColumnsOfOneBranchDoNotVouchForALostRecordOfAnother() throws IOException {
+    MadeLog shorter = MadeLog.of(rig.plan, 0, SMALL / 2, 99);
+    hubs.forEach(hub -> shorter.writeTo(hub.store));
+    MadeLog longest = coded(SMALL);
+    for (RigHub hub : hubs) {
+      hub.stop();
+      rot(hub, shorter.run().records().get(50));
+      hub.store.scrub(Long.MAX_VALUE / 2);
+    }
+    start(hubs);
+    rig.run(10_000);
+
+    assertThat(rig.sample(hubs.getFirst(), longest).verdict()).isEqualTo(UNAVAILABLE);
+  }
+
   private MadeLog coded(int bytes) {
     MadeLog log = rig.preload(0, bytes, hubs);
     start(hubs);

@@ -62,6 +62,25 @@ class StandingTest {
   }
 
   @Test
+  void hubsThatAreSetUpAgainFromTheirFirstFoldersDoNotVouchForEachOther() {
+    ScriptedCluster stage = new ScriptedCluster(4, 2, 0);
+    SimUnit unit = stage.unit(0);
+    stage.add(unit, 7);
+    stage.awaitSaved(unit);
+    stage.isolate(unit, 2, 3);
+    for (int hub = 0; hub < 2; hub++) {
+      assertThat(stage.world.mayBeHarmed(stage.hub(hub))).isTrue();
+      stage.hub(hub).replaceDisk(new SimHub.Copy(new MemoryDisk(hub), true), false);
+      stage.hub(hub).start();
+    }
+    stage.run(1_000);
+    stage.throughout(() -> !stage.isComplete(0) && !stage.isComplete(1));
+
+    stage.settle();
+    assertThat(stage.total(0)).isEqualTo(7);
+  }
+
+  @Test
   void aLostHubIsNoWitness() {
     ScriptedCluster stage = new ScriptedCluster(5, 2, 0);
     SimUnit unit = stage.unit(0);

@@ -1,16 +1,19 @@
 package muster.lab.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.hub.store.Store;
 import muster.io.disk.DiskFile;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -190,6 +193,34 @@ class StoreDamageTest {
 
     assertThat(restarted.unsure()).isTrue();
     assertThat(restarted.branches(1).getFirst().size()).isGreaterThan(100);
+  }
+
+  @Test
+  void rotInTheLastBatchIsNotTakenForATearThoughItHasASectorOfZeros() throws IOException {
+    byte[] mark = "a photograph".getBytes(UTF_8);
+    byte[] blob = Arrays.copyOf(mark, 2048);
+    workload.begin(
+        store, 4, FieldRecord.of("k", "k", Op.LOG, 0, "", List.of(), new byte[] {'1'}, blob));
+    store.commit();
+    disk.rot(mark);
+
+    Store restarted = Stores.open(disk.afterPowerCut());
+
+    assertThat(restarted.branches(4)).hasSize(1);
+    assertThat(restarted.damage()).containsExactly(new Damage(4, 0, 0, 1));
+  }
+
+  @Test
+  void aSyncedFileThatCannotBeWrittenIsReplaced() throws IOException {
+    workload.grow(store, 3, 1);
+    long before = disk.calls();
+    store.commit();
+    long callsOfACommit = disk.calls() - before;
+    workload.grow(store, 3, 1);
+    disk.failCall(disk.calls() + callsOfACommit - 1);
+
+    assertThat(store.commit()).isTrue();
+    workload.twin().assertHeldBy(Stores.open(disk.afterPowerCut()));
   }
 
   @Test

@@ -87,6 +87,16 @@ final class StoreWorkload {
       byte[] value = Long.toString(random.nextLong()).getBytes(StandardCharsets.UTF_8);
       signed.add(FieldRecord.of("kind", "key", Op.LOG, 1, "", List.of(), value, bytes(120)));
     }
+    return append(replica, unit, base, start, size, signed);
+  }
+
+  /** Starts an empty log with one record. */
+  void begin(Replica replica, long unit, FieldRecord record) {
+    append(replica, unit, null, 0, 1, List.of(record));
+  }
+
+  private Branch append(
+      Replica replica, long unit, Branch base, int start, int size, List<FieldRecord> signed) {
     HashTree tree = HashTree.of(FieldRecord.leafHashes(signed));
     Head head = head(new Entry(unit, signed.size(), tree.root()));
     Seal seal = new Seal(head, size, Tiles.of(tree, size, signed.size()));

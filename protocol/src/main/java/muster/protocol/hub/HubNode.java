@@ -59,7 +59,6 @@ import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.RouteQuery;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.SampleMessage;
-import muster.protocol.wire.Statement;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Want;
 import muster.transport.flow.FeedingChoice;
@@ -319,11 +318,8 @@ public final class HubNode implements Node {
   }
 
   private void greeting(Peer peer, Greeting greeting) {
-    Statement shown = greeting.yours();
-    if (shown != null) {
-      identity.shown(shown, ledger.roster());
-      refreshStanding();
-    }
+    identity.greetedBy(peer.hub(), greeting.yours(), ledger.roster());
+    refreshStanding();
     greetings.greeted(peer, greeting);
     announcer.stir();
   }

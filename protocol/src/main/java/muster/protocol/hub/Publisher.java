@@ -1,5 +1,6 @@
 package muster.protocol.hub;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.protocol.Moment;
@@ -29,6 +30,7 @@ final class Publisher {
   private final InventoryAnnouncer announcer;
   private final Turn turn;
   private final CatchUpMeter catchUp = new CatchUpMeter();
+  private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
   private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, 0, 0, 0);
   private Map<Integer, Heard> heard = Map.of();
@@ -57,7 +59,7 @@ final class Publisher {
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
         new SyncStatus(
-            SyncSummary.peers(peers, witnesses, held, turn),
+            SyncSummary.peers(peers, witnesses, held, paces, turn),
             behindRecords,
             catchUp.read(turn.millis(), intake.addedRecords(), behindRecords),
             pulledRecords,

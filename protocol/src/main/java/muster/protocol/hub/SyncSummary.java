@@ -3,6 +3,8 @@ package muster.protocol.hub;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import muster.proof.roster.Roster;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
@@ -16,7 +18,9 @@ import muster.protocol.view.WitnessLog;
 final class SyncSummary {
   private SyncSummary() {}
 
-  static List<SyncStatus.Peer> peers(Peers peers, Witnesses witnesses, Holdings held, Turn turn) {
+  static List<SyncStatus.Peer> peers(
+      Peers peers, Witnesses witnesses, Holdings held, Map<Integer, PeerPace> paces, Turn turn) {
+    Roster roster = held.roster();
     List<SyncStatus.Peer> lines = new ArrayList<>();
     for (Peer peer : peers.all()) {
       ReceivedInventory newest = witnesses.of(peer.hub()).newest();
@@ -33,6 +37,16 @@ final class SyncSummary {
               newest == null ? 0 : excess(held.sizes(), newest.sizes()),
               newest != null && newest.standing().lost(),
               newest == null || newest.echo().writable(),
+              newest != null
+                  && newest.standing().countsFor(peer.hub(), roster, roster.quorum().epoch())
+                  && newest.standing().damaged().isEmpty(),
+              paces
+                  .computeIfAbsent(peer.hub(), _ -> new PeerPace())
+                  .keepsUp(
+                      held.sizes(),
+                      newest == null || !peer.reachable() ? null : newest.sizes(),
+                      turn.millis()),
+              peer.isRelayed(turn.millis()),
               peer.suspicion(turn.millis())));
     }
     return lines;
@@ -49,7 +63,7 @@ final class SyncSummary {
     return beyond.get(Math.min(held.roster().quorum().liars(), beyond.size() - 1));
   }
 
-  private static long excess(long[] sizes, long[] others) {
+  static long excess(long[] sizes, long[] others) {
     long excess = 0;
     for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
       excess += Math.max(0, sizes[ordinal] - (ordinal < others.length ? others[ordinal] : 0));

@@ -13,6 +13,8 @@ public final class Peer {
   private static final int REFUSALS_TO_WITHHOLD = 2;
   private static final long WITHHOLDS_FOR_MILLIS = 60_000;
 
+  private static final long RELAYED_FOR_MILLIS = 5_000;
+
   private final int hub;
   boolean enrolled;
   boolean partner;
@@ -23,6 +25,7 @@ public final class Peer {
 
   long routedAtMillis = NEVER;
   long heardAtMillis = NEVER;
+  long relayedAtMillis = NEVER;
   long greetedAtMillis = NEVER;
   boolean greeted;
   @Nullable Hash standingSent;
@@ -60,6 +63,11 @@ public final class Peer {
   /** Whether it has shown us our last inventory, so that we may sign things for it. */
   public boolean greeted() {
     return greeted && reachable();
+  }
+
+  /** Whether this hub has lately passed one of its inventories on to a hub that it cannot reach. */
+  public boolean isRelayed(long nowMillis) {
+    return nowMillis - relayedAtMillis < RELAYED_FOR_MILLIS;
   }
 
   /** Changes whenever the peer may have missed or forgotten what it was sent. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import muster.protocol.node.Turn;
+import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.RouteQuery;
 import muster.protocol.wire.PeerMessage.Routed;
@@ -86,6 +87,10 @@ public final class Routes {
       return null;
     }
     if (hop < path.size() - 1) {
+      Peer sender = peers.get(path.getFirst());
+      if (sender != null && routed.message() instanceof PeerMessage.Report) {
+        sender.relayedAtMillis = turn.millis();
+      }
       peers.sendDirect(path.get(hop + 1), routed);
       return null;
     }

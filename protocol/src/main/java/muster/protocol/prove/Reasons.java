@@ -39,6 +39,8 @@ public record Reasons(
     ROSTER_UNDONE,
     /** Only an abandoned branch of the roster has this hub. */
     NOT_ENROLLED,
+    /** Too few peers have told it that it has never run before. */
+    NEW,
     /** It lacks records that a forced change of hubs expects. */
     RESTORING,
     /** It lacks a cut-off of the first rule, which then hides records below it. */
@@ -77,7 +79,8 @@ public record Reasons(
     } else if (!view.enrolled()) {
       faults.add(Fault.NOT_ENROLLED);
     } else if (view.standing().settledEpoch() == Standing.NO_EPOCH && !view.damaged()) {
-      faults.add(Fault.ROSTER_UNDONE);
+      boolean undone = view.holdings().rosterBranches().stream().anyMatch(view.roster()::undoes);
+      faults.add(undone ? Fault.ROSTER_UNDONE : Fault.NEW);
     }
     if (!view.awaited().isEmpty()) {
       faults.add(Fault.RESTORING);

@@ -16,7 +16,7 @@ final class Gaps {
   static List<Target> find(SampleContext sampleContext, Host host, List<CodedLog> logs) {
     List<Target> gaps = new ArrayList<>();
     for (Damage range : host.damage()) {
-      gaps.add(new Target(range.unit(), range.from(), range.to(), true, true));
+      gaps.add(new Target(range.unit(), range.from(), range.to(), true, true, range.branch()));
     }
     long[] held = sampleContext.held().sizes();
     int[] listers = new int[held.length];

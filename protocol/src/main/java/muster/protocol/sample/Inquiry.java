@@ -71,7 +71,7 @@ final class Inquiry {
       return;
     }
     leads.add(new Lead(sampleContext.self(), target.missing() ? 0 : target.limit()));
-    List<Integer> holders = sampleContext.holders(target.unit(), target.position());
+    List<Integer> holders = sampleContext.mayHold(target.unit(), target.position());
     holders.stream().limit(MAX_CODERS).forEach(hub -> leads.add(new Lead(hub, target.limit())));
     if (target.certain()) {
       sampleContext
@@ -155,8 +155,7 @@ final class Inquiry {
   }
 
   private boolean isNew(Certificate next) {
-    return next.stripe().unit() == target.unit()
-        && next.stripe().covers(target.position())
+    return target.isIn(next.stripe(), sampleContext.held())
         && !next.signers(sampleContext.roster()).isEmpty()
         && tried.stream().noneMatch(old -> old.columns().equals(next.columns()));
   }
@@ -200,7 +199,7 @@ final class Inquiry {
       rebuilt(null, ifRebuilt);
       return;
     }
-    List<Integer> holders = sampleContext.holders(target.unit(), certificate.stripe().to() - 1);
+    List<Integer> holders = sampleContext.mayHold(target.unit(), certificate.stripe().to() - 1);
     new Rebuild(
             sampleContext,
             tools.calls(),

@@ -94,11 +94,29 @@ final class SampleContext {
   }
 
   /**
-   * Whether so many are in reach that an honest one among them has signed for each saved record.
+   * Whether so many are in reach, with inventories that this hub can read, that an honest one among
+   * them has signed for each saved record.
    */
   boolean reachesQuorum() {
     Quorum quorum = roster().quorum();
-    return quorum.hubs().stream().filter(this::reaches).count() >= quorum.witnesses();
+    return quorum.hubs().stream()
+            .filter(hub -> hub == self() || (reaches(hub) && inventory(hub, 0) != null))
+            .count()
+        >= quorum.witnesses();
+  }
+
+  /** Whether so many have lately listed a log as empty that none of it can have been saved. */
+  boolean isShownEmpty(long unit) {
+    Quorum quorum = roster().quorum();
+    return quorum.hubs().stream()
+            .map(hub -> inventory(hub, 0))
+            .filter(listed ->
+                listed != null
+                    && !listed.standing().lost()
+                    && now.millisSince(listed.arrivedAt()) <= roster().maxAgeMillis()
+                    && listed.sizeAt(UnitId.ordinal(unit)) == 0)
+            .count()
+        >= quorum.witnesses();
   }
 
   boolean isSuspect(int hub) {
@@ -128,11 +146,22 @@ final class SampleContext {
     return preferred(neighbours().stream().filter(hub -> lists(hub, unit, position)).toList());
   }
 
+  /** The holders, and then those that have damage in that log, which may well be elsewhere. */
+  List<Integer> mayHold(long unit, long position) {
+    List<Integer> hubs = new ArrayList<>(holders(unit, position));
+    neighbours().stream().filter(hub -> lists(hub, unit, position, true)).forEach(hubs::add);
+    return hubs;
+  }
+
   boolean lists(int hub, long unit, long position) {
+    return lists(hub, unit, position, false);
+  }
+
+  private boolean lists(int hub, long unit, long position, boolean damaged) {
     ReceivedInventory received = inventory(hub, 0);
     return received != null
         && received.sizeAt(UnitId.ordinal(unit)) > position
-        && !received.standing().isDamaged(unit);
+        && received.standing().isDamaged(unit) == damaged;
   }
 
   /** The hubs in a random order, with suspects last. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import muster.protocol.view.ReceivedInventory;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +22,16 @@ public final class Survey {
    * What a survey found.
    *
    * @param stripes how many there are to choose from; those not yet coded are estimated
+   * @param shownEmpty with no findings, whether that is because there is nothing to find
    */
-  public record Result(List<Finding> findings, long stripes) {}
+  public record Result(List<Finding> findings, long stripes, boolean shownEmpty) {}
 
   private final Inquiry.Tools tools;
   private final GapInquiries gapInquiries;
   private final SampleContext sampleContext;
   private final List<CodedLog> logs;
   private final List<Target> gaps;
+  private final @Nullable Long unit;
   private final int wanted;
   private final Consumer<Result> then;
   private final long[] extents;
@@ -47,6 +50,7 @@ public final class Survey {
     this.gapInquiries = gapInquiries;
     this.sampleContext = tools.sampleContext();
     this.logs = List.copyOf(logs);
+    this.unit = unit;
     this.wanted = wanted;
     this.then = then;
     this.gaps =
@@ -82,8 +86,10 @@ public final class Survey {
   void advance() {
     Target target = findings.size() < wanted ? next() : null;
     if (target == null) {
-      long stripes = Math.max(findings.size(), Arrays.stream(weights).sum());
-      then.accept(new Result(List.copyOf(findings), stripes));
+      long stripes = IntStream.range(0, logs.size()).mapToLong(this::stripesOf).sum();
+      then.accept(
+          new Result(
+              List.copyOf(findings), stripes, unit == null || sampleContext.isShownEmpty(unit)));
       return;
     }
     Consumer<Finding> goOn =
@@ -97,6 +103,16 @@ public final class Survey {
     } else {
       new Inquiry(tools, target, false, goOn).advance();
     }
+  }
+
+  /** The stripes that were sampled show better than any guess how many the rest make. */
+  private long stripesOf(int ordinal) {
+    List<Finding> found =
+        findings.stream().filter(finding -> finding.unit() == logs.get(ordinal).unit).toList();
+    long covered = found.stream().mapToLong(finding -> finding.to() - finding.from()).sum();
+    long rest = Math.max(0, extents[ordinal] - covered);
+    long shown = covered == 0 ? 0 : found.size() + Math.ceilDiv(rest * found.size(), covered);
+    return Math.max(weights[ordinal], shown);
   }
 
   private @Nullable Target next() {

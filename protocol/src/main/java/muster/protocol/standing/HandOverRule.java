@@ -56,7 +56,7 @@ public final class HandOverRule {
   /** Among b + 1 settled hubs one is honest, so the hubs before them are no longer needed. */
   private boolean followsItsHubs(int epoch) {
     int liars =
-        IntStream.rangeClosed(0, roster.quorum().epoch())
+        IntStream.rangeClosed(epoch, roster.quorum().epoch())
             .map(each -> roster.quorum(each).liars())
             .max()
             .orElseThrow();

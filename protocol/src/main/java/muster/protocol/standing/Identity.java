@@ -35,6 +35,7 @@ public final class Identity {
   private final Replica replica;
   private final Turn turn;
   private final long boot;
+  private final Newcomer newcomer;
   private final NavigableMap<Long, SelfRecord> unsynced = new TreeMap<>();
   private SelfRecord written;
   private SelfRecord durable;
@@ -66,6 +67,7 @@ public final class Identity {
     Bytes note = replica.notes().get(SelfRecord.NOTE);
     this.durable = note == null ? SelfRecord.NEW : Decoder.whole(note.toArray(), SelfRecord::read);
     this.written = durable.booted(boot, replica.mark());
+    this.newcomer = new Newcomer(replica, note == null);
     if (replica.unsure()) {
       checkDisk();
     } else if (note == null && !setup.firstStart()) {
@@ -141,11 +143,12 @@ public final class Identity {
 
   /** {@code whole} is false while part of the roster awaits repair. */
   Standing standing(Holdings held, boolean whole, List<Long> damaged) {
+    newcomer.check(held.roster().quorum());
     boolean lost = written.lost() || durable.lost();
     int settled = lost ? 0 : durable.settledEpochIn(held.roster(), held.rosterBranches());
     return new Standing(
         held.roster().entry(),
-        sureOfRoster && whole ? settled : Standing.NO_EPOCH,
+        sureOfRoster && whole && !newcomer.isWaiting() ? settled : Standing.NO_EPOCH,
         lost,
         durable.without(foreign).notices(),
         damaged);
@@ -168,8 +171,15 @@ public final class Identity {
     return true;
   }
 
-  /** Takes the hub's own inventory as a peer last saw it. */
-  public void shown(Statement statement, Roster roster) {
+  /** Takes the hub's own inventory as a peer last saw it, or that the peer has seen none. */
+  public void greetedBy(int peer, @Nullable Statement shown, Roster roster) {
+    if (shown != null) {
+      shown(shown, roster);
+    }
+    newcomer.greetedBy(peer);
+  }
+
+  private void shown(Statement statement, Roster roster) {
     Inventory made = statement.inventory();
     if (made.hub() != hub || made.boot() == boot || !statement.verifies(roster)) {
       return;
@@ -251,6 +261,7 @@ public final class Identity {
 
   private void markLost(SelfRecord next, String cause) {
     writeBeforeSigning(next);
+    newcomer.end();
     lostInThisRun = true;
     turn.warn("this hub is lost, since " + cause + "; " + outlook());
   }

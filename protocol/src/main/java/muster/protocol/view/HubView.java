@@ -28,9 +28,7 @@ public record HubView(
 
   /** The records that a forced change expects, and that keep this hub from taking over. */
   public List<Entry> awaited() {
-    return standing.lost()
-            || standing.settledEpoch() == Standing.NO_EPOCH
-            || standing.settledEpoch() >= roster().lastForcedEpoch()
+    return standing.lost() || standing.settledEpoch() >= roster().lastForcedEpoch()
         ? List.of()
         : roster().expected().stream().filter(entry -> !holdings.holds(entry)).toList();
   }

@@ -42,6 +42,9 @@ public record SyncStatus(
    *
    * @param lagRecords how many of this hub's records its last inventory lacks
    * @param writable false if its last report said that its disk refuses writes
+   * @param counts whether its last inventory counts in the present epoch, with no log damaged
+   * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
+   * @param relayed whether it lately reached another hub through this one
    * @param suspicion what it has done wrong, if anything
    */
   public record Peer(
@@ -52,5 +55,8 @@ public record SyncStatus(
       long lagRecords,
       boolean lost,
       boolean writable,
+      boolean counts,
+      boolean keepsUp,
+      boolean relayed,
       @Nullable String suspicion) {}
 }

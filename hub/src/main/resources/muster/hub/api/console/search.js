@@ -8,7 +8,9 @@ import { byId, count, say, setText, showLines, some } from "./text.js";
 
 const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 30_000;
-const PAGE_ROWS = 1000;
+
+/** As many as `muster query` asks for, since the hub compares the keys of one page for look-alikes. */
+const PAGE_ROWS = 10_000;
 const MAX_PAGES = 10;
 const MAX_CHECKED_KEYS = 10;
 
@@ -27,7 +29,7 @@ async function readDoubts({ kind, prefix }, pages) {
   const keys = new Set([prefix, ...(allChecked ? found : [])].filter(Boolean));
   const proof = pages[0].evidence?.proof_hash;
   const exact = proof ? await Promise.all([...keys].map((key) => query({ kind, key, proof, limit: 1 }))) : [];
-  const doubts = [pages[0], ...exact].flatMap((reading) => reading.doubts ?? []);
+  const doubts = [...pages, ...exact].flatMap((reading) => reading.doubts ?? []);
   return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked };
 }
 
@@ -35,9 +37,11 @@ async function read(question) {
   const asked = now();
   const page = (which) => query({ ...question, limit: PAGE_ROWS, ...which });
   const pages = [await page({ fresh_ms: FRESH_MILLIS })];
-  while (pages.at(-1).cursor && pages.length < MAX_PAGES) pages.push(await page({ cursor: pages.at(-1).cursor }));
+  while (pages.at(-1).cursor && pages.length < MAX_PAGES && pages.flatMap((one) => one.results).length < PAGE_ROWS) {
+    pages.push(await page({ cursor: pages.at(-1).cursor }));
+  }
   const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
-  return { asked, pages, complete: weakest.status === "complete", reasons: weakest.reasons, ...(await readDoubts(question, pages)) };
+  return { asked, pages, partial: Boolean(pages.at(-1).cursor), complete: weakest.status === "complete", reasons: weakest.reasons, ...(await readDoubts(question, pages)) };
 }
 
 /** What a dispatcher should know even of a complete answer. */
@@ -54,7 +58,7 @@ function cautions(pages) {
 function show({ pages, doubts, allChecked }) {
   const keys = showResults(pages.flatMap((page) => page.results));
   const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
-  setText(byId("search-count"), keys ? `${count(keys)} found.${advice}` : "Nothing found.");
+  setText(byId("search-count"), keys ? `${count(keys)} found.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.");
   showLines(byId("search-doubts"), doubts);
   showLines(byId("search-cautions"), cautions(pages));
 }

@@ -1,0 +1,210 @@
+package muster.cli.admin;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Hubs and commands say "safe" and "done" only when it is so. */
+class OperatorTrustTest {
+  @TempDir private Path root;
+  private AdministeredCluster site;
+
+  @BeforeEach
+  void install() throws IOException {
+    site = new AdministeredCluster(root);
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  @Test
+  void hubsThatMissedTheirRetirementLearnOfItFromOneThatRefusesThem() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(1);
+    site.stop("h0", "h1");
+    Path hubs = site.csv(List.of("h3", "h4"));
+    site.sign("add", hubs, "--retire", "h0,h1", "--force", "--hub", site.dir("h2")).exitedWith(0);
+    joinAndStart("h3", "h4");
+    site.submit("h2").exitedWith(0);
+    // A restart ends the few seconds for which it still links with the retired hubs.
+    site.stop("h2");
+    site.start("h2", "h0", "h1");
+
+    for (String retired : List.of("h0", "h1")) {
+      eventually(() -> status(retired), now -> now.declaredLoss() != null && now.uncounted());
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/retired-hubs-that-know-no-present-hub.md")
+  void soDoHubsThatKnowNoneOfThePresentOnes() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.stop("h0", "h1");
+    Path hubs = site.csv(List.of("h3", "h4", "h5"));
+    site.sign("add", hubs, "--retire", "h0,h1,h2", "--force", "--give-up").exitedWith(0);
+    joinAndStart("h3", "h4", "h5");
+    site.total("h3");
+    site.stop("h3", "h4", "h5");
+    site.start("h3", "h4", "h5", "h0", "h1");
+
+    eventually(() -> status("h0"), now -> now.declaredLoss() != null);
+  }
+
+  @Test
+  void aRetiredHubIsSafeToStopOnlyOnceTheNewOnesHaveTakenOver() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    site.sign("add", site.csv(List.of("h3", "h4", "h5")), "--retire", "h0,h1,h2").exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "1s");
+    HubStatus retired = eventually(() -> status("h0"), HubStatus::uncounted);
+    assertThat(retired.stopAdvice()).contains("retired");
+    assertThat(retired.hubsSaving()).isZero();
+
+    joinAndStart("h3", "h4", "h5");
+    eventually(() -> status("h0"), HubStatus::safeToStop);
+    assertThat(site.total("h3")).isEqualTo(1);
+  }
+
+  @Test
+  void lostHubsDoNotCountTowardAHandOver() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    site.stop("h1", "h2");
+    for (String hub : List.of("h1", "h2")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
+    }
+    site.start("h1", "h2");
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 3 && now.hubsSound() == 1);
+
+    site.sign("add", site.csv(List.of("h3", "h4")), "--retire", "h1,h2").exitedWith(0);
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+    assertThat(ran.exitedWith(1).err()).contains("not lost");
+  }
+
+  @Test
+  void aHubThatCannotShowItselfCurrentGivesNoBackupOrRosterThatPassesForWhole() throws Exception {
+    site.start("h0");
+    muster("export", site.dir("h0"), "-o", root.resolve("backup")).exitedWith(3);
+    muster("roster", "update", site.authority, "--hub", site.dir("h0")).exitedWith(3);
+  }
+
+  @Test
+  void aHubThatReachesNoOtherCallsNothingAvailable() throws IOException {
+    site.start("h0");
+    Ran ran = muster("sample", site.dir("h0"), "--unit", "u0", "--json");
+    assertThat(ran.json().path("verdict").asText()).isEqualTo("at_risk");
+  }
+
+  @Test
+  void aReplacementCountsAfterTheBudgetOfLiarsWasLowered() throws Exception {
+    site.start("h0", "h1", "h2");
+    site.sign("add", site.csv(List.of("h3", "h4")), "--crashes=0", "--liars=2").exitedWith(0);
+    joinAndStart("h3", "h4");
+    handOver();
+    site.sign("retire-hub", "h3", "h4", "--crashes=1", "--liars=0").exitedWith(0);
+    handOver();
+    site.stop("h2", "h3", "h4");
+    site.sign("add", site.csv(List.of("h5")), "--retire=h2").exitedWith(0);
+    handOver();
+    joinAndStart("h5");
+
+    eventually(() -> status("h5"), now -> !now.uncounted());
+  }
+
+  @Test
+  void aMovedCutOffSurvivesTheChoiceOfAnotherBranch() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 5, 9000).exitedWith(0);
+    revoke(2);
+    Path second = site.copy("authority", "second");
+    revoke(1);
+    Path rival = root.resolve("rival");
+    Ran signed = muster("roster", "set", second, "u1", "--region", "north", "-o", rival, "--json");
+    String kept = signed.exitedWith(0).json().path("root").asText();
+
+    site.sign("resolve-fork", "--seen", rival, "--keep", kept).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(5);
+  }
+
+  @Test
+  void aBackupWithARivalRosterGivesItsRecordsAndForksNothing() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 5).exitedWith(0);
+    site.stop("h0", "h1");
+    Path rival = root.resolve("rival");
+    muster(
+        "roster", "set", site.copy("authority", "second"), "u1", "--region", "south", "-o", rival);
+    muster("ingest", site.dir("h2"), rival).exitedWith(0);
+    Path backup = root.resolve("backup");
+    muster("export", site.dir("h2"), "-o", backup).exitedWith(3);
+    site.stop("h2");
+    site.start("h0", "h1").sign("set", "u1", "--region", "north").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    assertThat(muster("ingest", site.dir("h0"), backup).exitedWith(1).err()).contains("rival");
+    site.add("u0", "60s", 2).exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(7);
+  }
+
+  @Test
+  void oneBadByteInABackupCostsOnlyItsOwnLog() throws IOException {
+    site.start("h0", "h1");
+    site.append("u0", "60s", "{'kind':'note','key':'the-first-key','op':'log','value':1}");
+    site.add("u1", "60s", 1, 2, 3).exitedWith(0);
+    Path backup = root.resolve("backup");
+    muster("export", site.dir("h0"), "-o", backup).exitedWith(0);
+    site.stop("h0", "h1");
+    String bytes = Files.readString(backup, ISO_8859_1);
+    Files.writeString(backup, bytes.replace("the-first-key", "the-first-kex"), ISO_8859_1);
+
+    site.start("h2");
+    Ran ran = muster("ingest", site.dir("h2"), backup, "--json").exitedWith(1);
+    assertThat(ran.json().path("fresh").intValue()).isEqualTo(3);
+  }
+
+  @Test
+  void aNewVolumeIsEmptyAndOneThatIsNotMountedIsNamed() throws IOException {
+    Files.createDirectories(site.dir("u5").resolve("lost+found"));
+    site.keygen("u5");
+
+    Path data = site.dir("h0").resolve("data");
+    Files.move(data, root.resolve("aside"));
+    Files.createSymbolicLink(data, root.resolve("volume/data"));
+    assertThatThrownBy(() -> site.start("h0")).hasMessageContaining("mount");
+  }
+
+  private void handOver() throws Exception {
+    eventually(() -> site.submit("h0").json().path("handed_over").asBoolean(), done -> done);
+  }
+
+  private void revoke(int keep) throws IOException {
+    site.total("h0");
+    site.sign("revoke", "u0", "--keep", keep, "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+  }
+
+  private void joinAndStart(String... hubs) throws IOException {
+    for (String hub : hubs) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start(hubs);
+  }
+
+  private HubStatus status(String hub) throws IOException {
+    return HubClient.open(site.dir(hub)).status();
+  }
+}

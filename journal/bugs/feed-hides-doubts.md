@@ -1,0 +1,14 @@
+# A follower doubles a sum and hears of no doubt
+
+Status: fixed
+
+**Found by** the independent test of readers at f41f734.
+
+**How it showed.** A second unit had imported the same sheet.
+
+**Cause.** Pages of changes had no doubts.
+
+**Fix.** A page with a repeat or an imported amount has the doubts of the keys that are followed.
+
+**Test.** `FollowerTruthTest.aDoubleImportIsInDoubtForFollowersAndAListThatIsCutShortSaysSo`. The script
+`feed-hides-doubts` now exits with 0.

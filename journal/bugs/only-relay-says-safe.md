@@ -1,0 +1,16 @@
+# The hub through which others reach each other says that it is safe to stop
+
+Status: fixed
+
+**Found by** the independent test of the operator's tools at f41f734.
+
+**How it showed.** Proving then stopped.
+
+**Cause.** It counted the peers that it reached itself.
+
+**Fix.** Peers whose inventories it has lately passed on do not count, since it cannot know that they have another
+way.
+
+**Test.** None in the repo. The script `only-relay-says-safe` now exits with 0.
+
+**Cost.** In a small cluster with a link down, the relay objects even if another hub could take its place.

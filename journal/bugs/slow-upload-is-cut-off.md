@@ -1,0 +1,13 @@
+# `ingest` never finishes over a thin link
+
+Status: fixed
+
+**Found by** the independent test of readers at f41f734.
+
+**How it showed.** The hub hung up on a request that was still arriving after 90 s.
+
+**Cause.** Only whole requests counted as activity.
+
+**Fix.** Arriving bytes do. Strangers gain nothing by trickling, since they give way by age.
+
+**Test.** None in the repo, since it would have to wait 90 s. The script `slow-upload-is-cut-off` now exits with 0.
