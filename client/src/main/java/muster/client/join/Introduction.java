@@ -17,6 +17,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Greeting;
 import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Introduction(SignedRoster roster, boolean ranBefore) {
   private static final int TIMEOUT_MILLIS = 15_000;
+  private static final int PING_EVERY_MILLIS = 10_000;
 
   /** The hub would not have this key, and said why. */
   public static final class RefusedException extends IOException {
@@ -57,22 +59,45 @@ public record Introduction(SignedRoster roster, boolean ranBefore) {
       tcp.connect(address, TIMEOUT_MILLIS);
       tcp.setSoTimeout(TIMEOUT_MILLIS);
       Connector.Link link = TlsConnector.secure(tcp, key, null, Tls.JOIN_PROTOCOL);
-      List<Run> runs = new ArrayList<>();
-      for (long bytes = 0; bytes <= SignedRoster.MAX_BYTES; ) {
-        byte[] frame = link.receive();
-        bytes += frame.length;
-        switch (Wire.decode(frame)) {
-          case HubMessage.RosterUpdate(Run run) -> runs.add(run);
-          case HubMessage.Refused refused -> throw new RefusedException(refused.text());
-          case Greeting last -> {
-            SignedRoster signed = SignedRoster.of(cluster, runs).getFirst();
-            return new Introduction(signed, isOwn(last.yours(), signed.roster(), key));
-          }
-          default -> throw new MalformedException("it sent something other than its roster");
-        }
+      Thread pinger = Thread.ofVirtual().name("join-ping").start(() -> keepPinging(link));
+      try {
+        return read(link, key, cluster);
+      } finally {
+        pinger.interrupt();
       }
-      throw new MalformedException("its roster is over 64 MiB");
     }
+  }
+
+  /** The hub drops a silent connection, and a thin link may take many minutes over a roster. */
+  private static void keepPinging(Connector.Link link) {
+    try {
+      while (true) {
+        link.send(List.of(Wire.encode(new Message.Ping())));
+        Thread.sleep(PING_EVERY_MILLIS);
+      }
+    } catch (IOException | InterruptedException _) {
+      // The reader has finished, or is about to learn why the link has ended.
+    }
+  }
+
+  private static Introduction read(Connector.Link link, SigningKey key, Hash cluster)
+      throws IOException {
+    List<Run> runs = new ArrayList<>();
+    for (long bytes = 0; bytes <= SignedRoster.MAX_BYTES; ) {
+      byte[] frame = link.receive();
+      bytes += frame.length;
+      switch (Wire.decode(frame)) {
+        case Message.Ping _ -> {}
+        case HubMessage.RosterUpdate(Run run) -> runs.add(run);
+        case HubMessage.Refused refused -> throw new RefusedException(refused.text());
+        case Greeting last -> {
+          SignedRoster signed = SignedRoster.of(cluster, runs).getFirst();
+          return new Introduction(signed, isOwn(last.yours(), signed.roster(), key));
+        }
+        default -> throw new MalformedException("it sent something other than its roster");
+      }
+    }
+    throw new MalformedException("its roster is over 64 MiB");
   }
 
   private static boolean isOwn(@Nullable Statement shown, Roster roster, SigningKey key) {

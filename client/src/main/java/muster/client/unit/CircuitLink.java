@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import jdk.net.ExtendedSocketOptions;
 import muster.proof.codec.MalformedException;
@@ -25,6 +26,7 @@ import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Endpoint;
 import muster.transport.circuit.Packet;
+import muster.transport.circuit.ProgressWatch;
 import muster.transport.circuit.Protection;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
@@ -36,14 +38,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class CircuitLink implements Connector.Link {
 
-  /** More than a unit's credit lets it queue, so only fills ever wait. */
+  /** More than a unit's credit lets it queue. */
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
   private static final int MAX_WAITING_FRAMES = 8;
   private static final int MAX_TUNNELLED_PACKETS = 1_024;
   private static final long MAX_SLEEP_MICROS = 60_000_000;
-  private static final byte[] END = new byte[0];
   private static final RandomGenerator TOKENS = new SecureRandom();
+
+  /** What the reader is handed, in order. */
+  private sealed interface Arrival {
+    @SuppressWarnings("ArrayRecordComponent") // Never compared.
+    record Message(byte[] frame) implements Arrival {}
+
+    record Moved(ProgressWatch.Totals totals) implements Arrival {}
+
+    record End() implements Arrival {}
+  }
 
   private interface Job {
     void run() throws IOException, InterruptedException;
@@ -53,6 +64,7 @@ final class CircuitLink implements Connector.Link {
   private final DatagramSocket socket;
   private final Endpoint endpoint;
   private final Circuit circuit;
+  private final ProgressWatch watch;
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
   private final ReentrantLock lock = new ReentrantLock();
@@ -62,11 +74,12 @@ final class CircuitLink implements Connector.Link {
   /** Is held from a packet's arrival until its messages are handed on, which keeps their order. */
   private final ReentrantLock arriving = new ReentrantLock();
 
-  private final Queue<byte[]> completed = new ArrayDeque<>();
-  private final BlockingQueue<byte[]> received = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
+  private final Queue<Arrival> completed = new ArrayDeque<>();
+  private final BlockingQueue<Arrival> received = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
   private final BlockingQueue<byte[]> tunnelled = new LinkedBlockingQueue<>(MAX_TUNNELLED_PACKETS);
   private final List<Thread> threads = new ArrayList<>();
   private long alarmAtMicros = Long.MAX_VALUE;
+  private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
   private volatile @Nullable Exception failure;
 
   private CircuitLink(Connector.Link tls, DatagramSocket socket, Protection protection) {
@@ -77,13 +90,13 @@ final class CircuitLink implements Connector.Link {
         new Circuit.Listener() {
           @Override
           public void received(TrafficClass trafficClass, byte[] message) {
-            completed.add(message);
+            completed.add(new Arrival.Message(message));
           }
 
           @Override
           public void broken(String reason) {
             failure = new MalformedException(reason);
-            completed.add(END);
+            completed.add(new Arrival.End());
           }
         };
     this.circuit =
@@ -91,6 +104,7 @@ final class CircuitLink implements Connector.Link {
             new Circuit.Setup(protection, stream, datagrams, false, Wire.MAX_FRAME_BYTES),
             listener,
             nowMicros());
+    this.watch = new ProgressWatch(circuit);
   }
 
   static Connector.Link over(Connector.Link tls, SocketAddress hub, Protection protection)
@@ -135,20 +149,29 @@ final class CircuitLink implements Connector.Link {
   }
 
   @Override
+  public void onProgress(Consumer<ProgressWatch.Totals> listener) {
+    onProgress = listener;
+  }
+
+  @Override
   public byte[] receive() throws IOException {
-    byte[] frame;
     try {
-      frame = received.take();
+      while (true) {
+        switch (received.take()) {
+          case Arrival.Message(byte[] frame) -> {
+            return frame;
+          }
+          case Arrival.Moved(ProgressWatch.Totals totals) -> onProgress.accept(totals);
+          case Arrival.End() -> {
+            if (failure instanceof MalformedException malformed) {
+              throw malformed;
+            }
+            throw failure instanceof IOException ended ? ended : new IOException();
+          }
+        }
+      }
     } catch (InterruptedException _) {
       throw interrupted();
-    }
-    if (frame.length > 0) {
-      return frame;
-    }
-    switch (failure) {
-      case MalformedException malformed -> throw malformed;
-      case IOException ended -> throw ended;
-      case null, default -> throw new IOException();
     }
   }
 
@@ -156,7 +179,7 @@ final class CircuitLink implements Connector.Link {
   public void close() throws IOException {
     threads.forEach(Thread::interrupt);
     stopSending();
-    while (!received.offer(END)) {
+    while (!received.offer(new Arrival.End())) {
       received.clear();
     }
     tls.close();
@@ -179,7 +202,7 @@ final class CircuitLink implements Connector.Link {
       if (Packet.isPacket(frame)) {
         take(ByteBuffer.wrap(frame), stream);
       } else {
-        received.put(frame);
+        received.put(new Arrival.Message(frame));
       }
     }
   }
@@ -226,18 +249,22 @@ final class CircuitLink implements Connector.Link {
   private void take(ByteBuffer packet, Carrier from) throws InterruptedException {
     arriving.lockInterruptibly();
     try {
-      List<byte[]> frames;
+      List<Arrival> arrivals;
       lock.lock();
       try {
         endpoint.receive(packet, from, nowMicros());
         poll();
-        frames = List.copyOf(completed);
+        ProgressWatch.Totals totals = watch.poll(nowMicros());
+        if (totals != null) {
+          completed.add(new Arrival.Moved(totals));
+        }
+        arrivals = List.copyOf(completed);
         completed.clear();
       } finally {
         lock.unlock();
       }
-      for (byte[] frame : frames) {
-        received.put(frame);
+      for (Arrival arrival : arrivals) {
+        received.put(arrival);
       }
     } finally {
       arriving.unlock();
@@ -276,7 +303,7 @@ final class CircuitLink implements Connector.Link {
       } catch (IOException e) {
         failure = e;
         stopSending();
-        received.put(END);
+        received.put(new Arrival.End());
       }
     } catch (InterruptedException _) {
       // The link has been closed.

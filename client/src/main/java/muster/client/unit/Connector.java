@@ -4,8 +4,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
+import muster.transport.circuit.ProgressWatch;
 
 /** How a unit reaches a hub. Every call may block; the unit makes them on virtual threads. */
 public interface Connector {
@@ -15,11 +17,20 @@ public interface Connector {
    */
   Link connect(HubInfo hub, InetAddress address, SigningKey key) throws IOException;
 
+  /** The same, and runs {@code reached} once the address has answered, before the handshake. */
+  default Link connect(HubInfo hub, InetAddress address, SigningKey key, Runnable reached)
+      throws IOException {
+    return connect(hub, address, key);
+  }
+
   /** An ordered stream of frames each way. One thread sends while another receives. */
   interface Link extends Closeable {
     void send(List<byte[]> frames) throws IOException;
 
     /** The next frame. It throws once the link has ended. */
     byte[] receive() throws IOException;
+
+    /** Has {@link #receive}, while it waits, tell of bytes that move. Call it before the first. */
+    default void onProgress(Consumer<ProgressWatch.Totals> listener) {}
   }
 }

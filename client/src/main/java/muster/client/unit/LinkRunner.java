@@ -72,7 +72,7 @@ final class LinkRunner {
   }
 
   private void write(Connector connector, AddressBook addresses, SigningKey key) {
-    Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key);
+    Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
     try (Link open = AddressRace.run(addresses, dial.hub().host(), attempt, LinkRunner::close)) {
       link = open;
       Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
@@ -96,6 +96,9 @@ final class LinkRunner {
   }
 
   private void read(Link open) {
+    open.onProgress(totals ->
+        events.accept(
+            new UnitEvent.Moved(dial.link(), totals.sentBytes(), totals.receivedBytes())));
     try {
       while (true) {
         events.accept(new UnitEvent.Received(dial.link(), Wire.decode(open.receive())));
@@ -105,6 +108,13 @@ final class LinkRunner {
     } catch (IOException e) {
       closed("closed the connection" + (e.getMessage() == null ? "" : " (" + e.getMessage() + ")"));
     }
+  }
+
+  /** An attempt may be interrupted, which a thread that is handling an event must never be. */
+  private void reached() {
+    Thread.ofVirtual()
+        .name("unit-link")
+        .start(() -> events.accept(new UnitEvent.Reached(dial.link())));
   }
 
   private void closed(String reason) {

@@ -23,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 public final class TlsConnector implements Connector {
   @Override
   public Link connect(HubInfo hub, InetAddress address, SigningKey key) throws IOException {
+    return connect(hub, address, key, () -> {});
+  }
+
+  @Override
+  public Link connect(HubInfo hub, InetAddress address, SigningKey key, Runnable reached)
+      throws IOException {
     Socket tcp = new Socket();
     try {
       tcp.setTcpNoDelay(true);
       tcp.connect(new InetSocketAddress(address, hub.port()));
+      reached.run();
       return secure(tcp, key, hub.key(), Tls.UNIT_PROTOCOL);
     } catch (IOException e) {
       tcp.close();

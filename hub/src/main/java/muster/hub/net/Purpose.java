@@ -11,7 +11,7 @@ enum Purpose {
   HUB("muster/2/hub", 2_000, 7_000),
   /** An idle unit sends only a heartbeat, every 30 s. */
   UNIT(Tls.UNIT_PROTOCOL, 5_000, 100_000),
-  /** The node only listens, and is gone before a ping is due. */
+  /** The node pings for as long as it reads the roster. */
   JOIN(Tls.JOIN_PROTOCOL, 120_000, 60_000);
 
   /** Those of version 0.1 are agreed to only so that the node can be told to upgrade. */

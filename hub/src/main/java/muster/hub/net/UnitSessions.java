@@ -1,13 +1,17 @@
 package muster.hub.net;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.WeakHashMap;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.Wire;
 
 /** The connections of units that have proved their keys. All of it runs on the node's loop. */
 final class UnitSessions {
@@ -17,6 +21,10 @@ final class UnitSessions {
   private final Links links;
   private final Map<Long, UnitSocket> byId = new HashMap<>();
   private final Map<Long, ArrayDeque<UnitSocket>> byUnit = new HashMap<>();
+
+  /** The roster's runs as bytes, for as long as some circuit still holds them. */
+  private final Map<Message, WeakReference<byte[]>> rosterFrames = new WeakHashMap<>();
+
   private long lastId;
 
   UnitSessions(Links links) {
@@ -40,9 +48,22 @@ final class UnitSessions {
     if (socket != null) {
       Message outgoing = links.hooks().outgoing(new Remote.Unit(socket.unit.id()), message);
       if (outgoing != null) {
-        socket.send(outgoing);
+        socket.send(outgoing, encode(outgoing));
       }
     }
+  }
+
+  private byte[] encode(Message message) {
+    if (!(message instanceof HubMessage.RosterUpdate)) {
+      return Wire.encode(message);
+    }
+    WeakReference<byte[]> shared = rosterFrames.get(message);
+    byte[] frame = shared == null ? null : shared.get();
+    if (frame == null) {
+      frame = Wire.encode(message);
+      rosterFrames.put(message, new WeakReference<>(frame));
+    }
+    return frame;
   }
 
   private void closed(UnitSocket socket) {

@@ -9,7 +9,6 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
-import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
@@ -39,7 +38,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   private final Links links;
   private final Consumer<UnitSocket> closed;
   private final AtomicInteger waitingBytes = new AtomicInteger();
-  private @Nullable CircuitHandle line;
+  private @Nullable UnitOutlet outlet;
 
   UnitSocket(
       long id,
@@ -59,13 +58,14 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
   /** The hub sends no datagram until the unit has, and then answers where that came from. */
   void start() {
     connection.adopt(this, Purpose.UNIT);
-    line = connection.openLine(links.port(), new Remote.Unit(unit.id()), null, this);
+    CircuitHandle line = connection.openLine(links.port(), new Remote.Unit(unit.id()), null, this);
+    outlet = new UnitOutlet(line, links.threads()::onLoop);
   }
 
-  void send(Message message) {
-    // The acknowledgment waits for the receipts, and for nothing else.
-    Objects.requireNonNull(line)
-        .send(TrafficClass.CONTROL, Wire.encode(message), message instanceof HubMessage.Receipts);
+  void send(Message message, byte[] encoded) {
+    if (!Objects.requireNonNull(outlet).offer(message, encoded)) {
+      broken("it is not reading what it is sent");
+    }
     if (message instanceof Refused refusal) {
       links.refusals().write(unit.name() + " at " + connection + " was refused: " + refusal.text());
       var _ =

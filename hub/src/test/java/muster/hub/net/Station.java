@@ -17,6 +17,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Event;
 import muster.protocol.wire.HubMessage.Refused;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 
 /** A hub's network with no node behind it: events go to a queue, and pulls get empty answers. */
@@ -33,6 +34,15 @@ final class Station implements AutoCloseable {
   }
 
   Station(SigningKey key, LinkHooks hooks, AddressBook addresses) throws IOException {
+    this(
+        key,
+        hooks,
+        addresses,
+        new Refused(Refused.Cause.NOT_ENROLLED, "nobody joins at a station"));
+  }
+
+  Station(SigningKey key, LinkHooks hooks, AddressBook addresses, Message toJoiners)
+      throws IOException {
     port = new Port(hooks, Thread.currentThread().getThreadGroup());
     network =
         new Network(
@@ -43,7 +53,7 @@ final class Station implements AutoCloseable {
             hooks,
             this::take,
             pull -> new PeerMessage.Pulled(pull.id(), List.of()),
-            _ -> List.of(new Refused(Refused.Cause.NOT_ENROLLED, "nobody joins at a station")),
+            _ -> List.of(toJoiners),
             _ -> {});
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -126,6 +127,26 @@ class UnitLineTest implements LinkHooks {
     assertThatThrownBy(this::receive).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void aRosterLargerThanACircuitQueuesArrivesWholeAndFirst() throws Exception {
+    connect();
+    List<Message> messages = new ArrayList<>();
+    for (int position = 0; position < 12; position++) {
+      messages.add(new HubMessage.RosterUpdate(append(position, 1_000_000).run()));
+    }
+    messages.add(new HubMessage.Fill(0, 1));
+    AtomicInteger reports = new AtomicInteger();
+    link.onProgress(_ -> reports.incrementAndGet());
+
+    hub.run(network -> messages.forEach(message -> network.toUnit(session, message)));
+
+    assertThat(receive()).isEqualTo(messages.getFirst());
+    assertThat(reports).as("progress before the first whole message").hasPositiveValue();
+    for (Message message : messages.subList(1, messages.size())) {
+      assertThat(receive()).isEqualTo(message);
+    }
+  }
+
   @Override
   public void arriving(Remote remote, ByteBuffer packet, Consumer<ByteBuffer> pass) {
     if (packetsIn.incrementAndGet() % LOSE_ONE_IN != 0
@@ -158,7 +179,7 @@ class UnitLineTest implements LinkHooks {
 
   /** Several messages each way, so that some are under way whenever a direction moves. */
   private void exchange() throws Exception {
-    List<Message> messages = Stream.generate(() -> append(exchanges++, 3_000)).limit(4).toList();
+    List<Append> messages = Stream.generate(() -> append(exchanges++, 3_000)).limit(4).toList();
     for (Message message : messages) {
       link.send(List.of(Wire.encode(message)));
       hub.run(network -> network.toUnit(session, message));
@@ -175,7 +196,7 @@ class UnitLineTest implements LinkHooks {
     return message instanceof Message.Ping ? receive() : message;
   }
 
-  private Message append(int position, int bytes) {
+  private Append append(int position, int bytes) {
     FieldRecord record =
         FieldRecord.of("k", "k", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[bytes]);
     Entry entry = new Entry(roster.unitNamed("u0").id(), position + 1, Hash.ZERO);

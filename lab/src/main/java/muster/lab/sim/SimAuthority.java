@@ -83,6 +83,12 @@ final class SimAuthority {
     change(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
   }
 
+  /** The same, brought to one hub alone. */
+  void editAt(SimHub told) {
+    sign(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
+    submit(roster, told);
+  }
+
   void changeHubs(ChangeHubs change) {
     if (change(change)) {
       startNewHubs();

@@ -15,6 +15,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Endpoint;
+import muster.transport.circuit.ProgressWatch;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
 
@@ -28,6 +29,7 @@ final class UnitLinks implements VirtualPort.Owner {
   private final VirtualPort port;
   private final Tally tally = new Tally();
   private final Map<Long, Conduit> byLink = new HashMap<>();
+  private final Map<Long, ProgressWatch> watches = new HashMap<>();
   private final Map<Conduit, Open> open = new LinkedHashMap<>();
 
   UnitLinks(Computer computer, Setting setting, List<Computer> hubs, Consumer<UnitEvent> node) {
@@ -62,6 +64,7 @@ final class UnitLinks implements VirtualPort.Owner {
         Conduit conduit = byLink.remove(link);
         if (conduit != null) {
           open.remove(conduit);
+          watches.remove(link);
           conduit.close();
         }
       }
@@ -91,7 +94,9 @@ final class UnitLinks implements VirtualPort.Owner {
             link.endpoint,
             (_, frame) ->
                 node.accept(new UnitEvent.Received(link.link, setting.messages().decode(frame))));
-    return link.endpoint.open(setup, listener, port.micros());
+    Circuit circuit = link.endpoint.open(setup, listener, port.micros());
+    watches.put(link.link, new ProgressWatch(circuit));
+    return circuit;
   }
 
   @Override
@@ -99,6 +104,11 @@ final class UnitLinks implements VirtualPort.Owner {
     long dueAtMicros = Long.MAX_VALUE;
     for (Open link : open.values()) {
       dueAtMicros = Math.min(dueAtMicros, link.endpoint.poll(nowMicros));
+      ProgressWatch watch = watches.get(link.link);
+      ProgressWatch.Totals totals = watch == null ? null : watch.poll(nowMicros);
+      if (totals != null) {
+        node.accept(new UnitEvent.Moved(link.link, totals.sentBytes(), totals.receivedBytes()));
+      }
     }
     return dueAtMicros;
   }
@@ -107,6 +117,7 @@ final class UnitLinks implements VirtualPort.Owner {
   public void closed(Conduit conduit) {
     long link = requireNonNull(open.remove(conduit)).link;
     byLink.remove(link);
+    watches.remove(link);
     node.accept(new UnitEvent.Closed(link, "closed the connection"));
   }
 

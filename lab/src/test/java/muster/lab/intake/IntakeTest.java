@@ -3,6 +3,7 @@ package muster.lab.intake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import muster.cli.cluster.ClusterPlan;
@@ -16,6 +17,8 @@ import muster.proof.log.Head;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.Intake;
@@ -99,6 +102,25 @@ class IntakeTest {
     Outcome outcome = intake.accept(new Run(1, second.before(), second.records(), Seal.of(forged)));
 
     assertThat(outcome).isEqualTo(Outcome.UNSIGNED);
+  }
+
+  @Test
+  void aChangeThatComesAsManyRunsSharesTheUnitsBeforeIt() {
+    Roster before = ledger.roster();
+    Roster longer = before;
+    List<Run> runs = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      FieldRecord record = new RosterChange.SetMaxAge(5_000 + i).toRecord(0);
+      longer = longer.apply(record);
+      Head head = Head.sign(before.cluster(), PLAN.keyOf(ClusterPlan.AUTHORITY), longer.entry(), 0);
+      runs.add(new Run(longer.size() - 1, null, List.of(record), Seal.of(head)));
+    }
+
+    runs.forEach(intake::take);
+    ledger.synced(intake.mark());
+
+    assertThat(ledger.roster()).isEqualTo(longer);
+    assertThat(ledger.roster().units().getFirst()).isSameAs(before.units().getFirst());
   }
 
   /** One more record of a log that has nothing but copies of it. */

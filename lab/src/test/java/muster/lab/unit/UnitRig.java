@@ -36,6 +36,8 @@ final class UnitRig {
   /** A hub with more than its share of the work quotes a long time for a save. */
   static final Credit CROWDED = new Credit(Credit.MIN_BYTES, 0, 0, 400);
 
+  private static final int PACKET_BYTES = 1_200;
+
   /** How one hub behaves. */
   static final class Script {
     boolean down;
@@ -53,6 +55,9 @@ final class UnitRig {
 
     /** The least time between two sets of receipts. */
     long dripMillis;
+
+    /** What it sends before its welcome, unless the unit's roster is as long. */
+    List<Run> roster = List.of();
   }
 
   record Sent(long atMillis, int hub, Message message) {}
@@ -63,6 +68,8 @@ final class UnitRig {
     int hub;
     long readyAtMillis;
     long receiptsAtMillis;
+    long sentBytes;
+    long receivedBytes;
     Peaks peaks;
   }
 
@@ -78,6 +85,7 @@ final class UnitRig {
   long oneWayMillis = 10;
   long gatherMillis = 100;
   long uplinkBytesPerMilli = 2_500;
+  long rosterBytesPerMilli = 8;
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::atMillis).thenComparingLong(Task::order));
@@ -203,6 +211,7 @@ final class UnitRig {
     link.hub = hub;
     link.readyAtMillis = nowMillis + 4 * oneWayMillis + 2 * scripts.get(hub).lateMillis;
     links.put(id, link);
+    at(nowMillis + 2 * oneWayMillis, () -> handle(new UnitEvent.Reached(id)));
   }
 
   private void send(long id, byte[] frame) {
@@ -212,8 +221,11 @@ final class UnitRig {
     }
     Message message = Wire.decode(frame);
     sent.add(new Sent(nowMillis, link.hub, message));
-    uplinkFreeAtMillis =
-        Math.max(nowMillis, uplinkFreeAtMillis) + frame.length / uplinkBytesPerMilli;
+    long startMillis = Math.max(nowMillis, uplinkFreeAtMillis);
+    uplinkFreeAtMillis = startMillis + frame.length / uplinkBytesPerMilli;
+    for (int bytes = PACKET_BYTES; bytes < frame.length; bytes += PACKET_BYTES) {
+      move(id, startMillis + bytes / uplinkBytesPerMilli + 2 * oneWayMillis, PACKET_BYTES, 0);
+    }
     at(
         Math.max(uplinkFreeAtMillis, link.readyAtMillis)
             + oneWayMillis
@@ -225,19 +237,50 @@ final class UnitRig {
         });
   }
 
+  private void move(long id, long atMillis, int sentBytes, int receivedBytes) {
+    at(
+        atMillis,
+        () -> {
+          Link link = links.get(id);
+          if (link != null && !scripts.get(link.hub).paused) {
+            link.sentBytes += sentBytes;
+            link.receivedBytes += receivedBytes;
+            handle(new UnitEvent.Moved(id, link.sentBytes, link.receivedBytes));
+          }
+        });
+  }
+
+  /** Returns when the last of it has left. */
+  private long sendRoster(long id, List<Run> runs) {
+    long leftAtMillis = nowMillis;
+    for (Run run : runs) {
+      for (int bytes = PACKET_BYTES; bytes < run.byteSize(); bytes += PACKET_BYTES) {
+        leftAtMillis += PACKET_BYTES / rosterBytesPerMilli;
+        move(id, leftAtMillis + oneWayMillis, 0, PACKET_BYTES);
+      }
+      reply(id, leftAtMillis, new HubMessage.RosterUpdate(run));
+    }
+    return leftAtMillis;
+  }
+
   private void serve(long id, Link link, Message message) {
     Script script = scripts.get(link.hub);
     if (script.refuses) {
       reply(id, nowMillis, new HubMessage.Refused(HubMessage.Refused.Cause.DISK_FULL, "no room"));
     } else if (message instanceof Hello hello) {
-      reply(id, nowMillis, script.crowded ? CROWDED : new Credit(Credit.MIN_BYTES, 0, 0, 60));
+      long freeAtMillis =
+          sendRoster(
+              id, script.roster.stream().filter(run -> run.end() > hello.roster().size()).toList());
+      reply(id, freeAtMillis, script.crowded ? CROWDED : new Credit(Credit.MIN_BYTES, 0, 0, 60));
       reply(
           id,
-          nowMillis,
+          freeAtMillis,
           script.behind
               ? new HubMessage.Welcome(List.of(), List.of(), List.of())
               : hubs.welcome(hello.log()));
-      reply(id, nowMillis, new Message.StandingBody(ScriptedHubs.SOUND));
+      reply(id, freeAtMillis, new Message.StandingBody(ScriptedHubs.SOUND));
+    } else if (message instanceof UnitMessage.Reserve reserve) {
+      reply(id, nowMillis, new HubMessage.Reserved(reserve.wantedBytes()));
     } else if (message instanceof UnitMessage.Inquiry(long number, Entry log)) {
       if (!script.behind) {
         reply(id, nowMillis, new HubMessage.Finding(number, hubs.welcome(log).ahead()));

@@ -113,8 +113,13 @@ public final class Roster {
 
   /** The roster with one more record. A record that is no valid change alters only the log. */
   public Roster apply(FieldRecord record) {
+    return applyAll(List.of(record));
+  }
+
+  /** The same for several records, with one copy of the members for them all. */
+  public Roster applyAll(List<FieldRecord> more) {
     List<FieldRecord> longer = new ArrayList<>(records);
-    longer.add(record);
+    longer.addAll(more);
     return new Roster(longer, steps, peaks, new Membership(members));
   }
 
@@ -301,13 +306,17 @@ public final class Roster {
     return Collections.unmodifiableList(members.expected);
   }
 
+  /** Whether the authority has given up the branch with that tip in favour of this one. */
+  public boolean abandons(Entry tip) {
+    return members.abandoned.contains(tip);
+  }
+
   private Step step(long rosterSize) {
     return steps.get(Math.toIntExact(rosterSize - 1));
   }
 
   private boolean abandonsAllOthers(List<Roster> branches) {
-    return branches.stream()
-        .allMatch(other -> hasPrefix(other.entry()) || members.abandoned.contains(other.entry()));
+    return branches.stream().allMatch(other -> hasPrefix(other.entry()) || abandons(other.entry()));
   }
 
   /** Applies the record's change, or says why it does not apply. */

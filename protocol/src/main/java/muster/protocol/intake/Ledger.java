@@ -71,7 +71,10 @@ public final class Ledger {
   /** The logs whose seal is that of an append since the start, which a later start could find. */
   private final Set<Long> appended = new HashSet<>();
 
-  private final Map<Hash, Roster> rosters = new HashMap<>();
+  /** The records of the roster's written branches, by root. Only durable ones are folded. */
+  private final Map<Hash, List<FieldRecord>> rosterRecords = new HashMap<>();
+
+  private List<Roster> rosters = List.of();
   private final List<Long> changed = new ArrayList<>();
   private Holdings holdings;
   private @Nullable Holdings stored;
@@ -92,7 +95,7 @@ public final class Ledger {
     this.storedSeals = new StoredSeals(replica, loseRecords);
     replica.units().forEach(this::reload);
     for (Branch branch : replica.branches(UnitId.ROSTER)) {
-      rosters.put(branch.root(), Roster.of(readAll(branch)));
+      rosterRecords.put(branch.root(), readAll(branch));
     }
     this.holdings = rebuilt(enrolled);
   }
@@ -166,7 +169,7 @@ public final class Ledger {
     List<FieldRecord> fresh =
         records.subList((int) (splice.position() - run.start()), records.size());
     if (run.unit() == UnitId.ROSTER) {
-      rosters.put(splice.after().root(), rosterAfter(splice, fresh));
+      rosterRecords.put(splice.after().root(), rosterAfter(splice, fresh));
     }
     replica.keepHead(
         replica.append(splice.base(), splice.position(), fresh, run.seal(), splice.after().root()));
@@ -285,17 +288,42 @@ public final class Ledger {
     return records;
   }
 
-  private Roster rosterAfter(Splice splice, List<FieldRecord> fresh) {
+  private List<FieldRecord> rosterAfter(Splice splice, List<FieldRecord> fresh) {
     List<FieldRecord> records = new ArrayList<>();
     if (splice.base() != null) {
-      records.addAll(rosterOf(splice.base()).records().subList(0, (int) splice.position()));
+      records.addAll(recordsOf(splice.base()).subList(0, (int) splice.position()));
     }
     records.addAll(fresh);
+    return records;
+  }
+
+  private List<FieldRecord> recordsOf(Branch branch) {
+    return Objects.requireNonNull(rosterRecords.get(branch.root()));
+  }
+
+  /** Goes on from an earlier fold where it can, so that the two share their units. */
+  private Roster rosterOf(Branch branch) {
+    List<FieldRecord> records = recordsOf(branch);
+    for (Roster earlier : rosters) {
+      int size = (int) earlier.size();
+      if (size <= records.size() && earlier.records().equals(records.subList(0, size))) {
+        return size == records.size()
+            ? earlier
+            : earlier.applyAll(records.subList(size, records.size()));
+      }
+    }
     return Roster.of(records);
   }
 
-  private Roster rosterOf(Branch branch) {
-    return Objects.requireNonNull(rosters.get(branch.root()));
+  private void dropOutgrownRosters() {
+    Set<Hash> roots = new HashSet<>();
+    durableOf(UnitId.ROSTER).forEach(branch -> roots.add(branch.root()));
+    for (Write write : unsynced) {
+      if (write.unit == UnitId.ROSTER) {
+        write.branches.forEach(branch -> roots.add(branch.root()));
+      }
+    }
+    rosterRecords.keySet().retainAll(roots);
   }
 
   private Holdings updated() {
@@ -328,9 +356,8 @@ public final class Ledger {
     List<Roster> branches = durableOf(UnitId.ROSTER).stream().map(this::rosterOf).toList();
     Roster chosen = Roster.choose(branches);
     Roster roster = chosen != null ? chosen : stayingOn(last, branches);
-    if (unsynced.isEmpty()) {
-      rosters.values().retainAll(branches);
-    }
+    rosters = branches;
+    dropOutgrownRosters();
     storedSeals.check(roster).forEach(this::reload);
     List<List<Branch>> logs = new ArrayList<>();
     logs.add(durableOf(UnitId.ROSTER));

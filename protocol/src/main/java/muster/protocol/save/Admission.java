@@ -118,7 +118,7 @@ public final class Admission {
     Credit shared = sharedCredit(0);
     for (UnitSession session : sessions) {
       if (session.isBusy()) {
-        session.share.renew(shared, session.isHolding(), turn.millis(), session::send);
+        session.share.renew(shared, session.isKeptWaiting(), turn.millis(), session::send);
       }
     }
   }

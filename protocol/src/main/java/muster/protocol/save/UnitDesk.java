@@ -59,6 +59,8 @@ public final class UnitDesk {
   private final LinkMonitor monitor;
   private final Turn turn;
   private final Map<Long, UnitSession> sessions = new LinkedHashMap<>();
+  private final UnitMemory memory = new UnitMemory(sessions.values());
+  private final RosterUpdates rosterUpdates = new RosterUpdates();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
 
   /** Those that wait for this hub to be current, oldest first. */
@@ -87,7 +89,7 @@ public final class UnitDesk {
   }
 
   public void open(long id, long unit) {
-    sessions.put(id, new UnitSession(id, unit, turn));
+    sessions.put(id, new UnitSession(id, unit, rosterUpdates, turn));
   }
 
   public void close(long id) {
@@ -95,6 +97,7 @@ public final class UnitDesk {
     if (session != null) {
       session.closed = true;
       inquiries.remove(session);
+      memory.closed(session);
     }
   }
 
@@ -157,6 +160,7 @@ public final class UnitDesk {
     switch (message) {
       case UnitMessage.Hello hello -> welcome(session, hello);
       case UnitMessage.Append append when session.roster != null -> append(session, append);
+      case UnitMessage.Reserve reserve when session.roster != null -> memory.ask(session, reserve);
       case UnitMessage.Doubt doubt when session.roster != null -> gatherer.doubt(doubt.hub());
       case UnitMessage.Inquiry inquiry when session.roster != null ->
           inquiries.putLast(session, new Asked(inquiry, turn.now()));
@@ -179,6 +183,7 @@ public final class UnitDesk {
   public void tick() {
     admission.tick(sessions.values());
     serveHeld();
+    memory.tick();
     for (UnitSession session : sessions.values()) {
 
       session.updateRoster(ledger.holdings());
@@ -260,6 +265,7 @@ public final class UnitDesk {
   private void append(UnitSession session, UnitMessage.Append append) {
     Run run = append.run();
     Head head = run.head();
+    session.reservedBytes = append.leftOf(session.reservedBytes);
     if (head.unit() != session.unit || run.end() != head.size()) {
       session.refuse(Cause.MALFORMED, "a run must be of the unit's own log, and end at its head");
     } else if (!intake.hear(head)) {

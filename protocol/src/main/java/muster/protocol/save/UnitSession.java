@@ -4,23 +4,17 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.Run;
-import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
-import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
-import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** One connection from a unit. */
@@ -40,6 +34,7 @@ final class UnitSession {
   final long id;
   final long unit;
   private final Turn turn;
+  private final RosterUpdates rosterUpdates;
   final UnitShare share;
   private final Deque<Message> held = new ArrayDeque<>(0);
   private long heldBytes;
@@ -60,6 +55,10 @@ final class UnitSession {
   /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
   boolean pushesNext;
 
+  /** What {@link UnitMemory} has set aside for it, and it has yet to use. */
+  long reservedBytes;
+
+  boolean awaitsMemory;
   long bytesSinceSave;
   long savedAtMillis = Long.MIN_VALUE / 2;
   long savedSize;
@@ -69,9 +68,10 @@ final class UnitSession {
   long fillAtMillis = Long.MIN_VALUE / 2;
   boolean closed;
 
-  UnitSession(long id, long unit, Turn turn) {
+  UnitSession(long id, long unit, RosterUpdates rosterUpdates, Turn turn) {
     this.id = id;
     this.unit = unit;
+    this.rosterUpdates = rosterUpdates;
     this.turn = turn;
     this.share = new UnitShare(turn.millis());
   }
@@ -83,7 +83,23 @@ final class UnitSession {
   }
 
   boolean isBusy() {
-    return waiting != null || isHolding();
+    return waiting != null || isKeptWaiting();
+  }
+
+  /** Whether this hub is the cause that the unit has no answer. */
+  boolean isKeptWaiting() {
+    return awaitsMemory || isHolding();
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Drops what is held. The unit still has it. */
+  void turnAway(String text) {
+    held.clear();
+    heldBytes = 0;
+    refuse(HubMessage.Refused.Cause.BUSY, text);
   }
 
   /** Keeps a message until it is admitted. */
@@ -91,8 +107,7 @@ final class UnitSession {
     held.add(message);
     heldBytes += bytesOf(message);
     if (heldBytes > MAX_HELD_BYTES) {
-      held.clear();
-      refuse(HubMessage.Refused.Cause.BUSY, "this unit has sent far more than its credit");
+      turnAway("this unit has sent far more than its credit");
     }
   }
 
@@ -136,28 +151,13 @@ final class UnitSession {
     }
   }
 
-  /** Sends what the unit lacks of the roster, from memory, so that damage cannot hold it up. */
+  /** Sends what the unit lacks of the roster. */
   void updateRoster(Holdings held) {
-    Roster current = held.roster();
-    Entry known = roster;
-    if (known == null || held.rosterForked() || known.equals(current.entry())) {
-      return;
+    List<HubMessage.RosterUpdate> updates =
+        roster == null ? List.of() : rosterUpdates.after(roster, held);
+    if (!updates.isEmpty()) {
+      updates.forEach(this::send);
+      roster = held.roster().entry();
     }
-    boolean behind = current.hasPrefix(known);
-    if (!behind && !held.holds(known)) {
-      // The unit has seen more of the roster than this hub has.
-      return;
-    }
-    Branch branch = Objects.requireNonNull(held.branchWith(current.entry()));
-    List<FieldRecord> records = current.records();
-    for (int from = behind ? (int) known.size() : 0, to; from < records.size(); from = to) {
-      int bytes = 0;
-      for (to = from; to < records.size() && bytes < Wire.MAX_RUN_BYTES; to++) {
-        bytes += records.get(to).encodedSize();
-      }
-      Run run = new Run(from, null, records.subList(from, to), branch.seal().at(branch, to));
-      send(new HubMessage.RosterUpdate(run));
-    }
-    roster = current.entry();
   }
 }

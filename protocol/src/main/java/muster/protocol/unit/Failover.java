@@ -3,7 +3,9 @@ package muster.protocol.unit;
 import static muster.protocol.unit.SendWindow.NEVER;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import muster.proof.roster.HubInfo;
@@ -15,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  * over only when that one answers, so a false alarm costs a handshake and nothing else.
  */
 final class Failover {
-  /** With the timeout, this bounds the dials under way to 15. */
   private static final long DIAL_NEXT_MILLIS = 1_000;
 
+  private static final long MAX_DIAL_NEXT_MILLIS = 5_000;
+
+  /** A dial that meets silence costs one packet, so after a few of them all hubs are tried soon. */
+  private static final int SILENT_DIALS = 3;
+
+  private static final long SILENT_ROUND_MILLIS = 5_000;
   private static final long DIAL_TIMEOUT_MILLIS = 15_000;
   private static final long MIN_PAUSE_MILLIS = 100;
   private static final long MAX_PAUSE_MILLIS = 2_000;
@@ -45,6 +52,10 @@ final class Failover {
   private final QuoteRound quotes;
   private final List<HubSession> dialling = new ArrayList<>();
   private final HubBackoff backoff = new HubBackoff();
+
+  /** The hubs that were left for being overdue since anything was last saved. */
+  private final Set<HubInfo> fruitless = new HashSet<>();
+
   private List<HubInfo> hubs = List.of();
   private @Nullable HubSession active;
   private @Nullable HubSession parting;
@@ -56,6 +67,9 @@ final class Failover {
   private int failedLinks;
   private long dialAtMillis = -NEVER;
   private long homeAtMillis = NEVER;
+
+  /** On a thin link, dials that followed each other faster than they finish would fill it. */
+  private long dialEveryMillis = DIAL_NEXT_MILLIS;
 
   Failover(Dialler dialler, Consumer<UnitEffect> effects, long seed) {
     this.dialler = dialler;
@@ -107,6 +121,9 @@ final class Failover {
       }
       return Math.min(nextMillis, dialAtMillis);
     }
+    if (active != null && active.window.isCrowded()) {
+      return Math.min(nextMillis, dueMillis);
+    }
     if (active != null && quotes.isDue(active.window.saveMillisInUse(now.millis()), now.millis())) {
       askForQuotes(now);
     }
@@ -131,6 +148,8 @@ final class Failover {
     }
     session.window.roundTrip(
         (now.millis() - session.dialledAtMillis) / ROUND_TRIPS_TO_DIAL, now.millis());
+    dialEveryMillis =
+        Math.clamp(now.millis() - session.dialledAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
     boolean overdue = now.millis() >= dueMillis();
     if (!overdue && (behind || !isBetter(session, now.millis()))) {
       if (behind) {
@@ -144,6 +163,12 @@ final class Failover {
     }
     dialling.remove(session);
     active = session;
+    if (!fruitless.contains(session.hub)) {
+      // These were dialled only because this hub was slow to answer.
+      List.copyOf(dialling).stream()
+          .filter(later -> later.dialledAtMillis > session.dialledAtMillis)
+          .forEach(this::hangUp);
+    }
     quotes.moved(overdue ? 0 : session.window.saveMillis(), now.millis());
     activeSinceMillis = now.millis();
     failedLinks = 0;
@@ -152,6 +177,17 @@ final class Failover {
     homeAtMillis = isHome(session) ? NEVER : now.millis() + spread(HubBackoff.MIN_MILLIS);
 
     return true;
+  }
+
+  /** A hub is about to send the roster up to that size. One copy at a time is all that helps. */
+  void bringsRoster(HubSession session, long size, long nowMillis) {
+    if (dialling.contains(session)
+        && open().stream()
+            .anyMatch(other -> other != session && other.download.isUnderWay(nowMillis))) {
+      hangUp(session);
+    } else {
+      session.download.announced(size, nowMillis);
+    }
   }
 
   /** A link has closed, or its hub has refused or misbehaved. */
@@ -170,6 +206,7 @@ final class Failover {
   /** Something was saved, so the hubs are worth dialling without a pause. */
   void progressed(long nowMillis) {
     fruitlessDials = 0;
+    fruitless.clear();
     if (active != null) {
       backoff.savedAt(active.hub, nowMillis);
     }
@@ -180,7 +217,16 @@ final class Failover {
     if (active == null) {
       return true;
     }
-    if (nowMillis < backoff.untilMillis(other.hub, nowMillis)) {
+    if (active.window.isWorthStaying()
+        || active.download.isUnderWay(nowMillis)
+        || fruitless.contains(other.hub)) {
+      return false;
+    }
+    // A near hub answers first, and would otherwise hide for ever a far one that can save.
+    if (fruitless.contains(active.hub)) {
+      return true;
+    }
+    if (active.window.isCrowded() || nowMillis < backoff.untilMillis(other.hub, nowMillis)) {
       return false;
     }
     long saveMillis = active.window.saveMillis();
@@ -191,34 +237,61 @@ final class Failover {
   private long dueMillis() {
     return active == null
         ? -NEVER
-        : Math.min(active.window.answerDueMillis(), active.window.saveDueMillis());
+        : excused(active, Math.min(active.window.answerDueMillis(), active.window.saveDueMillis()));
+  }
+
+  private static long excused(HubSession session, long dueMillis) {
+    return Math.max(dueMillis, session.download.excusedUntilMillis());
   }
 
   private long expire(long nowMillis) {
     if (parting != null && nowMillis >= partingUntilMillis) {
       hangUp(parting);
     }
-    while (!dialling.isEmpty() && nowMillis >= dialTimeoutMillis()) {
-      failed(dialling.getFirst(), nowMillis);
+    long nextMillis = parting == null ? NEVER : partingUntilMillis;
+    for (HubSession session : List.copyOf(dialling)) {
+      long timeoutMillis = excused(session, dialTimeoutMillis(session));
+      if (nowMillis >= timeoutMillis) {
+        failed(session, nowMillis);
+      } else {
+        nextMillis = Math.min(nextMillis, timeoutMillis);
+      }
     }
-    if (active != null && nowMillis >= active.window.answerDueMillis() + MUTE_MILLIS) {
+    if (active != null
+        && nowMillis >= excused(active, active.window.answerDueMillis() + MUTE_MILLIS)) {
       active.window.abandon(nowMillis);
       failed(active, nowMillis);
     }
-    if (active != null && nowMillis >= active.unheardSinceMillis() + MUTE_MILLIS) {
+    if (active != null && nowMillis >= muteAtMillis(active)) {
       failed(active, nowMillis);
     }
-    long muteAtMillis = active == null ? NEVER : active.unheardSinceMillis() + MUTE_MILLIS;
-    long partedAtMillis = parting == null ? NEVER : partingUntilMillis;
-    return Math.min(muteAtMillis, Math.min(partedAtMillis, dialTimeoutMillis()));
+    return active == null ? nextMillis : Math.min(nextMillis, muteAtMillis(active));
   }
 
-  private long dialTimeoutMillis() {
-    return dialling.isEmpty() ? NEVER : dialling.getFirst().dialledAtMillis + DIAL_TIMEOUT_MILLIS;
+  /** Once the hub's machine has answered, the rest may take as many round trips as it needs. */
+  private static long dialTimeoutMillis(HubSession session) {
+    long firstTripMillis =
+        session.isReached() ? session.reachedAtMillis - session.dialledAtMillis : 0;
+    return session.dialledAtMillis
+        + DIAL_TIMEOUT_MILLIS
+        + 2 * ROUND_TRIPS_TO_DIAL * firstTripMillis;
+  }
+
+  private static long muteAtMillis(HubSession session) {
+    return excused(session, session.unheardSinceMillis() + MUTE_MILLIS);
   }
 
   private void dialNext(Moment now) {
-    dialAtMillis = now.millis() + DIAL_NEXT_MILLIS;
+    boolean silence =
+        dialling.size() >= SILENT_DIALS && dialling.stream().noneMatch(HubSession::isReached);
+    dialAtMillis =
+        now.millis()
+            + (silence
+                ? Math.min(DIAL_NEXT_MILLIS, SILENT_ROUND_MILLIS / hubs.size())
+                : dialEveryMillis);
+    if (dialling.stream().anyMatch(session -> session.download.isUnderWay(now.millis()))) {
+      return;
+    }
     for (int tried = 0; tried < hubs.size(); tried++) {
       if (dial(nextHub(), now)) {
         fruitlessDials++;
@@ -267,6 +340,7 @@ final class Failover {
     boolean mute = nowMillis >= left.window.answerDueMillis();
     if (overdue) {
       left.window.abandon(nowMillis);
+      fruitless.add(left.hub);
       noteFailure(left, nowMillis);
     }
     if (parting != null) {

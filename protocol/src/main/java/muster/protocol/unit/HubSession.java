@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.proof.tree.Peaks;
@@ -22,23 +23,35 @@ import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
+import muster.protocol.wire.UnitMessage.Reserve;
 import muster.transport.flow.Batching;
+import org.jspecify.annotations.Nullable;
 
 /** What a unit sends on one link, and when: batches, fills and heartbeats. */
 final class HubSession {
   private static final long HEARTBEAT_MILLIS = 30_000;
   private static final long ASK_AGAIN_MILLIS = 3_000;
   private static final long UNREADABLE_RETRY_MILLIS = 1_000;
+
+  /** Where saves have gone on in spite of a hub's gap, the next has this long to do so too. */
+  private static final long NEEDLESS_FILL_WAIT_MILLIS = 2_000;
+
   private static final int MAX_STANDINGS = 1024;
 
   /** Loss notices and damaged logs in all of those together: at most about 25 MB. */
   private static final int MAX_LISTED = 1 << 17;
+
+  private record Batch(Stretch stretch, boolean isFill) {}
 
   final long link;
   final HubInfo hub;
   final long dialledAtMillis;
   final long savedWhenDialled;
   final SendWindow window;
+  final RosterDownload download = new RosterDownload();
+
+  /** When the hub's machine took the connection. */
+  long reachedAtMillis = NEVER;
 
   private final UnitLog log;
   private final Signer signer;
@@ -60,6 +73,12 @@ final class HubSession {
   private long unheardSinceMillis = NEVER;
   private long fillFrom;
   private long fillTo;
+  private long fillWaitMillis;
+  private long movedOutBytes;
+  private long movedInBytes;
+
+  /** It waits for memory at the hub, and no other goes before it. */
+  private @Nullable Batch unreserved;
 
   HubSession(
       long link,
@@ -80,6 +99,10 @@ final class HubSession {
     this.effects = effects;
   }
 
+  boolean isReached() {
+    return reachedAtMillis != NEVER;
+  }
+
   long sent() {
     return sent;
   }
@@ -91,6 +114,31 @@ final class HubSession {
 
   void heard() {
     unheardSinceMillis = NEVER;
+  }
+
+  void moved(UnitEvent.Moved totals, long nowMillis) {
+    window.moved(totals.sentBytes() - movedOutBytes, nowMillis);
+    download.moved(totals.receivedBytes() - movedInBytes, nowMillis);
+    movedOutBytes = totals.sentBytes();
+    movedInBytes = totals.receivedBytes();
+  }
+
+  void reserved(long bytes, Moment now) {
+    Batch batch = unreserved;
+    if (batch != null) {
+      unreserved = null;
+      window.reserved(bytes);
+      sendBatch(batch, now);
+    }
+  }
+
+  /** Hubs enough hold the log up to there, so one that lacks some of it can ask them. */
+  void saved(long size, long nowMillis) {
+    window.saved(size, nowMillis);
+    if (fillFrom < fillTo && fillTo <= size) {
+      fillTo = fillFrom;
+      fillWaitMillis = NEEDLESS_FILL_WAIT_MILLIS;
+    }
   }
 
   Map<Hash, Standing> standings() {
@@ -134,8 +182,13 @@ final class HubSession {
   }
 
   /** A hub asks again while a fill is under way, which must not send it back to its start. */
-  void fill(Fill fill) {
-    fillFrom = log.keptFrom(Math.max(fill.from(), fillFrom < fillTo ? fillFrom : 0));
+  void fill(Fill fill, long nowMillis) {
+    boolean underWay =
+        fillFrom < fillTo || window.isFilling() || (unreserved != null && unreserved.isFill);
+    if (!underWay) {
+      fillAtMillis = nowMillis + fillWaitMillis;
+    }
+    fillFrom = log.keptFrom(Math.max(fill.from(), underWay ? fillFrom : 0));
     fillTo = Math.min(fill.to(), log.queued().size());
   }
 
@@ -165,7 +218,7 @@ final class HubSession {
 
   private long sendBatches(Moment now) {
     long queued = log.queued().size();
-    while (sent < queued && window.hasRoom()) {
+    while (sent < queued && maySend()) {
       long dueMillis =
           queued - sent >= UnitNode.AMPLE_RECORDS
               ? readAtMillis
@@ -178,34 +231,68 @@ final class HubSession {
         readAtMillis = now.millis() + UNREADABLE_RETRY_MILLIS;
         return readAtMillis;
       }
-      Run run = signer.run(stretch, runEnd == sent, now);
-      send(new Append(run, true, queued - run.end()));
-      sent = run.end();
-      runEnd = sent;
-      window.sent(sent, run.byteSize(), now.millis());
-      headAtMillis = now.millis();
-      // A full batch is followed at once. Otherwise records that come soon share a signature.
-      gatherSinceMillis = sent < queued ? -NEVER : now.millis();
+      offer(new Batch(stretch, false), now);
     }
     return NEVER;
+  }
+
+  private boolean maySend() {
+    return unreserved == null && window.hasRoom();
+  }
+
+  private void offer(Batch batch, Moment now) {
+    int bytes = batch.stretch.records().stream().mapToInt(FieldRecord::encodedSize).sum();
+    if (window.needsReservation(bytes)) {
+      unreserved = batch;
+      window.askedToReserve(now.millis());
+      send(new Reserve(bytes, bytes * (1 + behind(batch))));
+    } else {
+      sendBatch(batch, now);
+    }
+  }
+
+  private long behind(Batch batch) {
+    return batch.isFill ? 0 : log.queued().size() - batch.stretch.after().size();
+  }
+
+  private void sendBatch(Batch batch, Moment now) {
+    Run run =
+        signer.run(batch.stretch, !batch.isFill && runEnd == batch.stretch.before().size(), now);
+    Append append = new Append(run, !batch.isFill, behind(batch));
+    send(append);
+    window.spend(append);
+    // The hub's answer to this batch will be due in place of the heartbeat's.
+    unheardSinceMillis = NEVER;
+    if (batch.isFill) {
+      runEnd = -1;
+      window.sentFill(run.end(), run.byteSize(), now.millis());
+      return;
+    }
+    runEnd = run.end();
+    sent = Math.max(sent, runEnd);
+    window.sent(runEnd, run.byteSize(), now.millis());
+    headAtMillis = now.millis();
+    // A full batch is followed at once. Otherwise records that come soon share a signature.
+    gatherSinceMillis = append.behind() > 0 ? -NEVER : now.millis();
   }
 
   private long gatherUntilMillis() {
     return gatherSinceMillis + window.batchMillis();
   }
 
-  /** Fills get no answer, so they are paced to a quarter of the window for each round trip. */
+  /** Fills take the room that new records leave. */
   private long sendFill(Moment now) {
-    if (fillFrom < fillTo && now.millis() >= fillAtMillis) {
-      Stretch stretch = log.read(fillFrom, fillTo, window.batchBytes());
-      if (stretch != null) {
-        send(new Append(signer.run(stretch, false, now), false));
-        runEnd = -1;
+    while (fillFrom < fillTo && maySend()) {
+      if (now.millis() < fillAtMillis) {
+        return fillAtMillis;
       }
+      Stretch stretch = log.read(fillFrom, fillTo, window.batchBytes());
       fillFrom = stretch == null ? fillTo : log.keptFrom(stretch.after().size());
-      fillAtMillis = now.millis() + Math.max(window.batchMillis(), window.roundTripMillis());
+      if (stretch != null) {
+        offer(new Batch(stretch, true), now);
+      }
     }
-    return fillFrom < fillTo ? fillAtMillis : NEVER;
+    return NEVER;
   }
 
   /** Receipts can stop counting, after a roster change or a lost disk, so it asks for them anew. */

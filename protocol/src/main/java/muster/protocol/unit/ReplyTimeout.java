@@ -8,7 +8,6 @@ final class ReplyTimeout {
   private static final long MAX_LEARNED_MILLIS = 10_000;
   private static final long MAX_MILLIS = 30_000;
   private static final int MAX_MISSES = 10;
-  private static final int MAX_STRETCHES = 4;
 
   private final long minMillis;
   private double usualMillis;
@@ -26,11 +25,6 @@ final class ReplyTimeout {
     // One bad hub says nothing about the next, so the first miss costs no patience.
     long waited = Math.clamp((long) learned, minMillis, MAX_LEARNED_MILLIS);
     return Math.min(waited << Math.max(0, misses - 1), MAX_MILLIS);
-  }
-
-  /** An allowance for sending, doubled for each miss: the link may be slower than it assumes. */
-  long stretch(long allowanceMillis) {
-    return allowanceMillis << Math.min(misses, MAX_STRETCHES);
   }
 
   void replied(long tookMillis) {

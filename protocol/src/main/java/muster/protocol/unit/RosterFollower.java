@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +36,7 @@ public final class RosterFollower {
     if (offered == null) {
       offered = extend(roster, run);
     }
-    if (offered == null || roster.hasPrefix(offered.entry())) {
+    if (offered == null) {
       return null;
     }
     Roster chosen =
@@ -46,6 +48,11 @@ public final class RosterFollower {
     roster = offered;
     rival = null;
     return new Run(0, Peaks.EMPTY, offered.records(), run.seal());
+  }
+
+  /** Whether the authority has signed a longer roster than this one under that head. */
+  boolean isBehind(Head head) {
+    return head.unit() == UnitId.ROSTER && head.size() > roster.size() && roster.signed(head);
   }
 
   private @Nullable Roster extend(Roster base, Run run) {
@@ -60,12 +67,14 @@ public final class RosterFollower {
         || !run.head().verifies(base.cluster(), base.authority())) {
       return null;
     }
-    Roster folded = checks.roster(new Entry(0, peaks.size(), peaks.root()));
+    Entry entry = Entry.of(UnitId.ROSTER, peaks);
+    if (roster.hasPrefix(entry)) {
+      return null;
+    }
+    Roster folded = checks.roster(entry);
     if (folded == null) {
       folded = base.at(Math.max(1, run.start()));
-      for (FieldRecord record : records.subList((int) folded.size(), records.size())) {
-        folded = folded.apply(record);
-      }
+      folded = folded.applyAll(records.subList((int) folded.size(), records.size()));
       checks.remember(folded);
     }
     return folded;

@@ -1,7 +1,10 @@
 package muster.protocol.unit;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Objects;
 import muster.protocol.wire.HubMessage.Credit;
+import muster.protocol.wire.UnitMessage.Append;
 
 /** The batches under way on one link: how much more may be sent, and when the hub is overdue. */
 final class SendWindow {
@@ -12,8 +15,14 @@ final class SendWindow {
   /** A hub cannot split a batch, and all the unit's later records wait for the whole of it. */
   private static final int MAX_BATCH_BYTES = 64 << 10;
 
-  /** A record too large for a batch first gets as long as it would take at 128 kbit/s. */
-  private static final int SLOW_BYTES_PER_MILLI = 16;
+  /** Only a large record makes a batch larger than this. */
+  private static final int MAX_UNRESERVED_BYTES = 96 << 10;
+
+  /** A unit stays for a large batch, though saves are late, until so many are accepted unsaved. */
+  private static final int MAX_LARGE_UNSAVED = 2;
+
+  /** After a batch has crawled, the first packet of the next may take this long. */
+  private static final long SLOW_PACKET_MILLIS = 3_000;
 
   /** A hub that lets out just enough receipts to seem alive is left after this long. */
   private static final long MAX_SLUGGISH_MILLIS = 60_000;
@@ -29,17 +38,33 @@ final class SendWindow {
   /** With more than this under way, a late answer may be the fault of the unit's own link. */
   private static final int TIMED_BYTES = 4 << 10;
 
-  private record Batch(
-      long end, int bytes, long sentAtMillis, long allowanceMillis, boolean timed) {}
+  private enum Kind {
+    NEW,
+    FILL,
+    /** A fill that the hub has had before. It excuses no late save. */
+    REPEATED_FILL
+  }
 
-  private record Answered(long end, long sentAtMillis, long answeredAtMillis) {}
+  private record Batch(Kind kind, long end, int bytes, long sentAtMillis, boolean timed) {
+    boolean isLarge() {
+      return bytes > Credit.MIN_BYTES;
+    }
+  }
+
+  private record Answered(long end, boolean large, long answeredAtMillis) {}
 
   private final ReplyTimeout forAnswer;
   private final ReplyTimeout forSave;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
   private Credit credit = Credit.FIRST;
+  private Transfer oldestMoving = new Transfer(-NEVER, 0);
+  private boolean crawled;
   private int unansweredBytes;
+  private long reservedBytes;
+  private long reserveAskedAtMillis = NEVER;
+  private long filledTo;
+  private long filledAtMillis = -NEVER;
   private long roundTripMillis = NEVER;
   private long nextRoundTripMillis = NEVER;
   private long spellSinceMillis = -NEVER;
@@ -64,6 +89,23 @@ final class SendWindow {
     return unansweredBytes < credit.bytes() && unanswered.size() < MAX_BATCHES;
   }
 
+  boolean needsReservation(int bytes) {
+    return bytes > Math.max(reservedBytes, Math.min(credit.bytes(), MAX_UNRESERVED_BYTES));
+  }
+
+  void askedToReserve(long nowMillis) {
+    reserveAskedAtMillis = nowMillis;
+  }
+
+  void reserved(long bytes) {
+    reservedBytes = bytes;
+    reserveAskedAtMillis = NEVER;
+  }
+
+  void spend(Append append) {
+    reservedBytes = append.leftOf(reservedBytes);
+  }
+
   int batchBytes() {
     return (int) Math.min(credit.bytes() / 4, MAX_BATCH_BYTES);
   }
@@ -84,11 +126,6 @@ final class SendWindow {
     nextRoundTripMillis = Math.min(nextRoundTripMillis, millis);
   }
 
-  /** The quickest answer lately. There has been one by the time of the welcome. */
-  long roundTripMillis() {
-    return roundTripMillis;
-  }
-
   /** How long a save should take here, by the way to the hub and by its own quote. */
   long saveMillis() {
     return roundTripMillis + credit.saveMillis();
@@ -101,36 +138,37 @@ final class SendWindow {
   }
 
   void sent(long end, int bytes, long nowMillis) {
-    long allowanceMillis = Math.max(0, bytes - Credit.MIN_BYTES / 2) / SLOW_BYTES_PER_MILLI;
-    unanswered.add(
-        new Batch(
-            end,
-            bytes,
-            nowMillis,
-            bytes > 2 * batchBytes() ? allowanceMillis : 0,
-            unansweredBytes + bytes <= TIMED_BYTES));
-    unansweredBytes += bytes;
+    add(Kind.NEW, end, bytes, nowMillis);
   }
 
-  /** The hub holds the log up to {@code size}. */
+  void sentFill(long end, int bytes, long nowMillis) {
+    add(end > filledTo ? Kind.FILL : Kind.REPEATED_FILL, end, bytes, nowMillis);
+    filledTo = Math.max(filledTo, end);
+  }
+
+  boolean isFilling() {
+    return unanswered.stream().anyMatch(batch -> batch.kind != Kind.NEW);
+  }
+
+  /** The hub's transport has acknowledged that many more bytes. */
+  void moved(long bytes, long nowMillis) {
+    oldestMoving.moved(bytes, nowMillis);
+  }
+
+  /** The hub has accepted a run that ends at {@code size}. */
   void answered(long size, long nowMillis) {
-    while (!unanswered.isEmpty() && unanswered.getFirst().end <= size) {
-      Batch batch = unanswered.removeFirst();
-      unansweredBytes -= batch.bytes;
-      // Time spent behind earlier batches, or held by the hub, is not the link's.
-      if (nowMillis >= excusedUntilMillis) {
-        long tookMillis =
-            nowMillis - Math.max(batch.sentAtMillis, answeredAtMillis - roundTripMillis);
-        forAnswer.replied(tookMillis);
-        if (batch.timed) {
-          roundTrip(nowMillis - batch.sentAtMillis, nowMillis);
-        }
+    Batch oldest = unanswered.peekFirst();
+    for (Iterator<Batch> batches = unanswered.iterator(); batches.hasNext(); ) {
+      Batch batch = batches.next();
+      if (batch.kind == Kind.NEW ? batch.end <= size : batch.end == size) {
+        batches.remove();
+        noteAnswer(batch, nowMillis);
+      } else if (batch.kind == Kind.NEW) {
+        break;
       }
-      answeredAtMillis = nowMillis;
-      if (unsaved.size() == MAX_BATCHES) {
-        unsaved.removeLast();
-      }
-      unsaved.add(new Answered(batch.end, batch.sentAtMillis, nowMillis));
+    }
+    if (!Objects.equals(oldest, unanswered.peekFirst())) {
+      watchOldest(nowMillis);
     }
   }
 
@@ -149,30 +187,94 @@ final class SendWindow {
     }
   }
 
-  /** When the oldest batch should have been answered. */
+  /** When the oldest batch, or else a reservation, should have been answered. */
   long answerDueMillis() {
+    if (unanswered.isEmpty() && reserveAskedAtMillis == NEVER) {
+      return NEVER;
+    }
+    long sinceMillis =
+        unanswered.isEmpty()
+            ? Math.max(reserveAskedAtMillis, answeredAtMillis)
+            : oldestMoving.stalledAtMillis();
+    long wayMillis = roundTripMillis == NEVER ? 0 : 2 * roundTripMillis;
+    long leastMillis = Math.max(wayMillis, crawled ? SLOW_PACKET_MILLIS : 0);
+    return excused(sinceMillis + Math.max(forAnswer.millis(), leastMillis));
+  }
+
+  /**
+   * Whether a batch is on its way that would take long to send again, or that no save can do
+   * without. Only a late answer is then a reason to leave.
+   */
+  boolean isWorthStaying() {
     Batch oldest = unanswered.peekFirst();
-    return oldest == null
-        ? NEVER
-        : excused(
-            Math.max(oldest.sentAtMillis, answeredAtMillis)
-                + forAnswer.stretch(oldest.allowanceMillis)
-                + forAnswer.millis());
+    return oldest != null
+        && switch (oldest.kind) {
+          case NEW ->
+              oldest.isLarge()
+                  && unsaved.stream().filter(Answered::large).count() < MAX_LARGE_UNSAVED;
+          case FILL -> true;
+          case REPEATED_FILL -> false;
+        };
+  }
+
+  /** Whether the link is full of the unit's records, so that a handshake would hold them up. */
+  boolean isCrowded() {
+    return !unanswered.isEmpty() && (crawled || oldestMoving.isCrawling());
   }
 
   /** When the oldest answered batch should have been saved. */
   long saveDueMillis() {
+    if (isWorthStaying()) {
+      return NEVER;
+    }
     Answered oldest = unsaved.peekFirst();
     long dueMillis =
         oldest == null
             ? NEVER
-            : Math.max(oldest.answeredAtMillis, savedAtMillis) + forSave.millis();
+            : Math.max(oldest.answeredAtMillis, Math.max(savedAtMillis, filledAtMillis))
+                + forSave.millis();
     return excused(Math.min(dueMillis, sluggishSinceMillis + MAX_SLUGGISH_MILLIS));
   }
 
   /** The unit gives this hub up for being overdue. */
   void abandon(long nowMillis) {
     (nowMillis >= answerDueMillis() ? forAnswer : forSave).missed();
+  }
+
+  private void add(Kind kind, long end, int bytes, long nowMillis) {
+    unanswered.add(new Batch(kind, end, bytes, nowMillis, unansweredBytes + bytes <= TIMED_BYTES));
+    unansweredBytes += bytes;
+    if (unanswered.size() == 1) {
+      watchOldest(nowMillis);
+    }
+  }
+
+  private void watchOldest(long nowMillis) {
+    int bytes = unanswered.isEmpty() ? 0 : unanswered.getFirst().bytes;
+    crawled = oldestMoving.isCrawling();
+    // While a lost packet of it is sent again, it is later batches that move.
+    oldestMoving = new Transfer(nowMillis, bytes > TIMED_BYTES ? bytes + Credit.MIN_BYTES : bytes);
+  }
+
+  private void noteAnswer(Batch batch, long nowMillis) {
+    unansweredBytes -= batch.bytes;
+    // Time spent behind earlier batches, or held by the hub, is not the link's.
+    if (nowMillis >= excusedUntilMillis) {
+      forAnswer.replied(
+          nowMillis - Math.max(batch.sentAtMillis, answeredAtMillis - roundTripMillis));
+      if (batch.timed) {
+        roundTrip(nowMillis - batch.sentAtMillis, nowMillis);
+      }
+    }
+    answeredAtMillis = nowMillis;
+    if (batch.kind == Kind.FILL) {
+      filledAtMillis = nowMillis;
+    } else if (batch.kind == Kind.NEW) {
+      if (unsaved.size() == MAX_BATCHES) {
+        unsaved.removeLast();
+      }
+      unsaved.add(new Answered(batch.end, batch.isLarge(), nowMillis));
+    }
   }
 
   private long excused(long dueMillis) {

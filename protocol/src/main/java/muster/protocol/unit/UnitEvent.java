@@ -8,7 +8,13 @@ public sealed interface UnitEvent {
   /** Time has passed, or the log has synced more records. It is also the first event. */
   record Tick() implements UnitEvent {}
 
+  /** The hub's machine has taken the connection, and the handshake is under way. */
+  record Reached(long link) implements UnitEvent {}
+
   record Received(long link, Message message) implements UnitEvent {}
+
+  /** Since the link opened, so many bytes of messages, whole or not, have crossed it each way. */
+  record Moved(long link, long sentBytes, long receivedBytes) implements UnitEvent {}
 
   /** The link could not be made, or has ended. */
   record Closed(long link, String reason) implements UnitEvent {}

@@ -105,6 +105,18 @@ public final class UnitNode {
       }
       case UnitEvent.Settle(long forMillis) -> settle(now.millis() + forMillis);
       case UnitEvent.Closed(long link, String reason) -> fail(failover.session(link), reason, now);
+      case UnitEvent.Reached(long link) -> {
+        HubSession session = failover.session(link);
+        if (session != null && !session.isReached()) {
+          session.reachedAtMillis = now.millis();
+        }
+      }
+      case UnitEvent.Moved totals -> {
+        HubSession session = failover.session(totals.link());
+        if (session != null) {
+          session.moved(totals, now.millis());
+        }
+      }
       case UnitEvent.Received(long link, Message message) -> {
         HubSession session = failover.session(link);
         if (session != null) {
@@ -267,13 +279,14 @@ public final class UnitNode {
     switch (message) {
       case Message.Ping _ -> {}
       case Message.StandingBody body -> session.learn(body.standing());
-      case RosterUpdate update -> follow(update.run(), now);
+      case RosterUpdate update -> follow(session, update.run(), now);
       case Welcome welcome -> welcome(session, welcome, now);
       case HubMessage.Finding finding -> find(session, finding, now);
       case Accepted answer -> accept(session, answer.entry().size(), now);
       case Receipts receipts -> count(session, receipts, now);
       case HubMessage.Credit credit -> session.window.credit(credit, now.millis());
-      case Fill fill -> fill(session, fill);
+      case Fill fill -> fill(session, fill, now);
+      case HubMessage.Reserved(long bytes) -> session.reserved(bytes, now);
       case Refused refused -> {
         refusal = session.hub.name() + " refused: " + refused.text();
         failover.failed(session, now.millis());
@@ -289,8 +302,8 @@ public final class UnitNode {
     }
   }
 
-  private void fill(HubSession session, Fill fill) {
-    session.fill(fill);
+  private void fill(HubSession session, Fill fill, Moment now) {
+    session.fill(fill, now.millis());
     if (fill.from() < log.keptFrom(fill.from()) && roster().lastForcedEpoch() > 0) {
       refusal =
           session.hub.name()
@@ -300,10 +313,14 @@ public final class UnitNode {
     }
   }
 
-  private void follow(Run run, Moment now) {
+  private void follow(HubSession session, Run run, Moment now) {
+    if (run.records().isEmpty() && rosters.isBehind(run.head())) {
+      failover.bringsRoster(session, run.head().size(), now.millis());
+    }
     Run whole = rosters.offer(run);
     if (whole != null) {
       effects.add(new UnitEffect.StoreRoster(whole));
+      session.download.reached(roster().size(), now.millis());
       hubsStale = true;
       if (settling != null
           && now.millis() < settling.untilMillis()
@@ -488,7 +505,7 @@ public final class UnitNode {
     failover.progressed(now.millis());
     HubSession active = failover.active();
     if (active != null) {
-      active.window.saved(saved.size(), now.millis());
+      active.saved(saved.size(), now.millis());
     }
   }
 }

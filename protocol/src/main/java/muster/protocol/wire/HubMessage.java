@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface HubMessage extends Message {
   /**
    * Roster records that the unit lacks, sent before anything that names them. Runs come in order;
-   * the first starts at the unit's own roster size, or at 0 if the unit is on another branch.
+   * the first starts at the unit's own roster size, or at 0 if the unit is on another branch. An
+   * empty run goes ahead of those that could take long, and shows their signed head.
    */
   record RosterUpdate(Run run) implements HubMessage {
     @Override
@@ -145,6 +146,14 @@ public sealed interface HubMessage extends Message {
     @Override
     public void write(Encoder out) {
       out.varint(bytes).varint(batchMillis).varint(patienceMillis).varint(saveMillis);
+    }
+  }
+
+  /** Answers a {@link UnitMessage.Reserve}: the hub has set that many bytes of memory aside. */
+  record Reserved(long bytes) implements HubMessage {
+    @Override
+    public void write(Encoder out) {
+      out.varint(bytes);
     }
   }
 

@@ -53,6 +53,14 @@ public sealed interface UnitMessage extends Message {
     /** A hub must be able to put the run into one bundle or one note, with room to spare. */
     public static final int MAX_BYTES = Wire.MAX_RUN_BYTES + FieldRecord.MAX_BYTES;
 
+    /** What is left of a reservation after this. It lapses when no records wait behind. */
+    public long leftOf(long reservedBytes) {
+      if (run.records().isEmpty()) {
+        return reservedBytes;
+      }
+      return behind == 0 ? 0 : Math.max(0, reservedBytes - run.byteSize());
+    }
+
     static Append read(Decoder in) {
       MalformedException.require(in.remaining() <= MAX_BYTES, "an append is over 2 MiB");
       return new Append(Run.read(in), in.bool(), in.varint());
@@ -67,6 +75,24 @@ public sealed interface UnitMessage extends Message {
     @Override
     public boolean carriesRecords() {
       return true;
+    }
+  }
+
+  /**
+   * Asks for memory at the hub, in place of any earlier reservation, for a batch that is too large
+   * to send on credit. The unit sends no records until the {@link HubMessage.Reserved}.
+   *
+   * @param wantedBytes what it could use for the records behind that batch too
+   */
+  record Reserve(long neededBytes, long wantedBytes) implements UnitMessage {
+    public Reserve {
+      neededBytes = Math.clamp(neededBytes, 0, Append.MAX_BYTES);
+      wantedBytes = Math.clamp(wantedBytes, neededBytes, Append.MAX_BYTES);
+    }
+
+    @Override
+    public void write(Encoder out) {
+      out.varint(neededBytes).varint(wantedBytes);
     }
   }
 

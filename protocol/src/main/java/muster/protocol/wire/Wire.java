@@ -111,6 +111,8 @@ public final class Wire {
       case RouteOffer _ -> 19;
       case Routed _ -> 20;
       case HubMessage.Credit _ -> 21;
+      case UnitMessage.Reserve _ -> 28;
+      case HubMessage.Reserved _ -> 29;
       case UnitMessage.Doubt _ -> 30;
 
       case Locate _ -> 32;
@@ -155,6 +157,8 @@ public final class Wire {
 
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));
       case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
+      case 28 -> new UnitMessage.Reserve(in.varint(), in.varint());
+      case 29 -> new HubMessage.Reserved(in.varint());
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));
 
       case 32 -> new Locate(in.varint(), in.i64(), in.varint(), in.varint(), in.bool());

@@ -72,7 +72,8 @@ class PushesTest {
     FieldRecord record =
         FieldRecord.of("kind", "key", Op.LOG, 0, "", List.of(), new byte[1], new byte[blobBytes]);
     Seal seal = Seal.of(new Head(unit, position + 1, Hash.ZERO, 0, UNCHECKED));
-    UnitSession session = sessions.computeIfAbsent(unit, _ -> new UnitSession(unit, unit, turn));
+    UnitSession session =
+        sessions.computeIfAbsent(unit, _ -> new UnitSession(unit, unit, new RosterUpdates(), turn));
     pushes.add(new Pushes.Push(session, new Run(position, null, List.of(record), seal)));
   }
 

@@ -24,7 +24,7 @@ class UnitSessionTest {
   private static final int BLOB_BYTES = 50_000;
 
   private final Turn turn = new Turn(new Moment(0, 0));
-  private final UnitSession session = new UnitSession(1, 1, turn);
+  private final UnitSession session = new UnitSession(1, 1, new RosterUpdates(), turn);
 
   @Test
   void aUnitThatMustWaitIsHeldWithinItsCreditAndRefusedFarBeyondIt() {

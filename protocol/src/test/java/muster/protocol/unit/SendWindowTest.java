@@ -33,16 +33,30 @@ class SendWindowTest {
   }
 
   @Test
-  void theLargestRecordGetsTimeEnoughOnAThinLinkInTheEnd() {
-    long sendingMillis = 8_000L * (1 << 20) / 9_600;
-    ReplyTimeout shared = new ReplyTimeout(350);
-    long dueMillis = 0;
-    for (int tries = 0; tries < 5; tries++) {
-      SendWindow attempt = new SendWindow(shared, new ReplyTimeout(650));
-      attempt.sent(1, 1 << 20, 0);
-      dueMillis = attempt.answerDueMillis();
-      attempt.abandon(dueMillis);
+  void theLargestRecordIsNeverOverdueWhileItCrossesTheThinnestLink() {
+    window.sent(1, 1 << 20, 0);
+    for (long millis = 1_000; millis <= 8_000L * (1 << 20) / 9_600; millis += 1_000) {
+      assertThat(window.answerDueMillis()).isGreaterThan(millis);
+      window.moved(1_200, millis);
     }
-    assertThat(dueMillis).isGreaterThan(sendingMillis);
+  }
+
+  @Test
+  void aHubThatTakesAByteNowAndThenGainsNoTime() {
+    window.sent(1, 1 << 20, 0);
+    for (long millis = 1_000; millis <= 60_000; millis += 1_000) {
+      window.moved(1, millis);
+    }
+    assertThat(window.answerDueMillis()).isLessThan(2_000);
+  }
+
+  @Test
+  void laterBatchesThatMoveDoNotExcuseTheAnswerToTheFirst() {
+    window.sent(1, 1_000, 0);
+    window.sent(2, 1 << 20, 0);
+    for (long millis = 100; millis <= 60_000; millis += 100) {
+      window.moved(1_000, millis);
+    }
+    assertThat(window.answerDueMillis()).isLessThan(2_000);
   }
 }

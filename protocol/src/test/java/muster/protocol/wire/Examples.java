@@ -68,6 +68,8 @@ final class Examples {
         new UnitMessage.Hello(ROSTER, ENTRY, true, 70_000),
         new UnitMessage.Append(RUN, true),
         new UnitMessage.Doubt(3),
+        new UnitMessage.Reserve(200_000, 900_000),
+        new HubMessage.Reserved(900_000),
         new HubMessage.RosterUpdate(RUN.withBefore(null)),
         new HubMessage.Welcome(
             List.of(ENTRY), List.of(SEAL), List.of(new HubMessage.Kept(1, ENTRY))),

@@ -16,6 +16,7 @@ final class Receiver {
   private final List<Inbox> inboxes = new ArrayList<>();
   private final ParityGroup parity = new ParityGroup();
   private final SharedQueue.Slot slot = new SharedQueue.Slot();
+  long takenBytes;
   private long heardAtMicros;
   private long status;
 
@@ -114,7 +115,9 @@ final class Receiver {
       Piece.Label label = Piece.Label.read(in);
       int index = label.trafficClass().rank;
       MalformedException.require(index < inboxes.size(), "that class is only for hubs");
-      if (!inboxes.get(index).take(label, in)) {
+      if (inboxes.get(index).take(label, in)) {
+        takenBytes += label.length();
+      } else {
         endpoint.tally.repeatedBytes.add(label.length());
       }
       arrivals.reportBy(nowMicros + sender.rtt.ackDelayMicros());

@@ -39,6 +39,7 @@ final class Sender {
   private final CongestionWindow window;
   private final ParityGroup parity = new ParityGroup();
   private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
+  long deliveredBytes;
   private long lastNumber;
   private long statusAtMicros;
 
@@ -244,7 +245,10 @@ final class Sender {
       window.arrived(sent.bytes());
       endpoint.uplink.loss.arrived(sent.bytes() + Packet.WIRE_HEADER_BYTES);
       endpoint.uplink.delivered(sent.bytes() + Packet.WIRE_HEADER_BYTES);
-      sent.pieces().forEach(piece -> piece.message().acknowledgedBytes += piece.length());
+      for (Piece piece : sent.pieces()) {
+        piece.message().acknowledgedBytes += piece.length();
+        deliveredBytes += piece.length();
+      }
     } else {
       sent.pieces().forEach(piece -> queue(piece.message().trafficClass).putBack(piece));
     }
