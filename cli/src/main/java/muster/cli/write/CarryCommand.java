@@ -9,9 +9,9 @@ import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
@@ -109,8 +109,8 @@ public final class CarryCommand implements Callable<Integer> {
         throw new UnitBusyException(oldFolder);
       }
       try (Outbox outbox = Outbox.open(old.disk(), cutOff.unit(), Long.MAX_VALUE)) {
-        Placement placement = outbox.place(cutOff);
-        if (placement != Placement.ON_LOG && placement != Placement.NOT_KEPT) {
+        Lineage lineage = outbox.place(cutOff);
+        if (lineage != Lineage.ON_LOG && lineage != Lineage.NOT_KEPT) {
           throw CommandFailure.badInput(
               "The log in " + oldFolder + " does not go on from the cut-off.",
               "Nothing was written. Name the copy of the folder that wrote the records which stand.");

@@ -12,9 +12,9 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.Placement;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.unit.UnitStatus;
@@ -58,9 +58,9 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
   }
 
   @Override
-  public Placement place(Entry entry) throws IOException {
+  public Lineage place(Entry entry) throws IOException {
     String target = LocalRoutes.LOG + "?place=" + LocalRoutes.text(entry);
-    return ApiJson.MAPPER.readValue(answer(request(target, APPEND_WAIT)), Placement.class);
+    return ApiJson.MAPPER.readValue(answer(request(target, APPEND_WAIT)), Lineage.class);
   }
 
   @Override

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
@@ -90,7 +90,7 @@ public final class Submitter implements Closeable {
   }
 
   /** See {@link Unit#place}. */
-  public Placement place(Entry entry) throws IOException {
+  public Lineage place(Entry entry) throws IOException {
     return handle().place(entry);
   }
 

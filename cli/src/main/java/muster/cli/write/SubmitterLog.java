@@ -3,8 +3,8 @@ package muster.cli.write;
 import java.io.IOException;
 import java.util.List;
 import muster.client.decision.OwnLog;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Placement;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ public record SubmitterLog(Submitter submitter) implements OwnLog {
   }
 
   @Override
-  public Placement place(Entry entry) throws IOException {
+  public Lineage place(Entry entry) throws IOException {
     return submitter.place(entry);
   }
 

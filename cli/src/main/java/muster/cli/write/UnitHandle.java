@@ -4,8 +4,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitStatus;
 import muster.proof.log.Entry;
@@ -17,7 +17,7 @@ interface UnitHandle extends Closeable {
   Entry end() throws IOException;
 
   /** See {@link Unit#place}. */
-  Placement place(Entry entry) throws IOException;
+  Lineage place(Entry entry) throws IOException;
 
   /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
   Span append(@Nullable Entry after, Spool records) throws IOException;
@@ -43,7 +43,7 @@ interface UnitHandle extends Closeable {
     }
 
     @Override
-    public Placement place(Entry entry) throws IOException {
+    public Lineage place(Entry entry) throws IOException {
       return unit.place(entry);
     }
 

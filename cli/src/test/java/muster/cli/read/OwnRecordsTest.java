@@ -20,8 +20,8 @@ import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnLog;
 import muster.client.decision.Terms;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
@@ -124,7 +124,7 @@ class OwnRecordsTest {
             }
 
             @Override
-            public Placement place(Entry entry) throws IOException {
+            public Lineage place(Entry entry) throws IOException {
               return real.place(entry);
             }
 

@@ -41,8 +41,8 @@ import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.input.RecordJson;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -315,11 +315,11 @@ class WriteCommandsTest {
       assertThatThrownBy(() -> submitter.append(empty, one)).isInstanceOf(LogMovedException.class);
       assertThatThrownBy(() -> submitter.append(rival, one)).isInstanceOf(LogMovedException.class);
       assertThat(submitter.append(first, one).to()).isEqualTo(2);
-      assertThat(submitter.place(empty)).isEqualTo(Placement.ON_LOG);
-      assertThat(submitter.place(first)).isEqualTo(Placement.ON_LOG);
-      assertThat(submitter.place(rival)).isEqualTo(Placement.OFF_LOG);
+      assertThat(submitter.place(empty)).isEqualTo(Lineage.ON_LOG);
+      assertThat(submitter.place(first)).isEqualTo(Lineage.ON_LOG);
+      assertThat(submitter.place(rival)).isEqualTo(Lineage.OFF_LOG);
       assertThat(submitter.place(new Entry(first.unit(), 3, first.root())))
-          .isEqualTo(Placement.BEYOND_END);
+          .isEqualTo(Lineage.BEYOND_END);
     } finally {
       if (process != null) {
         process.destroyForcibly().waitFor();

@@ -8,9 +8,9 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.outbox.KeptRecords;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Placement;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
@@ -126,9 +126,9 @@ public final class OwnKnowledge {
     long own = 0;
     boolean longer = false;
     for (Entry entry : frontier.entriesOf(end.unit())) {
-      Placement placement = log.place(entry);
-      own = placement == Placement.ON_LOG ? Math.max(own, entry.size()) : own;
-      longer |= placement != Placement.ON_LOG && entry.size() >= needed;
+      Lineage lineage = log.place(entry);
+      own = lineage == Lineage.ON_LOG ? Math.max(own, entry.size()) : own;
+      longer |= lineage != Lineage.ON_LOG && entry.size() >= needed;
     }
     // Another copy of the unit may have gone on from the saved records, which leaves no tip here.
     if (own >= needed || (needed == saved && longer && own == 0)) {

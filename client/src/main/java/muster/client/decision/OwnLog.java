@@ -2,8 +2,8 @@ package muster.client.decision;
 
 import java.io.IOException;
 import java.util.List;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Placement;
 import muster.client.unit.Unit;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -15,7 +15,7 @@ public interface OwnLog {
   Entry end() throws IOException;
 
   /** See {@link Unit#place}. */
-  Placement place(Entry entry) throws IOException;
+  Lineage place(Entry entry) throws IOException;
 
   /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
   Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException;
@@ -29,7 +29,7 @@ public interface OwnLog {
       }
 
       @Override
-      public Placement place(Entry entry) throws IOException {
+      public Lineage place(Entry entry) throws IOException {
         return unit.place(entry);
       }
 

@@ -210,19 +210,19 @@ public final class Outbox implements UnitLog, Closeable {
   }
 
   /** Compares an entry, by its root, with the queued log. */
-  public Placement place(Entry entry) throws IOException {
+  public Lineage place(Entry entry) throws IOException {
     if (entry.unit() != unit) {
-      return Placement.OFF_LOG;
+      return Lineage.OFF_LOG;
     }
     if (entry.size() > queued.size()) {
-      return Placement.BEYOND_END;
+      return Lineage.BEYOND_END;
     }
     Peaks own = entry.size() == 0 ? Peaks.EMPTY : peaksAt(entry.size());
     if (own == null) {
       requireUsable();
-      return Placement.NOT_KEPT;
+      return Lineage.NOT_KEPT;
     }
-    return own.root().equals(entry.root()) ? Placement.ON_LOG : Placement.OFF_LOG;
+    return own.root().equals(entry.root()) ? Lineage.ON_LOG : Lineage.OFF_LOG;
   }
 
   /** Queues all complete appends. If it fails, the outbox refuses all use until it is reopened. */

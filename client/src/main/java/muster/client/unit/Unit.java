@@ -14,10 +14,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
-import muster.client.outbox.Placement;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
@@ -114,7 +114,7 @@ public final class Unit implements Closeable {
   }
 
   /** Compares an entry, from a proof or a note, with this unit's own log by its root. */
-  public Placement place(Entry entry) throws IOException {
+  public Lineage place(Entry entry) throws IOException {
     awaitQueued(entry().size());
     return outbox.place(entry);
   }

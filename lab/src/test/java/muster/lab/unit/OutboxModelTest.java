@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
-import muster.client.outbox.Placement;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -219,7 +219,7 @@ class OutboxModelTest {
     List<FieldRecord> carried = new ArrayList<>();
     List<String> notes = new ArrayList<>();
     Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
-    assertThat(outbox.place(cutOff)).isIn(Placement.ON_LOG, Placement.NOT_KEPT);
+    assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
     new CarriedLog(disk, outbox, cutOff, notes::add).copyTo(carried::add, UNIT + 1);
 
     Set<String> counted = new HashSet<>();

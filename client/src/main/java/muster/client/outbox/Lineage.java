@@ -1,7 +1,7 @@
 package muster.client.outbox;
 
 /** Where an entry, which is a size and a root, lies against a unit's own log. */
-public enum Placement {
+public enum Lineage {
   /** The log had that root at that size. Its end lies on it too. */
   ON_LOG,
 
