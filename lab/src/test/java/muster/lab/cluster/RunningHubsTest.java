@@ -90,7 +90,10 @@ class RunningHubsTest {
 
   @Test
   void aRecordIsAcceptedButNotSavedUntilEnoughHubsRun() throws IOException {
-    start(0, 1, 2);
+    // A new hub gives no receipt until it has met enough others.
+    start(0, 1, 2, 3);
+    save(1);
+    running.remove(3).close();
     Typed early = muster("append", cluster.unit(0), record, "--wait=1s");
     while (!early.err().contains("3 of 4 copies")) {
       assertThat(early.exitCode()).isEqualTo(Exit.NOT_YET);

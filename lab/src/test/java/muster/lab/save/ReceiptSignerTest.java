@@ -60,6 +60,7 @@ class ReceiptSignerTest {
     store.commit();
     identity.synced(store.mark());
     Ledger ledger = new Ledger(store, store.mark(), null, _ -> {});
+    OTHERS.forEach(hub -> identity.greetedBy(hub, null, ledger.roster()));
     Intake intake = new Intake(store, ledger, turn);
     CurrentStanding currentStanding =
         new CurrentStanding(identity, new RosterRepair(store), ledger, store, turn);
