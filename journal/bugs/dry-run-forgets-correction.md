@@ -12,7 +12,7 @@ three runs of three, the control passed, and 0.2 gives 120.
 
 **Cause.** The constructor of `Imports` changes the book, also in a dry run. A dry run skips `submitter.end()`, so the
 empty outbox passes for the whole log, and `cameToNothing` holds for every correction and undo. A real import with no hub
-in reach should delete them too, which was not tried.
+in reach deletes them too, even if it is then refused. That gave 240 in one run.
 
 **Steps.** Use one hub (`muster init c --hubs 1 --units 2 --crashes 0 --liars 0`), and import at `u0` with `--kind supply
 --op add --key key --value value`.
