@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import muster.io.json.CanonicalJson;
-import muster.proof.log.Op;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Batch;
 import muster.proof.merge.Content;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
@@ -37,6 +37,10 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     REUSED_ID,
     @JsonProperty("hidden_report")
     HIDDEN_REPORT,
+    @JsonProperty("corrected_twice")
+    CORRECTED_TWICE,
+    @JsonProperty("overdrawn")
+    OVERDRAWN,
     @JsonProperty("imported_twice")
     IMPORTED_TWICE,
     @JsonProperty("lacked_cut_off")
@@ -67,10 +71,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
   public static List<KeyDoubt> in(Answer answer, Keys keys, Names names) {
     return answer.results().stream()
         .filter(KeyDoubt::isOpen)
-        .map(row ->
-            keys.contains(row.series()) && row instanceof Report report
-                ? on(report, names)
-                : lookAlike(row, keys))
+        .map(row -> keys.contains(row.series()) ? own(row, names) : lookAlike(row, keys))
         .distinct()
         .toList();
   }
@@ -119,23 +120,46 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
                 says));
   }
 
+  private static KeyDoubt own(Result row, Names names) {
+    if (row instanceof Report report) {
+      return on(report, names);
+    }
+    Series series = row.series();
+    return new KeyDoubt(
+        series.kind(),
+        series.key(),
+        Cause.OVERDRAWN,
+        series.key() + " is below zero: more has been taken than was there.");
+  }
+
+  private static Cause causeOf(Report report) {
+    if (report.status() == Report.Status.REPEAT) {
+      return Cause.REUSED_ID;
+    }
+    Batch batch = Batch.of(report.series().op(), report.requestId());
+    if (batch == null) {
+      return Cause.HIDDEN_REPORT;
+    }
+    return batch.role() == Batch.Role.IMPORT ? Cause.IMPORTED_TWICE : Cause.CORRECTED_TWICE;
+  }
+
   private static KeyDoubt on(Report report, Names names) {
     Series series = report.series();
     String who = names.unit(report.id().unit());
     String what = "%s #%d, %s,".formatted(who, report.id().position(), shown(report.content()));
-    Cause cause =
-        report.status() == Report.Status.REPEAT
-            ? Cause.REUSED_ID
-            : series.op() == Op.SET ? Cause.HIDDEN_REPORT : Cause.IMPORTED_TWICE;
+    Cause cause = causeOf(report);
     String why =
         switch (cause) {
           case REUSED_ID ->
               "does not count, because a different record has its id "
                   + CanonicalJson.string(report.requestId());
           case HIDDEN_REPORT ->
-              "is dated %s, and is hidden by a report of that unit with an earlier time"
+              "is dated %s, and is hidden by a report with an earlier time"
                   .formatted(Instant.ofEpochMilli(report.timeMillis()));
-          default -> "may count twice, because another unit has added the same rows";
+          case CORRECTED_TWICE ->
+              "may count twice, because the sum has also been corrected by someone who had not seen it";
+          default ->
+              "may count twice, because another unit has added the same rows, or a version of them";
         };
     return new KeyDoubt(
         series.kind(), series.key(), cause, "%s: %s %s.".formatted(series.key(), what, why));

@@ -3,6 +3,7 @@ package muster.cli.read;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -92,13 +93,9 @@ public final class Resolver {
   private Draft draft(HubClient hub, ReadOptions options, OwnKnowledge known) throws IOException {
     Reading reading = hub.query(Question.ofKey(keys.kind(), keys.text()).canonicalOnly(), options);
     Evidence signed = evidenceIn(reading);
-    Reading doubts =
-        hub.query(
-            Question.of(new Question.DoubtsOn(keys.kind(), keys.text()))
-                .withLimit(Page.MAX_LIMIT)
-                .canonicalOnly(),
-            ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash())).withProof());
-    Verdict.Valid proof = checked(List.of(signed, evidenceIn(doubts)), known);
+    List<Evidence> doubts = doubtPages(hub, Hash.fromHex(signed.proofHash()));
+    Verdict.Valid proof =
+        checked(Stream.concat(Stream.of(signed), doubts.stream()).toList(), known);
     // Even after a provisional read, the new record would bury this unit's own by its position.
     if (reading.complete()) {
       known.require(proof);
@@ -106,7 +103,9 @@ public final class Resolver {
       known.requireOwnRecords(proof.frontier());
     }
     Answer values = answerIn(signed);
-    Answer doubted = answerIn(evidenceIn(doubts));
+    Answer doubted =
+        new Answer(
+            doubts.stream().flatMap(page -> answerIn(page).results().stream()).toList(), null);
     Settlement settlement = new Settlement(keys, values, doubted, json);
     if (!seen.isEmpty()) {
       requireSeen(
@@ -115,6 +114,22 @@ public final class Resolver {
           new Names(proof.roster()));
     }
     return new Draft(reading, settlement);
+  }
+
+  /** The first page brings the proof. */
+  private List<Evidence> doubtPages(HubClient hub, Hash proof) throws IOException {
+    Question question =
+        Question.of(new Question.DoubtsOn(keys.kind(), keys.text()))
+            .withLimit(Page.MAX_LIMIT)
+            .canonicalOnly();
+    ReadOptions citing = ReadOptions.RECENT.citing(proof);
+    Reading page = hub.query(question, citing.withProof());
+    List<Evidence> pages = new ArrayList<>(List.of(evidenceIn(page)));
+    while (page.cursor() != null) {
+      page = hub.query(question.withCursor(page.cursor()), citing);
+      pages.add(evidenceIn(page));
+    }
+    return pages;
   }
 
   private static Verdict.Valid checked(List<Evidence> answers, OwnKnowledge known) {

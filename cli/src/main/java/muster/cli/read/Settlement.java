@@ -84,7 +84,7 @@ final class Settlement {
       records.add(record(own, value, share, nowMillis, records.size()));
     }
     for (Result row : open().toList()) {
-      if (row instanceof Result.Sum sum) {
+      if (row instanceof Result.Sum sum && !isOwn(sum, Op.ADD)) {
         String opposite = sum.total().negate().toString();
         records.add(record(sum.series(), opposite, List.of(), nowMillis, records.size()));
       }

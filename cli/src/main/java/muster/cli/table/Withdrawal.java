@@ -11,6 +11,7 @@ import muster.cli.write.Spool;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubleCounts;
 
 /**
  * The records that take back an import, made from its rows in the log. Sums ignore {@code
@@ -48,7 +49,7 @@ final class Withdrawal {
    * this one's place, the records differ under one id, and readers are told.
    */
   void write(ImportEntry successor, Spool out) throws IOException {
-    byte[] blob = ("for import " + successor.id()).getBytes(UTF_8);
+    byte[] blob = DoubleCounts.undoBlob(successor.id());
     long before = out.count();
     Restatements restatements = new Restatements();
     history.visit((record, id, _) -> {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import muster.proof.merge.Page;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,20 @@ class DoubtsTest {
     cluster.save(0, "{'kind':'stock','key':'water','op':'add','value':100}");
     cluster.save(1, "{'kind':'Stock','key':'water','op':'add','value':-90}");
     requireDoubtUntilResolved("stock", "water", ">=10", "adds up to -90", "10");
+  }
+
+  @Test
+  void aLookAlikeLogOfSeveralPages() throws IOException {
+    cluster.save(0, "{'kind':'road','key':'R3','op':'set','value':'open'}");
+    String passing = "{'kind':'road','key':'r3','op':'log','value':1}";
+    cluster.save(1, Collections.nCopies(Page.MAX_LIMIT + 1, passing).toArray(String[]::new));
+    requireDoubtUntilResolved("road", "R3", "=open", "has a log", "\"open\"");
+  }
+
+  @Test
+  void aSumThatIsOverdrawn() throws IOException {
+    cluster.save(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
+    requireDoubtUntilResolved("stock", "fuel", "<=10", "is below zero", "10");
   }
 
   @Test

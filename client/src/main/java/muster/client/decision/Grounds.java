@@ -108,7 +108,7 @@ public final class Grounds {
 
   /** Why no go may rest on this key, whatever its value; null if one may. */
   @Nullable String doubt(Item item, Occasion occasion) {
-    Answer answer = answer(new Query.Doubts(item.keys(), Page.FIRST), item);
+    Answer answer = answer(new Query.Doubts(item.keys(), Page.FIRST, occasion.doubtRules()), item);
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";

@@ -1,5 +1,7 @@
 package muster.client.decision;
 
+import muster.proof.merge.DoubtRules;
+
 /**
  * When a decision was made, and under which rules. An auditor must decide again under the same.
  *
@@ -16,6 +18,10 @@ record Occasion(int version, long timeMillis) {
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
   boolean isFirstVersion() {
     return version == 1;
+  }
+
+  DoubtRules doubtRules() {
+    return isBeforeThirdVersion() ? DoubtRules.FIRST : DoubtRules.SECOND;
   }
 
   /** Whether it was made by 0.1 or 0.2. */

@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import muster.client.input.DurationText;
 import muster.client.read.ApiJson;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Result;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,11 +147,12 @@ public record Requirement(Item item, String field, String comparison, String exp
     if (occasion.isFirstVersion()) {
       return text.strip().equalsIgnoreCase(expected.strip());
     }
-    String folded = Spelling.fold(text);
-    return folded.equals(Spelling.fold(expected))
+    DoubtRules rules = occasion.doubtRules();
+    String folded = rules.fold(text);
+    return folded.equals(rules.fold(expected))
         || (!occasion.isBeforeThirdVersion()
             && (folded.isEmpty()
-                || folded.equals(Spelling.fold(QUOTED.matcher(expected).replaceFirst("$2")))
+                || folded.equals(rules.fold(QUOTED.matcher(expected).replaceFirst("$2")))
                 || mayBeExpectedNumber(text)));
   }
 

@@ -7,19 +7,26 @@ import java.util.TreeMap;
 
 /** Finds the first places in id order at which a series has records, from a given one on. */
 final class FirstSlots {
+  /** Which records are wanted. */
+  enum Wanted {
+    ALL,
+    COUNTED,
+    COUNTED_AND_NOT_SUPERSEDED
+  }
+
   private final QuerySource source;
   private final byte[] series;
   private final Slot from;
   private final int wanted;
-  private final boolean countedOnly;
+  private final Wanted which;
   private final NavigableMap<Slot, List<Integer>> strandsAt = new TreeMap<>();
 
-  FirstSlots(QuerySource source, byte[] series, Slot from, int wanted, boolean countedOnly) {
+  FirstSlots(QuerySource source, byte[] series, Slot from, int wanted, Wanted which) {
     this.source = source;
     this.series = series;
     this.from = from;
     this.wanted = wanted;
-    this.countedOnly = countedOnly;
+    this.which = which;
   }
 
   /** The slots, each with the strands that have such a record there. */
@@ -44,9 +51,7 @@ final class FirstSlots {
       return;
     }
     Slot slot = new Slot(source.scope().unitOf(strand), position);
-    if (slot.compareTo(from) < 0
-        || !hasRoomFor(slot)
-        || (countedOnly && (repeat || source.marks().outranked(series, strand, position)))) {
+    if (slot.compareTo(from) < 0 || !hasRoomFor(slot) || !isWanted(strand, position, repeat)) {
       return;
     }
     List<Integer> strands = strandsAt.computeIfAbsent(slot, _ -> new ArrayList<>(1));
@@ -58,11 +63,19 @@ final class FirstSlots {
     }
   }
 
+  private boolean isWanted(int strand, long position, boolean repeat) {
+    return which == Wanted.ALL
+        || (!repeat
+            && !source.marks().outranked(series, strand, position)
+            && (which == Wanted.COUNTED
+                || !source.marks().superseded(source.idAt(strand, position))));
+  }
+
   private boolean hasRoomFor(Slot slot) {
     return strandsAt.size() < wanted || slot.compareTo(strandsAt.lastKey()) <= 0;
   }
 
   private long endOf(int strand) {
-    return countedOnly ? source.scope().standingEnd(strand) : source.scope().end(strand);
+    return which != Wanted.ALL ? source.scope().standingEnd(strand) : source.scope().end(strand);
   }
 }

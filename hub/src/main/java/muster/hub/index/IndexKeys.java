@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
+ * b series spot         a {@link NotedStart}
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series spot strand  that strand has a different record with the same request id, and holds its
- *                       position; or, with no strand, another unit has the batch that it holds
+ *                       position; or, with no strand, the batch that starts here may come to a doubt
  * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
  * l series strand last  part of a {@link SortedPostings}; here the position is not inverted
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
- * r roster batch series the spot of the first record of a shared batch, on each strand
+ * r roster batch series the first unit to add such a batch; one key for its content, one for its name
  * s record-id spot      the record at the spot supersedes that id; holds its series
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexKeys {
   private static final byte SPELLING = 'a';
+  private static final byte BATCH_START = 'b';
   private static final byte CHUNK = 'c';
   private static final byte DOUBT = 'd';
   private static final byte FOLD = 'f';
@@ -159,8 +161,13 @@ final class IndexKeys {
     return new Encoder(64).u8(REQUEST).i64(unit).raw(requestId.getBytes(UTF_8)).toByteArray();
   }
 
-  static byte[] batch(String content, byte[] series) {
-    return new Encoder(96).raw(request(UnitId.ROSTER, content)).raw(series).toByteArray();
+  /** What the keys of the starts of batches in a series start with. */
+  static byte[] batchStarts(byte[] series) {
+    return retagged(series, BATCH_START);
+  }
+
+  static byte[] batch(String name, byte[] series) {
+    return new Encoder(96).raw(request(UnitId.ROSTER, name)).u8(0).raw(series).toByteArray();
   }
 
   /** What the keys of all spellings of a folded kind and key start with. */

@@ -57,13 +57,13 @@ final class Lister {
     }
   }
 
-  /** Lists the records of one series: all, or only those that count. */
+  /** Lists the records of one series. */
   void listSeries(
-      byte[] series, SeriesReader reader, @Nullable RecordId resume, boolean countedOnly) {
+      byte[] series, SeriesReader reader, @Nullable RecordId resume, FirstSlots.Wanted which) {
     // Enough to close the page, even if the first was on the page before.
     int wanted = page.rowsWanted() + 1;
     NavigableMap<Slot, List<Integer>> strandsAt =
-        new FirstSlots(source, series, Slot.of(resume), wanted, countedOnly).find(reader);
+        new FirstSlots(source, series, Slot.of(resume), wanted, which).find(reader);
     while (!strandsAt.isEmpty() && !page.closed()) {
       Map.Entry<Slot, List<Integer>> next = strandsAt.pollFirstEntry();
       Slot slot = next.getKey();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Part;
@@ -34,7 +35,7 @@ final class Lookup {
       case Query.Values merged -> visit(merged.keys());
       case Query.History history -> visit(history.keys());
       case Query.Overruled overruled -> visit(overruled.keys());
-      case Query.Doubts doubts -> visitDoubts(doubts.keys());
+      case Query.Doubts doubts -> visitDoubts(doubts);
       case Query.Contested contested -> visit(contested.keys());
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
@@ -58,13 +59,17 @@ final class Lookup {
     }
   }
 
-  private void visitDoubts(Keys keys) {
+  private void visitDoubts(Query.Doubts asked) {
+    if (asked.rules() != DoubtRules.SECOND) {
+      throw new IllegalArgumentException("the index holds only what the latest rules need");
+    }
+    Keys keys = asked.keys();
     try (DoubtScan scan = new DoubtScan(source.store(), keys);
-        DoubtReader doubts = new DoubtReader(source, page, lister);
+        DoubtReader doubts = new DoubtReader(source, keys, page, lister);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
         if (keys.contains(series)) {
-          doubts.list(series, keys.exact() ? view : null);
+          doubts.list(series, view);
         } else {
           visit(view, series);
         }
@@ -96,10 +101,18 @@ final class Lookup {
     byte[] key = IndexKeys.series(series);
     SeriesReader reader = source.store().read(view, key);
     if (listed) {
-      lister.listSeries(key, reader, resumed ? after.record() : null, merging);
+      lister.listSeries(key, reader, resumed ? after.record() : null, wanted());
     } else {
       merge(series, new ValueReader(source, key, reader));
     }
+  }
+
+  private FirstSlots.Wanted wanted() {
+    return switch (query) {
+      case Query.History _ -> FirstSlots.Wanted.ALL;
+      case Query.Doubts _ -> FirstSlots.Wanted.COUNTED_AND_NOT_SUPERSEDED;
+      default -> FirstSlots.Wanted.COUNTED;
+    };
   }
 
   private boolean setsOnly() {

@@ -39,7 +39,7 @@ final class NewSpellings {
     for (int i = 1; i < series.length - 1; i++) {
       // Layout adds one to each byte of a text, and ends it with 0.
       int c = series[i] - 1;
-      if (c != -1 && (c <= ' ' || c > '~' || (c >= 'A' && c <= 'Z'))) {
+      if (c != -1 && (c <= ' ' || c > '~' || c == '`' || (c >= 'A' && c <= 'Z'))) {
         return false;
       }
     }

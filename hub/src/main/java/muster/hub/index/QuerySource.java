@@ -26,6 +26,15 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
     return new RecordId(unit, position, carrier(unit, strand).rootAt(position + 1));
   }
 
+  RecordId idAt(Spot spot) {
+    return idAt(spot.strand(), spot.position());
+  }
+
+  /** Whether the record is in the frontier, and no revocation excludes it. */
+  boolean stands(Spot spot) {
+    return spot.position() < scope.standingEnd(spot.strand());
+  }
+
   /** A record of the frontier, with what the merge makes of it there. */
   Report report(HeldRecord held, boolean blobs) {
     RecordId id = held.id();

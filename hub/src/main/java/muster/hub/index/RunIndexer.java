@@ -25,8 +25,8 @@ final class RunIndexer {
     for (ReadRun.Item item : items) {
       FieldRecord record = item.record();
       byte[] series = item.series();
-      batches.note(record, series, position);
       boolean repeat = !requestIds.firstOnBranch(record, position);
+      batches.note(record, series, position, repeat);
       byte[] body = repeat ? Postings.NO_BODY : item.body();
       Encoder posting =
           Postings.write(new Encoder(24 + body.length), strand, position, repeat, body);

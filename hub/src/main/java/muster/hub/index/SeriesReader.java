@@ -86,17 +86,20 @@ final class SeriesReader {
   /** Folds just these postings. No stored fold can help, so it reads the whole series. */
   Fold foldOnly(Predicate<Postings> wanted) {
     Fold fold = new Fold(IndexKeys.opOf(series));
-    Consumer<Postings> add =
-        posting -> {
-          if (wanted.test(posting)) {
-            fold.add(posting);
-          }
-        };
-    visit(unstored, 0, add);
-    if (view.lastEpoch() >= 0) {
-      visitChunksBetween(-1, view.lastEpoch(), add);
-    }
+    visitAll(posting -> {
+      if (wanted.test(posting)) {
+        fold.add(posting);
+      }
+    });
     return fold;
+  }
+
+  /** Visits every posting of the series, in no order. */
+  void visitAll(Consumer<Postings> visitor) {
+    visit(unstored, 0, visitor);
+    if (view.lastEpoch() >= 0) {
+      visitChunksBetween(-1, view.lastEpoch(), visitor);
+    }
   }
 
   /** Finds the right checkpoint for each strand that the newest one overshoots. */

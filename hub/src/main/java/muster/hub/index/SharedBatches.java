@@ -1,43 +1,28 @@
 package muster.hub.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
-import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.SharedIds;
+import muster.proof.merge.Batch;
+import muster.proof.merge.BatchStart;
+import muster.proof.merge.Content;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Notes, for {@link DoubtReader}, where two units have a batch of {@link SharedIds} in a series.
+ * Notes, for {@link SumDoubts}, where each {@link Batch} starts in a series on a strand, and marks
+ * the series in which that may come to a doubt.
  */
 final class SharedBatches {
-  /** A strand's first record of a batch. */
-  private record BatchStart(long unit, int strand, long position, String batch) {
-    void write(Encoder out) {
-      out.i64(unit).varint(strand).varint(position).text(batch);
-    }
-
-    static BatchStart read(Decoder in) {
-      return new BatchStart(
-          in.i64(),
-          in.count(Integer.MAX_VALUE),
-          in.varint(),
-          in.text(FieldRecord.MAX_REQUEST_ID_BYTES));
-    }
-  }
-
   private final BufferedStore store;
   private final Strand strand;
   private final Entries entries;
 
-  /** The starts of each content in each series that this run has met. */
-  private final Map<Bytes, List<BatchStart>> inRun = new HashMap<>();
+  /** What {@link #putIfAbsent} has met in this run. */
+  private final Map<Bytes, byte[]> inRun = new HashMap<>();
 
   SharedBatches(BufferedStore store, Strand strand, Entries entries) {
     this.store = store;
@@ -45,39 +30,48 @@ final class SharedBatches {
     this.entries = entries;
   }
 
-  void note(FieldRecord record, byte[] series, long position) {
-    String batch = SharedIds.batchOf(record.op(), record.requestId());
+  void note(FieldRecord record, byte[] series, long position, boolean repeat) {
+    Batch batch = Batch.of(record.op(), record.requestId());
     if (batch == null) {
       return;
     }
-    byte[] key = IndexKeys.batch(SharedIds.contentOf(batch), series);
-    List<BatchStart> starts = inRun.computeIfAbsent(Bytes.of(key), _ -> stored(key));
-    if (starts.stream()
-        .anyMatch(start -> start.strand() == strand.id() && start.batch().equals(batch))) {
+    byte[] unit = new Encoder().i64(strand.unit()).toByteArray();
+    String name = strand.id() + " " + batch.role() + " " + batch.name();
+    if (putIfAbsent(IndexKeys.batch(name, series), unit) != null) {
       return;
     }
-    boolean noted = hasTwoUnits(starts);
-    starts.add(new BatchStart(strand.unit(), strand.id(), position, batch));
-    entries
-        .postings()
-        .add(new Pair(key, new Encoder(48).list(starts, BatchStart::write).toByteArray()));
-    if (hasTwoUnits(starts)) {
-      for (BatchStart start : noted ? List.of(starts.getLast()) : starts) {
-        byte[] spot = IndexKeys.spot(IndexKeys.doubts(series), start.strand(), start.position());
-        entries
-            .pairs()
-            .add(new Pair(IndexKeys.rival(spot, Strand.NONE), start.batch().getBytes(UTF_8)));
-      }
+    BatchStart start =
+        new BatchStart(
+            strand.unit(),
+            position,
+            batch,
+            record.valueText(),
+            Content.of(record, false).blobHash(),
+            record.supersedes());
+    byte[] key = IndexKeys.spot(IndexKeys.batchStarts(series), strand.id(), position);
+    entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, repeat).encode()));
+    boolean doubtful =
+        switch (batch.role()) {
+          case IMPORT -> {
+            byte[] first = putIfAbsent(IndexKeys.batch(batch.content(), series), unit);
+            yield first != null && !Arrays.equals(first, unit);
+          }
+          case UNDO -> start.isBareUndo();
+          case CORRECTION, TAKE -> true;
+        };
+    if (doubtful) {
+      byte[] spot = IndexKeys.spot(IndexKeys.doubts(series), strand.id(), position);
+      entries.pairs().add(new Pair(IndexKeys.rival(spot, Strand.NONE), new byte[0]));
     }
   }
 
-  private List<BatchStart> stored(byte[] key) {
-    byte[] value = store.uses(key);
-    return new ArrayList<>(
-        value == null ? List.of() : new Decoder(value).list(value.length, BatchStart::read));
-  }
-
-  private static boolean hasTwoUnits(List<BatchStart> starts) {
-    return starts.stream().anyMatch(start -> start.unit() != starts.getFirst().unit());
+  /** Returns the value that the key had, if any. */
+  private byte @Nullable [] putIfAbsent(byte[] key, byte[] value) {
+    byte[] before = inRun.computeIfAbsent(Bytes.of(key), _ -> store.uses(key));
+    if (before == null) {
+      inRun.put(Bytes.of(key), value);
+      entries.postings().add(new Pair(key, value));
+    }
+    return before;
   }
 }

@@ -3,7 +3,11 @@ package muster.hub.index;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Keys;
 
 /** Decides what depends on the frontier: who is superseded, and which of two rivals counts. */
 final class Verdicts implements AutoCloseable {
@@ -19,15 +23,28 @@ final class Verdicts implements AutoCloseable {
 
   /** Whether a counted record supersedes this one. Cheapest when asked in id order. */
   boolean superseded(RecordId id) {
-    return superseded(id, true);
+    return superseded(id, (_, _) -> true);
   }
 
   /** Whether a counted record of another unit does. */
   boolean overruled(RecordId id) {
-    return superseded(id, false);
+    return superseded(id, (unit, _) -> unit != id.unit());
   }
 
-  private boolean superseded(RecordId id, boolean byOwnUnitToo) {
+  /** What has become of a record of this key. */
+  Fate fateOf(RecordId id, Keys key) {
+    if (!superseded(id)) {
+      return Fate.STANDS;
+    }
+    BiPredicate<Long, byte[]> settles =
+        (unit, series) ->
+            Fate.under(unit == id.unit(), key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
+                == Fate.SETTLED;
+    return superseded(id, settles) ? Fate.SETTLED : Fate.WITHDRAWN;
+  }
+
+  /** Whether a counted record does whose unit and series pass the test. */
+  private boolean superseded(RecordId id, BiPredicate<Long, byte[]> by) {
     byte[] prefix = IndexKeys.superseded(id);
     for (byte[] key = superseders.moveTo(prefix);
         key != null && IndexKeys.startsWith(key, prefix);
@@ -35,7 +52,7 @@ final class Verdicts implements AutoCloseable {
       int strand = IndexKeys.strandAfter(prefix, key);
       long position = IndexKeys.positionAfter(prefix, key);
       if (position < scope.standingEnd(strand)
-          && (byOwnUnitToo || scope.unitOf(strand) != id.unit())
+          && by.test(scope.unitOf(strand), superseders.value())
           && !outranked(superseders.value(), strand, position)) {
         return true;
       }

@@ -22,6 +22,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.FirstUses;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
@@ -42,6 +43,9 @@ final class RandomLogs {
   private static final List<String> KINDS = List.of("road", "roads", "Road");
   private static final List<String> KEYS =
       List.of("", "a", "A", "a\0", "ab", "b", "\uffee", "\ud83d\ude00");
+
+  private static final List<String> BATCHES =
+      List.of("import:%s:%d", "import:%s:%d", "import:%s:undo:%d", "resolve:%s:%d", "take:%s:%d");
 
   /** One branch, with the root after each of its records. */
   record Log(long unit, List<FieldRecord> records, List<Hash> roots) {
@@ -253,6 +257,9 @@ final class RandomLogs {
             : Integer.toString(random.nextInt(7) - 3);
     byte[] blob = new byte[leastBlobBytes + random.nextInt(3)];
     random.nextBytes(blob);
+    if (leastBlobBytes == 0 && random.nextInt(5) == 0) {
+      blob = DoubleCounts.undoBlob("%016xab".formatted(random.nextInt(3)));
+    }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {
       supersedes.add(pick(ids));
@@ -271,7 +278,8 @@ final class RandomLogs {
   private String requestId() {
     int number = random.nextInt(60);
     return switch (random.nextInt(5)) {
-      case 0 -> "import:%016x%s:%d".formatted(number % 2, pick(List.of("", "ab")), number);
+      case 0 ->
+          pick(BATCHES).formatted("%016x%s".formatted(number % 3, pick(List.of("", "ab"))), number);
       case 1, 2 -> "request-" + number;
       default -> "";
     };

@@ -48,6 +48,13 @@ public record Keys(String kind, String text, boolean exact) {
 
   /** Whether this is one key, and the series has another that looks like it. */
   public boolean resembles(Series series) {
-    return exact && !contains(series) && Spelling.alike(this, series);
+    return !contains(series) && isLike(series, DoubtRules.SECOND);
+  }
+
+  /** Whether this is one key, and the series has that or another that looks like it. */
+  public boolean isLike(Series series, DoubtRules rules) {
+    return exact
+        && rules.fold(kind).equals(rules.fold(series.kind()))
+        && rules.fold(text).equals(rules.fold(series.key()));
   }
 }

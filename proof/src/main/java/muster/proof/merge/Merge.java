@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It holds each page's rows, the ids that records supersede, and the request ids of one unit. Of
  * a forked or revoked unit it also holds the records that the query selects, without their blobs
- * unless those are asked for, until that unit ends.
+ * unless those are asked for, until that unit ends. For doubts it holds the {@code set} records of
+ * one key, and look-alike logs.
  */
 public final class Merge {
   private final Frontier frontier;

@@ -16,6 +16,12 @@ import muster.proof.codec.MalformedException;
 public record Part(long unit, BigInteger sum, long count, long position, long timeMillis) {
   private static final int MAX_SUM_BYTES = 64;
 
+  /** The part over one record. */
+  static Part of(Report report) {
+    BigInteger amount = new BigInteger(report.content().valueText());
+    return new Part(report.id().unit(), amount, 1, report.id().position(), report.timeMillis());
+  }
+
   /** The part over the records of this one and of another of the same unit. */
   public Part plus(Part other) {
     boolean later =

@@ -44,13 +44,18 @@ public sealed interface Query {
 
   /**
    * What the values of these keys leave out or count twice, each as a {@link Report}: records that
-   * lost their request id to a different one, and batches that two units added. For one exact key,
-   * also reports that an older one of their unit hides, and the values of look-alike keys.
+   * lost their request id to a different one, and batches that two units added or corrected. Also
+   * each sum that takes have overdrawn. For one exact key, also reports that an older one hides,
+   * and the values of look-alike keys.
    */
-  record Doubts(Keys keys, Page page) implements Query {
+  record Doubts(Keys keys, Page page, DoubtRules rules) implements Query {
+    public Doubts(Keys keys, Page page) {
+      this(keys, page, DoubtRules.SECOND);
+    }
+
     @Override
     public Doubts with(Page other) {
-      return new Doubts(keys, other);
+      return new Doubts(keys, other, rules);
     }
   }
 
@@ -98,7 +103,7 @@ public sealed interface Query {
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
       case Contested contested -> contested.keys().write(out.u8(5));
       case Overruled overruled -> overruled.keys().write(out.u8(3));
-      case Doubts doubts -> doubts.keys().write(out.u8(4));
+      case Doubts doubts -> doubts.keys().write(out.u8(doubts.rules() == DoubtRules.FIRST ? 4 : 6));
     }
     page().write(out);
   }
@@ -110,8 +115,9 @@ public sealed interface Query {
       case 1 -> new History(Keys.read(in), Page.read(in));
       case 2 -> new Unit(in.i64(), in.varint(), Page.read(in));
       case 3 -> new Overruled(Keys.read(in), Page.read(in));
-      case 4 -> new Doubts(Keys.read(in), Page.read(in));
+      case 4 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.FIRST);
       case 5 -> new Contested(Keys.read(in), Page.read(in));
+      case 6 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.SECOND);
       default -> throw new MalformedException("unknown type of query");
     };
   }

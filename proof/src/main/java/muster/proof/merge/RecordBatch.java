@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordBatch {
   private record Spelt(String kind, String key) {
-    static Spelt of(String kind, String key) {
-      return new Spelt(Spelling.fold(kind), Spelling.fold(key));
+    static Spelt of(String kind, String key, DoubtRules rules) {
+      return new Spelt(rules.fold(kind), rules.fold(key));
     }
   }
 
@@ -29,7 +30,7 @@ public final class RecordBatch {
   /** The records that supersede others. */
   private final BitSet referring = new BitSet();
 
-  private final Map<Spelt, List<Integer>> bySpelling = new HashMap<>();
+  private final Map<DoubtRules, Map<Spelt, List<Integer>>> sorted = new EnumMap<>(DoubtRules.class);
 
   private final FirstUses firstUses;
   private boolean noted;
@@ -65,25 +66,27 @@ public final class RecordBatch {
   }
 
   /** In order, the indexes below {@code count} that could bear on an answer about these keys. */
-  IntStream bearingOn(@Nullable Keys keys, int count) {
+  IntStream bearingOn(@Nullable Keys keys, DoubtRules rules, int count) {
     if (keys == null || !keys.exact() || count == 1) {
       return IntStream.range(0, count);
     }
-    if (bySpelling.isEmpty()) {
-      sort();
-    }
+    Map<Spelt, List<Integer>> bySpelling = sorted.computeIfAbsent(rules, this::sort);
     BitSet indexes = (BitSet) referring.clone();
-    bySpelling.getOrDefault(Spelt.of(keys.kind(), keys.text()), List.of()).forEach(indexes::set);
+    bySpelling
+        .getOrDefault(Spelt.of(keys.kind(), keys.text(), rules), List.of())
+        .forEach(indexes::set);
     return indexes.get(0, count).stream();
   }
 
-  private void sort() {
+  private Map<Spelt, List<Integer>> sort(DoubtRules rules) {
+    Map<Spelt, List<Integer>> bySpelling = new HashMap<>();
     for (int index = 0; index < records.size(); index++) {
       FieldRecord record = records.get(index);
       referring.set(index, !record.supersedes().isEmpty());
       bySpelling
-          .computeIfAbsent(Spelt.of(record.kind(), record.key()), _ -> new ArrayList<>(1))
+          .computeIfAbsent(Spelt.of(record.kind(), record.key(), rules), _ -> new ArrayList<>(1))
           .add(index);
     }
+    return bySpelling;
   }
 }

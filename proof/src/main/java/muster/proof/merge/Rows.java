@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +21,8 @@ final class Rows {
 
   private record Parts(Series series, TreeMap<Long, Part> byUnit) implements Row {}
 
+  private record Whole(Result.Sum sum) implements Row {}
+
   private record Tips(Series series, Map<BranchOf, Candidate> byBranch) implements Row {}
 
   private record BranchOf(long unit, int index) {}
@@ -29,13 +30,13 @@ final class Rows {
   private final Query query;
   private final PageBuilder page;
   private final TreeMap<Place, Row> rows = new TreeMap<>();
-  private final Set<RecordId> superseded;
+  private final Supersessions superseded;
   private final Set<RecordId> overruled;
 
   private final @Nullable DoubtedRecords doubted;
 
   Rows(Query query) {
-    this(query, new HashSet<>(), new HashSet<>());
+    this(query, new Supersessions(), new HashSet<>());
   }
 
   /** Another page of the same question, which learns from this one what is superseded. */
@@ -43,11 +44,11 @@ final class Rows {
     return new Rows(other, superseded, overruled);
   }
 
-  private Rows(Query query, Set<RecordId> superseded, Set<RecordId> overruled) {
+  private Rows(Query query, Supersessions superseded, Set<RecordId> overruled) {
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
-    this.doubted = query instanceof Query.Doubts doubts ? new DoubtedRecords(doubts.keys()) : null;
+    this.doubted = query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts) : null;
     this.page = new PageBuilder(query);
   }
 
@@ -56,8 +57,8 @@ final class Rows {
       case Query.Values values -> values.keys().contains(Series.of(record));
       case Query.History history -> history.keys().contains(Series.of(record));
       case Query.Overruled lost -> record.op() == Op.SET && lost.keys().contains(Series.of(record));
-      case Query.Doubts(Keys keys, _) ->
-          keys.contains(Series.of(record)) || keys.resembles(Series.of(record));
+      case Query.Doubts(Keys keys, _, DoubtRules rules) ->
+          keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
@@ -76,6 +77,11 @@ final class Rows {
     };
   }
 
+  /** The rules by which keys look alike. */
+  DoubtRules rules() {
+    return query instanceof Query.Doubts doubts ? doubts.rules() : DoubtRules.SECOND;
+  }
+
   boolean listsClashes() {
     return doubted != null;
   }
@@ -84,8 +90,9 @@ final class Rows {
     return Report.of(id, record, query.page().blobs(), Report.Status.COUNTED, false);
   }
 
-  void supersede(long byUnit, List<RecordId> ids) {
-    superseded.addAll(ids);
+  /** Takes what a counted record supersedes, and whether the query selects that record. */
+  void supersede(long byUnit, boolean selected, List<RecordId> ids) {
+    ids.forEach(id -> superseded.add(id, Fate.under(id.unit() == byUnit, selected)));
     if (query instanceof Query.Overruled) {
       ids.stream().filter(id -> id.unit() != byUnit).forEach(overruled::add);
     }
@@ -113,9 +120,7 @@ final class Rows {
     Row row = rows.computeIfAbsent(place, _ -> listed ? new Listed(report) : empty(series));
     RecordId id = report.id();
     if (row instanceof Parts parts) {
-      BigInteger amount = new BigInteger(report.content().valueText());
-      Part part = new Part(id.unit(), amount, 1, id.position(), report.timeMillis());
-      parts.byUnit().merge(id.unit(), part, Part::plus);
+      parts.byUnit().merge(id.unit(), Part.of(report), Part::plus);
     } else if (row instanceof Tips tips) {
       Candidate candidate = new Candidate(id, report.timeMillis(), report.content());
       branches.forEach(index -> tips.byBranch().put(new BranchOf(id.unit(), index), candidate));
@@ -130,6 +135,7 @@ final class Rows {
       for (Report report : doubted.reports(superseded)) {
         rows.put(page.placeOf(report.series(), report.id()), new Listed(report));
       }
+      doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
     for (Row row : rows.values()) {
       switch (row) {
@@ -137,6 +143,7 @@ final class Rows {
             page.add(report.marked(report.status(), superseded.contains(report.id())));
         case Parts parts ->
             page.add(new Result.Sum(parts.series(), List.copyOf(parts.byUnit().values())));
+        case Whole(Result.Sum sum) -> page.add(sum);
         case Tips tips -> page.add(latest(tips));
       }
     }

@@ -24,10 +24,10 @@ public final class SharedIds {
   private SharedIds() {}
 
   /**
-   * The name of an {@code add} record's batch, or null if it is in none. Two digits after the
-   * content tell apart the times that one unit has written it; more would let it grow the index.
+   * By {@link DoubtRules#FIRST}, the name of an {@code add} record's batch, or null if it is in
+   * none. Two digits after the content tell apart the times that one unit has written it.
    */
-  public static @Nullable String batchOf(Op op, String requestId) {
+  static @Nullable String batchOf(Op op, String requestId) {
     if (op != Op.ADD || requestId.isEmpty()) {
       return null;
     }
@@ -39,14 +39,14 @@ public final class SharedIds {
     return FORM.matcher(requestId).matches();
   }
 
-  public static String contentOf(String batch) {
+  private static String contentOf(String batch) {
     return batch.substring(0, CONTENT_DIGITS);
   }
 
   /**
    * Of each unit's first record of each batch in a series, those that count beside another unit's.
    */
-  public static List<Report> doubled(Collection<Report> firsts) {
+  static List<Report> doubled(Collection<Report> firsts) {
     return firsts.stream()
         .filter(first -> first.status() == Report.Status.COUNTED && !first.superseded())
         .collect(Collectors.groupingBy(SharedIds::groupOf))

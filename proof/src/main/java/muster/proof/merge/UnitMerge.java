@@ -82,7 +82,9 @@ final class UnitMerge {
         includingCutOff.add(entry);
       }
     }
-    batch.bearingOn(rows.keys(), count).forEach(i -> see(branch, batch.get(i), batch.after(i + 1)));
+    batch
+        .bearingOn(rows.keys(), rows.rules(), count)
+        .forEach(i -> see(branch, batch.get(i), batch.after(i + 1)));
   }
 
   private void see(int branch, FieldRecord record, Peaks after) {
@@ -118,7 +120,7 @@ final class UnitMerge {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
       Status status = statusOf(seen, standing);
       if (status == Status.COUNTED) {
-        rows.supersede(unit, seen.supersedes());
+        rows.supersede(unit, seen.selected() != null, seen.supersedes());
       }
       if (seen.selected() != null) {
         Report report = seen.selected().marked(status, false);

@@ -1,0 +1,112 @@
+package muster.hub.index;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import muster.hub.index.Fold.Tally;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.Fate;
+import muster.proof.merge.HiddenReports;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Mention;
+
+/**
+ * Finds the {@link HiddenReports} of one {@code set} value. It reads the whole series only if a
+ * unit's last record cannot speak for all of its earlier ones.
+ */
+final class SetDoubts {
+  private final QuerySource source;
+  private final Keys keys;
+  private final byte[] series;
+  private final SeriesReader reader;
+  private final Map<Mention, Spot> spots = new HashMap<>();
+  private final Map<RecordId, Fate> fates = new HashMap<>();
+
+  SetDoubts(QuerySource source, Keys keys, byte[] series, SeriesReader reader) {
+    this.source = source;
+    this.keys = keys;
+    this.series = series;
+    this.reader = reader;
+  }
+
+  List<Spot> hidden() {
+    List<List<Mention>> branches = new ArrayList<>();
+    List<List<Span>> unread = new ArrayList<>();
+    Set<Long> unreadUnits = new HashSet<>();
+    Fold fold = reader.fold(source.scope()::standingEnd, source.scope().epochGuess());
+    for (Tally tally : fold.tallies()) {
+      UnitScope unit = source.scope().ownerOf(tally.strand());
+      Mention last = tally.mention(unit.unit());
+      if (unit.all().size() == 1 && speaksForAll(tally, last)) {
+        spots.put(last, new Spot(tally.strand(), tally.position()));
+        branches.add(List.of(last));
+      } else if (unreadUnits.add(unit.unit())) {
+        unread.addAll(unit.branches());
+      }
+    }
+    if (!unread.isEmpty()) {
+      branches.addAll(read(unread));
+    }
+    return new HiddenReports(this::fateOf, this::contentOf)
+        .among(branches).stream().map(this::spotOf).toList();
+  }
+
+  private boolean speaksForAll(Tally tally, Mention last) {
+    return switch (fateOf(last.id())) {
+      case STANDS -> tally.newestPosition() == tally.position();
+      case WITHDRAWN -> false;
+      case SETTLED -> true;
+    };
+  }
+
+  /** The counted records of each of these branches that has any, in order. */
+  private List<List<Mention>> read(List<List<Span>> branches) {
+    BitSet strands = new BitSet();
+    branches.forEach(branch -> branch.forEach(span -> strands.set(span.strand())));
+    Map<Integer, List<Mention>> byStrand = new HashMap<>();
+    reader.visitAll(posting -> {
+      Spot spot = new Spot(posting.strand(), posting.position());
+      if (strands.get(spot.strand())
+          && source.stands(spot)
+          && !posting.repeat()
+          && !source.marks().outranked(series, spot.strand(), spot.position())) {
+        Postings.Assigned body = Postings.Assigned.read(posting.body());
+        long unit = source.scope().unitOf(spot.strand());
+        Mention mention =
+            new Mention(new RecordId(unit, spot.position(), body.root()), body.timeMillis());
+        spots.put(mention, spot);
+        byStrand.computeIfAbsent(spot.strand(), _ -> new ArrayList<>()).add(mention);
+      }
+    });
+    return branches.stream()
+        .map(branch ->
+            branch.stream()
+                .flatMap(span ->
+                    byStrand.getOrDefault(span.strand(), List.of()).stream()
+                        .filter(mention -> mention.id().position() < span.end()))
+                .sorted(Comparator.comparing(Mention::id))
+                .toList())
+        .filter(branch -> !branch.isEmpty())
+        .toList();
+  }
+
+  private Fate fateOf(RecordId id) {
+    return fates.computeIfAbsent(id, _ -> source.marks().fateOf(id, keys));
+  }
+
+  private Content contentOf(Mention mention) {
+    Spot spot = spotOf(mention);
+    return Content.of(source.read(mention.id().unit(), spot.strand(), spot.position()), false);
+  }
+
+  private Spot spotOf(Mention mention) {
+    return Objects.requireNonNull(spots.get(mention));
+  }
+}

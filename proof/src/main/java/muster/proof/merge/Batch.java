@@ -1,0 +1,46 @@
+package muster.proof.merge;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code add} records that Muster's own commands wrote for one purpose, as their request ids
+ * show.
+ *
+ * @param name the id of the import or the correction; all takes of a unit are one batch, with none
+ */
+public record Batch(Role role, String name) {
+  private static final Pattern FORM =
+      Pattern.compile("(import|resolve):([0-9a-f]{16,}+):(undo:)?+[0-9]++");
+
+  /** What wrote a batch. */
+  public enum Role {
+    IMPORT,
+    UNDO,
+    CORRECTION,
+    TAKE
+  }
+
+  /** Null if the record is in none. */
+  public static @Nullable Batch of(Op op, String requestId) {
+    if (op != Op.ADD || requestId.isEmpty()) {
+      return null;
+    }
+    if (requestId.startsWith("take:")) {
+      return new Batch(Role.TAKE, "");
+    }
+    Matcher form = FORM.matcher(requestId);
+    if (!form.matches()) {
+      return null;
+    }
+    Role ofImport = form.group(3) == null ? Role.IMPORT : Role.UNDO;
+    return new Batch(form.group(1).equals("import") ? ofImport : Role.CORRECTION, form.group(2));
+  }
+
+  /** The part of the name that is the same for the same records at any unit. Not for takes. */
+  public String content() {
+    return name.substring(0, SharedIds.CONTENT_DIGITS);
+  }
+}

@@ -1,0 +1,115 @@
+package muster.proof.merge;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Report.Status;
+
+/** Gathers doubts by {@link DoubtRules#SECOND}. */
+final class SecondDoubts implements DoubtedRecords {
+  private record BranchOf(long unit, int index) {}
+
+  private record UnitBatch(long unit, Batch batch) {}
+
+  private final Keys keys;
+
+  /** Records that are in doubt unless they turn out to be superseded. */
+  private final List<Report> listed = new ArrayList<>();
+
+  /** The counted records on the one exact key's {@code set} value. */
+  private final Map<RecordId, Report> words = new HashMap<>();
+
+  private final Map<BranchOf, List<Mention>> branches = new HashMap<>();
+  private final Map<Series, Map<UnitBatch, Report>> firstOfBatch = new HashMap<>();
+  private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
+
+  SecondDoubts(Keys keys) {
+    this.keys = keys;
+  }
+
+  @Override
+  public boolean add(Report report, List<Integer> onBranches, boolean clashes) {
+    Series series = report.series();
+    boolean own = keys.contains(series);
+    boolean counted = report.status() == Status.COUNTED;
+    if (own ? clashes : (counted && series.op() == Op.LOG)) {
+      listed.add(report);
+    }
+    Batch batch = Batch.of(series.op(), report.requestId());
+    if (own && batch != null && report.status() != Status.EXCLUDED) {
+      firstOfBatch
+          .computeIfAbsent(series, _ -> new HashMap<>())
+          .putIfAbsent(new UnitBatch(report.id().unit(), batch), report);
+    }
+    if (own && counted) {
+      addCounted(report, onBranches);
+    }
+    return own || series.op() == Op.LOG;
+  }
+
+  private void addCounted(Report report, List<Integer> onBranches) {
+    long unit = report.id().unit();
+    if (report.series().op() == Op.ADD) {
+      parts
+          .computeIfAbsent(report.series(), _ -> new TreeMap<>())
+          .merge(unit, Part.of(report), Part::plus);
+    } else if (report.series().op() == Op.SET && keys.exact()) {
+      words.put(report.id(), report);
+      for (int index : onBranches) {
+        branches
+            .computeIfAbsent(new BranchOf(unit, index), _ -> new ArrayList<>())
+            .add(new Mention(report.id(), report.timeMillis()));
+      }
+    }
+  }
+
+  @Override
+  public List<Report> reports(Supersessions supersessions) {
+    List<Report> found = new ArrayList<>(listed);
+    new HiddenReports(supersessions::fateOf, mention -> wordOf(mention).content())
+        .among(List.copyOf(branches.values()))
+        .forEach(hidden -> found.add(wordOf(hidden)));
+    for (Series series : firstOfBatch.keySet()) {
+      Map<BatchStart, Report> starts = countedStarts(series);
+      DoubleCounts.among(
+              starts.keySet(),
+              start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()))
+          .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
+    }
+    found.removeIf(report -> supersessions.contains(report.id()));
+    return found;
+  }
+
+  @Override
+  public List<Result.Sum> sums() {
+    return parts.entrySet().stream()
+        .map(sum -> new Result.Sum(sum.getKey(), List.copyOf(sum.getValue().values())))
+        .filter(sum -> sum.total().compareTo(BigInteger.ZERO) < 0)
+        .filter(sum ->
+            countedStarts(sum.series()).keySet().stream()
+                .anyMatch(start -> start.batch().role() == Batch.Role.TAKE))
+        .toList();
+  }
+
+  private Map<BatchStart, Report> countedStarts(Series series) {
+    Map<BatchStart, Report> starts = new HashMap<>();
+    firstOfBatch
+        .getOrDefault(series, Map.of())
+        .forEach((of, first) -> {
+          if (first.status() == Status.COUNTED) {
+            starts.put(BatchStart.of(of.batch(), first), first);
+          }
+        });
+    return starts;
+  }
+
+  private Report wordOf(Mention mention) {
+    return Objects.requireNonNull(words.get(mention.id()));
+  }
+}

@@ -1,0 +1,231 @@
+package muster.proof.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import muster.proof.TestCluster;
+import muster.proof.TestLog;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import org.junit.jupiter.api.Test;
+
+/** Each story is judged by both versions of the rules, since old answers are still audited. */
+class DoubtRulesTest {
+  private static final String SHEET = "0123456789abcdef";
+  private static final String EDITED = "fedcba987654321000c0ffee";
+  private static final String NONE = "";
+
+  private static final TestCluster CLUSTER = TestCluster.small();
+  private static final TestLog U0 = CLUSTER.log(0);
+  private static final TestLog U1 = CLUSTER.log(1);
+  private static final TestLog U2 = CLUSTER.log(2);
+
+  private final TestLog first = log(U0, rows(SHEET, 100));
+  private final TestLog second = log(U1, rows(SHEET, 100));
+
+  @Test
+  void aThirdImportOfACorrectedSheetIsInDoubt() {
+    TestLog corrected = log(first, correction(1, -100, lastId(first), lastId(second)));
+    TestLog third = log(U2, rows(SHEET, 100));
+
+    expect(NONE, NONE, corrected, second);
+    expect(NONE, "100", corrected, second, third);
+    expect(NONE, NONE, corrected, second, log(third, correction(2, -100, lastId(third))));
+    expect(NONE, NONE, corrected, second, log(third, undo(SHEET, -100, "0", lastId(third))));
+  }
+
+  @Test
+  void rowsThatAreTakenBackByHandAreInNoDoubt() {
+    expect(NONE, NONE, first, log(second, record("a", Op.ADD, "-100", 7, "", lastId(second))));
+  }
+
+  @Test
+  void aReplacementDoublesWhatItsEarlierVersionsDid() {
+    TestLog edited = log(second, undo(SHEET, -100, EDITED, lastId(second)), rows(EDITED, 101));
+    String again = "1".repeat(24);
+    TestLog twice = log(edited, undo(EDITED, -101, again, lastId(edited)), rows(again, 102));
+
+    expect(NONE, "100 101", first, edited);
+    expect(NONE, "100 102", first, twice);
+    expect(NONE, NONE, log(first, undo(SHEET, -100, "0", lastId(first))), twice);
+  }
+
+  @Test
+  void anotherSheetAfterAnUndoIsInNoDoubt() {
+    expect(
+        NONE, NONE, first, log(second, undo(SHEET, -100, "0", lastId(second)), rows(EDITED, 100)));
+  }
+
+  @Test
+  void rowsThatAreBothCorrectedAndUndoneAreInDoubt() {
+    TestLog corrected = log(first, correction(1, -99, lastId(first), lastId(second)));
+    TestLog undone = log(second, undo(SHEET, -100, "0", lastId(second)));
+
+    expect(NONE, "-100 -99", corrected, undone);
+    expect(
+        NONE, NONE, log(corrected, correction(2, 99, lastId(corrected), lastId(undone))), undone);
+  }
+
+  @Test
+  void aCorrectionOfNothingVouchesForItsRowsToo() {
+    TestLog corrected = log(first, correction(1, 0, lastId(first), lastId(second)));
+
+    expect(NONE, "-100 0", corrected, log(second, undo(SHEET, -100, "0", lastId(second))));
+    expect(NONE, NONE, corrected, log(second, bareUndo(SHEET, -100)));
+  }
+
+  @Test
+  void twoCorrectionsOfOneDoubtAreInDoubtWhateverTheirNames() {
+    RecordId[] both = {lastId(first), lastId(second)};
+    TestLog one = log(first, correction(1, -100, both));
+    TestLog other = log(second, correction(2, -99, both));
+
+    expect(NONE, "-100 -99", one, other);
+    expect(NONE, NONE, log(one, correction(3, 99, lastId(one), lastId(other))), other);
+  }
+
+  @Test
+  void anUndoOfTheFirstReleaseEndsTheDoubt() {
+    expect("100 100", NONE, first, log(second, bareUndo(SHEET, -100)));
+  }
+
+  @Test
+  void aReplacementOfTheFirstReleaseIsKnownByItsAmount() {
+    TestLog old =
+        log(U1, rows("a".repeat(16), 70), rows("b".repeat(16), 100), bareUndo("a".repeat(16), -70));
+
+    expect(NONE, "100 100", first, old);
+    expect(NONE, NONE, log(U0, rows(SHEET, 30)), old);
+  }
+
+  @Test
+  void aSumThatTakesHaveOverdrawnIsInDoubtUntilItIsMadeUp() {
+    TestLog taken = log(first, record("a", Op.ADD, "-100", 7, "take:1:a"));
+    TestLog takenToo = log(U1, record("a", Op.ADD, "-60", 7, "take:2:a"));
+
+    expect(NONE, NONE, taken);
+    expect(NONE, "-60", taken, takenToo);
+    expect(NONE, NONE, taken, log(takenToo, record("a", Op.ADD, "60", 7, "")));
+    expect(NONE, NONE, log(U0, record("a", Op.ADD, "-5", 7, "")));
+  }
+
+  @Test
+  void aReportIsHiddenAlsoAfterAWrongClockWasResolved() {
+    TestLog ahead = log(U0, set("closed", 900));
+    TestLog hidden = log(ahead, set("open", 1));
+    TestLog resolved = log(hidden, set("open", 10, lastId(ahead), lastId(hidden)));
+
+    expect(NONE, NONE, resolved);
+    expect(NONE, "closed", log(resolved, set("closed", 11), set("open", 3)));
+  }
+
+  @Test
+  void aResolutionHidesNoReportOfItsOwnUnit() {
+    TestLog ahead = log(U0, set("closed", 900), set("closed", 5));
+
+    expect("closed", NONE, log(ahead, set("open", 6, lastId(ahead))));
+  }
+
+  @Test
+  void withdrawingAMistakeDoesNotBuryTheReportBeforeIt() {
+    TestLog mistaken = log(U1, set("closed", 5), set("open", 6));
+    TestLog withdrawn = log(mistaken, record("b", Op.SET, "open", 7, "", lastId(mistaken)));
+
+    expect(NONE, "closed", log(U0, set("open", 2)), withdrawn);
+    expect(NONE, NONE, log(U0, set("closed", 2)), withdrawn);
+    expect(NONE, NONE, log(U0, set("open", 8)), withdrawn);
+    expect(NONE, NONE, log(U0, set("open", 2, lastId(mistaken))), mistaken);
+  }
+
+  @Test
+  void supersededEntriesOfALookAlikeLogTakeNoRoom() {
+    TestLog entry = log(U0, record("A", Op.LOG, "1", 7, ""));
+
+    expect("1", "1", entry);
+    expect("1", NONE, log(entry, set("open", 8, lastId(entry))));
+  }
+
+  @Test
+  void aKeyInAnotherScriptLooksAlike() {
+    expect(NONE, "5", log(U0, record("\u0410", Op.ADD, "5", 7, "")));
+  }
+
+  @Test
+  void theQueryNamesItsRules() {
+    for (DoubtRules rules : DoubtRules.values()) {
+      Query query = new Query.Doubts(Keys.all("k"), Page.FIRST, rules);
+      assertThat(query.encode()[1]).isEqualTo((byte) (rules == DoubtRules.FIRST ? 4 : 6));
+      assertThat(Query.decode(query.encode())).isEqualTo(query);
+    }
+  }
+
+  private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {
+    assertThat(Arrays.stream(DoubtRules.values()).map(rules -> doubts(rules, logs)))
+        .containsExactly(byFirstRules, bySecondRules);
+  }
+
+  /** The values of the rows, sorted. */
+  private String doubts(DoubtRules rules, TestLog... logs) {
+    Query query = new Query.Doubts(Keys.one("k", "a"), Page.FIRST, rules);
+    Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), CLUSTER.roster);
+    for (TestLog log : logs) {
+      log.records().forEach(record -> merge.add(log.entry(), record));
+    }
+    return String.join(
+        " ",
+        merge.finish().results().stream()
+            .map(row ->
+                row instanceof Report report
+                    ? report.content().valueText()
+                    : ((Result.Sum) row).total().toString())
+            .sorted()
+            .toList());
+  }
+
+  private static TestLog log(TestLog base, FieldRecord... records) {
+    return base.plus(List.of(records));
+  }
+
+  private static RecordId lastId(TestLog log) {
+    return new RecordId(log.unit(), log.size() - 1, log.entry().root());
+  }
+
+  private static FieldRecord rows(String id, int amount) {
+    return record("a", Op.ADD, Integer.toString(amount), 7, "import:" + id + ":0");
+  }
+
+  private static FieldRecord bareUndo(String id, int amount) {
+    return record("a", Op.ADD, Integer.toString(amount), 7, "import:" + id + ":undo:0");
+  }
+
+  private static FieldRecord undo(String id, int amount, String successor, RecordId row) {
+    FieldRecord bare = bareUndo(id, amount);
+    byte[] blob = DoubleCounts.undoBlob(successor);
+    return FieldRecord.of("k", "a", Op.ADD, 7, bare.requestId(), List.of(row), bare.value(), blob);
+  }
+
+  private static FieldRecord correction(int name, int amount, RecordId... doubted) {
+    String id = "resolve:%016x:0".formatted(name);
+    return record("a", Op.ADD, Integer.toString(amount), 7, id, doubted);
+  }
+
+  private static FieldRecord set(String value, long timeMillis, RecordId... supersedes) {
+    return record("a", Op.SET, value, timeMillis, "", supersedes);
+  }
+
+  private static FieldRecord record(
+      String key, Op op, String value, long timeMillis, String requestId, RecordId... supersedes) {
+    return FieldRecord.of(
+        "k",
+        key,
+        op,
+        timeMillis,
+        requestId,
+        List.of(supersedes),
+        value.getBytes(UTF_8),
+        new byte[0]);
+  }
+}
