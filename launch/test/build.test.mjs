@@ -58,6 +58,12 @@ test('the product jar has each native library once', () => {
   );
 });
 
+test('the libraries that a hub needs lie unpacked, so that it starts on a full disk', () => {
+  const native = readdirSync(`${BUILD}/lib`).filter((name) => name.endsWith('.so'));
+
+  assert.deepEqual(native.map((name) => name.match(/rocksdb|zstd/)?.[0]).sort(), ['rocksdb', 'zstd']);
+});
+
 test('the start-up archive serves the product and the lab', () => {
   const muster = launcher(BUILD, { MUSTER_JAVA_OPTIONS: '-XX:AOTMode=on' });
 

@@ -12,7 +12,7 @@ public final class NativeLibraries {
   public static void load() throws BadFolderException {
     try {
       RocksDB.loadLibrary();
-      Native.load();
+      loadZstd();
     } catch (LinkageError | RuntimeException failure) {
       throw new BadFolderException(
           "This build of Muster cannot run a hub on %s %s: %s"
@@ -22,6 +22,17 @@ public final class NativeLibraries {
                   failure.getMessage()),
           "A hub needs Linux on x86-64 or arm64, and a build that `./package` made on the same"
               + " kind of machine. Units and checkers run from any build.");
+    }
+  }
+
+  /** A build has it in lib/, so that a hub starts on a full disk. Tests unpack it from its jar. */
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static void loadZstd() {
+    try {
+      System.loadLibrary("zstd-jni");
+      Native.assumeLoaded();
+    } catch (UnsatisfiedLinkError _) {
+      Native.load();
     }
   }
 }

@@ -11,6 +11,7 @@ import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
+import muster.protocol.replica.DamagedException;
 
 /** A hub as a process of its own. */
 public final class HubProcess {
@@ -52,7 +53,9 @@ public final class HubProcess {
       System.getLogger("muster.hub")
           .log(
               Logger.Level.ERROR,
-              "The hub has hit a bug, and stops. Start it again, and report this line.",
+              bug instanceof DamagedException
+                  ? "The hub cannot read its store, and stops. Start it again."
+                  : "The hub has hit a bug, and stops. Start it again, and report this line.",
               bug);
     } finally {
       Runtime.getRuntime().halt(Exit.FAILED);

@@ -68,7 +68,8 @@ record BatchHeader(
     return Checksum.of(batch, HEADER_BYTES, dataBytes) == dataChecksum;
   }
 
-  boolean tableIntact(byte[] batch) {
-    return Checksum.of(batch, HEADER_BYTES + dataBytes, tableBytes) == tableChecksum;
+  /** For the batch, or any bytes that end as it does. */
+  boolean tableIntact(byte[] bytes) {
+    return Checksum.of(bytes, bytes.length - tableBytes, tableBytes) == tableChecksum;
   }
 }

@@ -18,11 +18,20 @@ final class Committer {
   private byte[] buffer = new byte[0];
   private long bytesSinceSpaceCheck;
 
-  Committer(Parts parts, WriteQueue queue, Durable durable, Reserve reserve) {
+  /** What recovery left to be done before the first batch. */
+  private DiskWork owed;
+
+  Committer(Parts parts, WriteQueue queue, Durable durable, Reserve reserve, DiskWork owed) {
     this.parts = parts;
     this.queue = queue;
     this.durable = durable;
     this.reserve = reserve;
+    this.owed = owed;
+    try {
+      doWhatIsOwed();
+    } catch (IOException failure) {
+      refused(failure);
+    }
   }
 
   synchronized boolean commit() {
@@ -35,9 +44,7 @@ final class Committer {
     try {
       writeMakingRoom(batch, bytes);
     } catch (IOException failure) {
-      parts.health.set(
-          Health.Trouble.COMMIT,
-          "the disk refuses writes (" + failure.getMessage() + "); the hub keeps trying");
+      refused(failure);
       return false;
     }
     durable.advance(batch, frame);
@@ -46,6 +53,17 @@ final class Committer {
     parts.health.clear(Health.Trouble.COMMIT);
     parts.cache.committed(batch, bytes.array());
     return true;
+  }
+
+  private void doWhatIsOwed() throws IOException {
+    owed.run();
+    owed = () -> {};
+  }
+
+  private void refused(IOException failure) {
+    parts.health.set(
+        Health.Trouble.COMMIT,
+        "the disk refuses writes (" + failure.getMessage() + "); the hub keeps trying");
   }
 
   private void writeMakingRoom(Batch batch, ByteBuffer bytes) throws IOException {
@@ -69,6 +87,7 @@ final class Committer {
   }
 
   private void write(Batch batch, ByteBuffer bytes) throws IOException {
+    doWhatIsOwed();
     SortedMap<Long, byte[]> blocks = new TreeMap<>();
     for (long address : batch.restored()) {
       FieldRecord record = parts.cache.restored(address);

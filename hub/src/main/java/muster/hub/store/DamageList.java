@@ -42,6 +42,16 @@ final class DamageList {
     }
   }
 
+  /** Notes that a snapshot, however old, could read these records after all. */
+  void withdraw(StoredBranch snapshot, long from, long to) {
+    if (from < to) {
+      synchronized (this) {
+        owned(live.log(snapshot.unit()), snapshot, from, to).forEach(this::remove);
+      }
+      onFound.run();
+    }
+  }
+
   /** Takes records out of the list. */
   synchronized void remove(Damage mended) {
     for (Damage range : List.copyOf(ofBranch(mended))) {

@@ -12,6 +12,7 @@ final class Health {
   enum Trouble {
     COMMIT,
     SPACE,
+    READ,
     UPKEEP
   }
 
@@ -47,7 +48,7 @@ final class Health {
 
   /** Derived files can wait: only the segments decide this. */
   synchronized boolean writable() {
-    return !troubles.containsKey(Trouble.COMMIT) && !troubles.containsKey(Trouble.SPACE);
+    return troubles.keySet().stream().allMatch(Trouble.UPKEEP::equals);
   }
 
   synchronized List<String> causes() {

@@ -35,6 +35,14 @@ final class OpenFiles implements Closeable {
     return lease;
   }
 
+  /** Closes a file that nobody is using, so that another may take its name. */
+  synchronized void forget(String name) throws IOException {
+    Lease lease = leases.remove(name);
+    if (lease != null) {
+      lease.file.close();
+    }
+  }
+
   private void makeRoom() throws IOException {
     Iterator<Lease> oldestFirst = leases.values().iterator();
     while (leases.size() >= maxOpen && oldestFirst.hasNext()) {

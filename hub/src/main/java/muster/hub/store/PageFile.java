@@ -23,13 +23,15 @@ final class PageFile implements Closeable {
   private static final int PAGES_PER_WRITE = 200;
 
   private final DiskFile file;
+  private final BadSectors badSectors;
   private final NavigableMap<Long, TreePage> unsynced = new ConcurrentSkipListMap<>();
   private final AtomicLong unsyncedCount = new AtomicLong();
   private final AtomicLong count = new AtomicLong();
   private volatile long syncedCount;
   private volatile boolean abandoned;
 
-  PageFile(DiskFile file) {
+  PageFile(DiskFile file, BadSectors badSectors) {
+    this.badSectors = badSectors;
     this.file = file;
   }
 
@@ -89,7 +91,8 @@ final class PageFile implements Closeable {
   }
 
   private byte @Nullable [] readIntact(long number) {
-    byte[] block = ReadAttempt.orNull(() -> file.read(number * PAGE_BYTES, PAGE_BYTES));
+    byte[] block =
+        ReadAttempt.orNull(() -> ReadAttempt.read(file, number * PAGE_BYTES, PAGE_BYTES));
     boolean good =
         block != null && block[0] == VERSION && Checksum.isBlock(block, 0, PAGE_BYTES, number);
     return good ? block : null;
@@ -122,7 +125,7 @@ final class PageFile implements Closeable {
       due.get(i).getValue().write(content, TreePage.SLOTS);
       stretch.put(Checksum.block(content.toByteArray(), number));
       if (!stretch.hasRemaining() || i + 1 == due.size() || due.get(i + 1).getKey() != number + 1) {
-        file.write((number + 1) * PAGE_BYTES - stretch.position(), stretch.flip());
+        badSectors.write(file, (number + 1) * PAGE_BYTES - stretch.position(), stretch.flip());
         stretch.clear();
       }
     }

@@ -50,7 +50,9 @@ final class PageRepair {
     long pages = file.syncedCount();
     Mender mender = new Mender(wanted, right);
     try {
-      Replay replay = new Replay(segments, new Forest(mender, reader), new Contents(), null);
+      Replay replay =
+          new Replay(
+              segments, new Forest(mender, reader), new Contents(), null, Replay.Skips.IGNORED);
       long end = segments.end();
       while (mender.count < pages && replay.address() < end) {
         replay.step(end);

@@ -12,6 +12,7 @@ final class Parts implements Closeable {
   final Contents live = new Contents();
   final RecordCache cache;
   final DamageList damage = new DamageList(live, health::damageFound);
+  final BadSectors badSectors;
   final SegmentFiles segments;
   final PageFile pages;
   final SyncedEnd syncedEnd;
@@ -23,8 +24,9 @@ final class Parts implements Closeable {
     this.disk = disk;
     this.limits = limits;
     cache = new RecordCache(limits.recentBytes());
-    segments = new SegmentFiles(disk, limits);
-    pages = new PageFile(disk.open(PageFile.NAME));
+    badSectors = new BadSectors(disk);
+    segments = new SegmentFiles(disk, limits, badSectors);
+    pages = new PageFile(disk.open(PageFile.NAME), badSectors);
     try {
       syncedEnd = new SyncedEnd(disk);
     } catch (IOException failure) {

@@ -4,6 +4,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
+import muster.io.disk.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to read some bytes. */
@@ -11,6 +12,21 @@ interface ReadAttempt {
   int ATTEMPTS = 3;
 
   byte[] attempt() throws IOException;
+
+  /**
+   * One attempt at a file. The kernel caches many sectors as one piece, and fails reads of all of
+   * them if one is bad, so after a failure that piece is dropped for the next attempt.
+   */
+  static byte[] read(DiskFile file, long offset, int length) throws IOException {
+    try {
+      return file.read(offset, length);
+    } catch (EOFException absent) {
+      throw absent;
+    } catch (IOException failure) {
+      new CacheSweep(file::dropCached).cover(offset, offset + length);
+      throw failure;
+    }
+  }
 
   /**
    * The bytes, or null if they are not there or the disk keeps refusing them.

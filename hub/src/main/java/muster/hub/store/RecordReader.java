@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import muster.protocol.replica.Damage;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class RecordReader {
 
   /** How far a read that meets damage looks for its end. The scrubber finds the rest. */
   private static final int MAX_LOOK_AHEAD = 1024;
+
+  /** Of one range, at one time. */
+  private static final int MAX_RECHECKED = 16_384;
 
   private final SegmentFiles segments;
   private final RecordCache cache;
@@ -69,6 +73,22 @@ final class RecordReader {
     }
   }
 
+  /** Takes out of the damage what can be read again, as after a passing error of the disk. */
+  void recheck(Contents contents) {
+    for (Damage range : damage.all()) {
+      List<StoredBranch> log = contents.log(range.unit());
+      if (range.branch() < log.size()) {
+        StoredBranch branch = log.get(range.branch());
+        long limit = Math.min(Math.min(range.to(), branch.size()), range.from() + MAX_RECHECKED);
+        long end = range.from();
+        while (end < limit && readAlone(branch.tree().location(end)) != null) {
+          end++;
+        }
+        damage.withdraw(branch, range.from(), end);
+      }
+    }
+  }
+
   private static long[] locate(Tree tree, long from, long to, int maxBytes) {
     long[] locations = new long[Math.clamp(to - from, 0, 256)];
     int count = 0;
@@ -92,7 +112,7 @@ final class RecordReader {
         && Location.end(locations[last + 1]) - start <= MAX_STRETCH_BYTES) {
       last++;
     }
-    byte[] bytes = segments.read(start, (int) (Location.end(locations[last]) - start));
+    byte[] bytes = segments.tryRead(start, (int) (Location.end(locations[last]) - start));
     for (int i = first; bytes != null && i <= last; i++) {
       FieldRecord record = decode(bytes, start, locations[i]);
       if (record == null) {
@@ -108,7 +128,7 @@ final class RecordReader {
     if (restored != null) {
       return restored;
     }
-    byte[] bytes = segments.read(address, Location.blockBytes(location));
+    byte[] bytes = segments.tryRead(address, Location.blockBytes(location));
     return bytes == null ? null : decode(bytes, address, location);
   }
 

@@ -20,12 +20,30 @@ final class Replay {
   private final SegmentFiles segments;
   private final Forest forest;
   private final Contents contents;
+  private final Skips skips;
   private @Nullable BatchHeader last;
   private long address;
   private long mark;
 
+  /** Is told of what a replay skips. */
+  interface Skips {
+    Skips IGNORED = new Skips() {};
+
+    /** Addresses at which no write could be read. */
+    default void span(long from, long to) throws IOException {}
+
+    /** A write that no longer fits, and its place in its batch's table. */
+    default void write(BatchHeader batch, int index, Write write) {}
+  }
+
   /** Goes on after {@code last}, or starts at the beginning. */
-  Replay(SegmentFiles segments, Forest forest, Contents contents, @Nullable BatchHeader last) {
+  Replay(
+      SegmentFiles segments,
+      Forest forest,
+      Contents contents,
+      @Nullable BatchHeader last,
+      Skips skips) {
+    this.skips = skips;
     this.segments = segments;
     this.forest = forest;
     this.contents = contents;
@@ -54,11 +72,12 @@ final class Replay {
    * @param end where the last file ends
    * @return false if the batch was applied although some of its records are damaged
    */
-  boolean step(long end) {
+  boolean step(long end) throws IOException {
     long fileEnd = segments.nextStart(address, end);
     BatchHeader frame = segments.frameAt(address);
     if (frame == null || frame.end() > fileEnd) {
       contents.addDoubt(address, fileEnd);
+      skips.span(address, fileEnd);
       last = null;
       address = fileEnd;
       return true;
@@ -67,13 +86,14 @@ final class Replay {
     address = frame.end();
     mark = Math.max(mark, frame.mark());
     byte[] batch = segments.read(frame.address(), frame.batchBytes());
-    List<Write> writes = batch == null ? null : table(frame, batch);
-    if (batch == null || writes == null) {
+    List<Write> writes = batch == null ? table(segments, frame) : table(frame, batch);
+    if (writes == null) {
       contents.addDoubt(frame.address(), frame.end());
+      skips.span(frame.address(), frame.end());
       return true;
     }
     apply(frame, writes);
-    return frame.dataIntact(batch);
+    return batch != null && frame.dataIntact(batch);
   }
 
   /** Keeps a long replay's pages from piling up in memory. A short one gets by on a full disk. */
@@ -90,7 +110,13 @@ final class Replay {
   }
 
   /** The writes of a batch, or null if they cannot be read. */
-  static @Nullable List<Write> table(BatchHeader frame, byte[] batch) {
+  static @Nullable List<Write> table(SegmentFiles segments, BatchHeader frame) {
+    byte[] table = segments.read(frame.end() - frame.tableBytes(), frame.tableBytes());
+    return table == null ? null : table(frame, table);
+  }
+
+  /** The same, from bytes that end with the table. */
+  private static @Nullable List<Write> table(BatchHeader frame, byte[] batch) {
     if (!frame.tableIntact(batch)) {
       return null;
     }
@@ -99,7 +125,7 @@ final class Replay {
       List<Write> writes = Write.readTable(new Decoder(batch, start, frame.tableBytes()));
       long dataBytes = 0;
       for (Write write : writes) {
-        dataBytes += write instanceof Write.Append append ? append.dataBytes() : 0;
+        dataBytes += write.dataBytes();
       }
       return dataBytes == frame.dataBytes() ? writes : null;
     } catch (MalformedException notATable) {
@@ -109,7 +135,8 @@ final class Replay {
 
   private void apply(BatchHeader frame, List<Write> writes) {
     long recordAddress = frame.dataAddress();
-    for (Write write : writes) {
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
       boolean fits = true;
       switch (write) {
         case Write.Append append -> {
@@ -118,13 +145,14 @@ final class Replay {
         }
         case Write.Forget forget -> fits = forget(forget);
         case Write.Rewind rewind -> fits = rewind(rewind);
-        case Write.Note note when note.name().equals(Write.EXTENT_NAME) -> {}
+        case Write.Note note when note.isExtent() -> {}
         case Write.Note note -> contents.setNote(note);
         case Write.ClearDoubt clear -> contents.clearDoubt(clear);
         case Write.Restore _ -> {}
       }
       if (!fits) {
         contents.addDoubt(frame.address(), recordAddress);
+        skips.write(frame, index, write);
       }
     }
   }

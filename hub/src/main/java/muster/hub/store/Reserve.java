@@ -13,7 +13,7 @@ final class Reserve {
   static final String NAME = "reserve";
 
   /** A write can need a new block at its end, and another for the file system's own records. */
-  private static final int SLACK_BYTES = 8 << 10;
+  static final int SLACK_BYTES = 8 << 10;
 
   private static final int FILL_BYTES = 256 << 10;
 

@@ -1,5 +1,7 @@
 package muster.hub.store;
 
+import muster.protocol.replica.DamagedException;
+
 /**
  * Reads the segments and the tree file from end to end, over and over, so that rot is found while
  * other hubs still have the records.
@@ -40,6 +42,21 @@ final class Scrubber {
 
   /** Checks about this much of the segments, and says whether that ended a pass. */
   synchronized boolean scrub(long maxBytes) {
+    try {
+      boolean ended = checkMore(maxBytes);
+      parts.reader.recheck(parts.live);
+      parts.health.clear(Health.Trouble.READ);
+      return ended;
+    } catch (DamagedException outage) {
+      if (parts.pages.abandoned()) {
+        throw outage;
+      }
+      parts.health.set(Health.Trouble.READ, outage.getMessage() + "; the hub keeps trying");
+      return false;
+    }
+  }
+
+  private synchronized boolean checkMore(long maxBytes) {
     long end = durable.point().address();
     for (long start = address; address < end && address - start < maxBytes; ) {
       address = checkBatch(end);

@@ -56,8 +56,7 @@ final class SealSearch {
   }
 
   private void search(BatchHeader header) {
-    byte[] batch = segments.read(header.address(), header.batchBytes());
-    List<Write> writes = batch == null ? null : Replay.table(header, batch);
+    List<Write> writes = Replay.table(segments, header);
     if (writes == null) {
       readable = false;
       return;

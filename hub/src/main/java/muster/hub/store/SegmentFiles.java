@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
+import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +28,27 @@ final class SegmentFiles implements Closeable {
   private final Disk disk;
   private final long segmentBytes;
   private final OpenFiles files;
+  private final BadSectors badSectors;
   private final NavigableMap<Long, String> names = new ConcurrentSkipListMap<>();
+  private long refusedAddress = -1;
 
   /** Addresses {@code [from, to)}. */
   record Span(long from, long to) {}
 
-  SegmentFiles(Disk disk, StoreLimits limits) throws IOException {
+  SegmentFiles(Disk disk, StoreLimits limits, BadSectors badSectors) throws IOException {
+    this.badSectors = badSectors;
     this.disk = disk;
     this.segmentBytes = limits.segmentBytes();
     this.files = new OpenFiles(disk, limits.openSegments());
     for (String name : disk.list()) {
-      if (NAME.matcher(name).matches()) {
+      if (isSegment(name)) {
         names.put(HexFormat.fromHexDigitsToLong(name, 0, 16), name);
       }
     }
+  }
+
+  static boolean isSegment(String name) {
+    return NAME.matcher(name).matches();
   }
 
   boolean isEmpty() {
@@ -77,15 +85,40 @@ final class SegmentFiles implements Closeable {
     return holes;
   }
 
-  /** The bytes, or null if they cannot be read. */
+  /** How much of a span is in the file where it begins. */
+  long bytesWithin(long from, long to) throws IOException {
+    Map.Entry<Long, String> segment = names.floorEntry(from);
+    return segment == null ? 0 : Math.max(0, Math.min(to, fileEnd(segment)) - from);
+  }
+
+  /**
+   * The bytes, or null if they are gone.
+   *
+   * @throws DamagedException if that cannot be told, since the disk gives no reads just now
+   */
   byte @Nullable [] read(long address, int length) {
+    byte[] bytes = tryRead(address, length);
+    try {
+      if (bytes != null || bytesWithin(address, address + length) < length) {
+        return bytes;
+      }
+      badSectors.requireNoOutage();
+    } catch (IOException outage) {
+      throw new DamagedException("the store cannot be read just now: " + outage.getMessage());
+    }
+    // An outage may have ended since the first try.
+    return tryRead(address, length);
+  }
+
+  /** The bytes, or null if they cannot be read just now. */
+  byte @Nullable [] tryRead(long address, int length) {
     Map.Entry<Long, String> segment = names.floorEntry(address);
     if (segment == null) {
       return null;
     }
     return ReadAttempt.orNull(() -> {
       try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
-        return lease.file.read(address - segment.getKey(), length);
+        return ReadAttempt.read(lease.file, address - segment.getKey(), length);
       }
     });
   }
@@ -112,12 +145,22 @@ final class SegmentFiles implements Closeable {
     return first == null ? BatchHeader.parse(header, BatchHeader.COPY_BYTES, address) : first;
   }
 
-  /** Durably writes a batch at the end, in a new file if the last is large enough. */
+  /**
+   * Durably writes a batch at the end. It begins a new file if the last is large enough, or has
+   * refused this batch though there was room: the sector in which that file ends may be bad.
+   */
   void append(long address, ByteBuffer batch) throws IOException {
-    if (names.isEmpty() || address - names.lastKey() >= segmentBytes) {
+    if (names.isEmpty() || address - names.lastKey() >= segmentBytes || address == refusedAddress) {
       begin(address);
     }
-    overwrite(address, batch);
+    try {
+      overwrite(address, batch);
+    } catch (IOException failure) {
+      if (disk.freeBytes() > batch.remaining() + Reserve.SLACK_BYTES) {
+        refusedAddress = address;
+      }
+      throw failure;
+    }
   }
 
   /** Durably writes within one file. */
@@ -147,7 +190,8 @@ final class SegmentFiles implements Closeable {
       long end = nextStart(segment.getKey(), Long.MAX_VALUE);
       try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
         for (Map.Entry<Long, byte[]> block : left.headMap(end).entrySet()) {
-          lease.file.write(block.getKey() - segment.getKey(), block.getValue());
+          badSectors.write(
+              lease.file, block.getKey() - segment.getKey(), ByteBuffer.wrap(block.getValue()));
         }
         lease.file.sync();
       }
@@ -159,20 +203,39 @@ final class SegmentFiles implements Closeable {
 
   /** Durably makes an empty file for the addresses from this one on. */
   void begin(long address) throws IOException {
-    String name = HexFormat.of().toHexDigits(address) + SUFFIX;
+    String name = nameOf(address);
     files.lease(name).close();
     disk.syncFolder();
     names.put(address, name);
   }
 
+  /** Durably puts a closed file in the place of a segment's end, from this address on. */
+  void replaceFrom(long address, String temporary) throws IOException {
+    Map.Entry<Long, String> old = names.floorEntry(address);
+    files.forget(nameOf(address));
+    disk.rename(temporary, nameOf(address));
+    names.put(address, nameOf(address));
+    disk.syncFolder();
+    if (old.getKey() < address) {
+      cut(old, address);
+    }
+  }
+
   /** Durably removes the end of the last file. */
   void cutAt(long address) throws IOException {
-    Map.Entry<Long, String> segment = names.lastEntry();
+    cut(names.lastEntry(), address);
+  }
+
+  private void cut(Map.Entry<Long, String> segment, long address) throws IOException {
     try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
       DiskFile file = lease.file;
       file.truncate(address - segment.getKey());
       file.sync();
     }
+  }
+
+  private static String nameOf(long address) {
+    return HexFormat.of().toHexDigits(address) + SUFFIX;
   }
 
   private long fileEnd(Map.Entry<Long, String> segment) throws IOException {

@@ -46,15 +46,14 @@ public final class Store implements Replica, Closeable {
   private final Scrubber scrubber;
   private final Upkeep upkeep;
 
-  private Store(Parts parts) throws IOException {
-    StoreRecovery.Outcome found = StoreRecovery.run(parts);
+  private Store(Parts parts, StoreRecovery.Outcome found) {
     this.parts = parts;
     live = parts.live;
     queue = new WriteQueue(parts, found.point().address(), found.point().mark());
     extents = new Extents(parts, queue);
     durable = new Durable(live.copy(), found.point());
     reserve = new Reserve(parts);
-    committer = new Committer(parts, queue, durable, reserve);
+    committer = new Committer(parts, queue, durable, reserve, found.owed());
     scrubber = new Scrubber(parts, durable, found.scrubAddress());
     upkeep = new Upkeep(parts, durable, scrubber, found);
     if (scrubber.scrub(parts.limits.startScrubBytes()) && found.scrubAddress() > 0) {
@@ -67,11 +66,11 @@ public final class Store implements Replica, Closeable {
     try {
       return openOnce(disk, limits);
     } catch (DamagedException treeBeyondRepair) {
-      // The tree file has been given up, so this time it is rebuilt from what is readable.
+      // If the tree file has been given up, this time it is rebuilt from what is readable.
       try {
         return openOnce(disk, limits);
       } catch (DamagedException again) {
-        throw new IOException("the store in " + disk + " cannot be read; check the disk", again);
+        throw new IOException("check the disk of " + disk + ": " + again.getMessage(), again);
       }
     }
   }
@@ -79,7 +78,10 @@ public final class Store implements Replica, Closeable {
   private static Store openOnce(Disk disk, StoreLimits limits) throws IOException {
     Parts parts = new Parts(disk, limits);
     try {
-      return new Store(parts);
+      StoreRecovery.Outcome found = StoreRecovery.run(parts);
+      if (found != null) {
+        return new Store(parts, found);
+      }
     } catch (MalformedException unknown) {
       parts.close();
       throw new IOException(
@@ -90,6 +92,8 @@ public final class Store implements Replica, Closeable {
       parts.close();
       throw failure;
     }
+    parts.close();
+    return openOnce(disk, limits);
   }
 
   /**
@@ -342,9 +346,5 @@ public final class Store implements Replica, Closeable {
     if (!condition) {
       throw new IllegalArgumentException(problem);
     }
-  }
-
-  private interface DiskWork {
-    void run() throws IOException;
   }
 }

@@ -13,24 +13,31 @@ final class StoreRecovery {
   private final Parts parts;
   private final SegmentFiles segments;
   private final List<SegmentFiles.Span> suspect = new ArrayList<>();
+  private long recordedSynced;
 
-  /** Where the store stands, and what the checkpoint on disk says, if there is one. */
+  /**
+   * Where the store stands, and what the checkpoint on disk says, if there is one.
+   *
+   * @param owed must be done before the next batch is written. A disk that refuses it can be read.
+   */
   record Outcome(
       Durable.Point point,
       long checkpointAddress,
       List<Damage> checkpointDamage,
-      long scrubAddress) {}
+      long scrubAddress,
+      DiskWork owed) {}
 
   private StoreRecovery(Parts parts) {
     this.parts = parts;
     this.segments = parts.segments;
   }
 
-  static Outcome run(Parts parts) throws IOException {
+  /** Null if it has moved records to make room, and must be run again on new parts. */
+  static @Nullable Outcome run(Parts parts) throws IOException {
     return new StoreRecovery(parts).run();
   }
 
-  private Outcome run() throws IOException {
+  private @Nullable Outcome run() throws IOException {
     Checkpoint.Found found = Checkpoint.find(parts.disk);
     long synced = knownSynced(found);
     if (segments.end() < synced) {
@@ -38,17 +45,34 @@ final class StoreRecovery {
       segments.begin(synced);
     }
     Checkpoint checkpoint = resumeFrom(found);
+    Compaction compaction = new Compaction(parts);
     Replay replay =
         new Replay(
-            segments, parts.forest, parts.live, checkpoint == null ? null : checkpoint.last());
-    replayToEnd(replay, synced);
+            segments,
+            parts.forest,
+            parts.live,
+            checkpoint == null ? null : checkpoint.last(),
+            compaction);
+    DiskWork finishTail = replayToEnd(replay, compaction, synced);
+    if (compaction.hasMoved()) {
+      return null;
+    }
+    DiskWork owed =
+        () -> {
+          parts.disk.syncFolder();
+          finishTail.run();
+        };
     Durable.Point point =
         new Durable.Point(replay.address(), replay.mark(), parts.pages.count(), replay.last());
     Outcome outcome =
         checkpoint == null
-            ? new Outcome(point, 0, List.of(), 0)
+            ? new Outcome(point, 0, List.of(), 0, owed)
             : new Outcome(
-                point, checkpoint.last().end(), checkpoint.damage(), checkpoint.scrubAddress());
+                point,
+                checkpoint.last().end(),
+                checkpoint.damage(),
+                checkpoint.scrubAddress(),
+                owed);
     findDamage(outcome.checkpointDamage());
     return outcome;
   }
@@ -56,6 +80,7 @@ final class StoreRecovery {
   /** An address below which nothing can be a torn write. */
   private long knownSynced(Checkpoint.@Nullable Found found) throws IOException {
     OptionalLong recorded = parts.syncedEnd.load();
+    recordedSynced = recorded.orElse(0);
     if (recorded.isEmpty() && segments.isEmpty()) {
       parts.syncedEnd.create();
     }
@@ -66,12 +91,12 @@ final class StoreRecovery {
 
   /** Loads the checkpoint if it belongs with the other files, and otherwise deletes it. */
   private @Nullable Checkpoint resumeFrom(Checkpoint.@Nullable Found found) throws IOException {
-    boolean usable = found != null && fits(found.checkpoint());
-    if (!usable) {
-      parts.disk.delete(Checkpoint.NAME);
-    }
-    parts.disk.syncFolder();
-    if (found == null || !usable) {
+    if (found == null || !fits(found.checkpoint())) {
+      if (parts.disk.list().contains(Checkpoint.NAME)) {
+        parts.badSectors.requireNoOutage();
+        parts.disk.delete(Checkpoint.NAME);
+      }
+      parts.disk.syncFolder();
       return null;
     }
     parts.pages.resumeAt(found.checkpoint().pageCount());
@@ -86,35 +111,39 @@ final class StoreRecovery {
         && segments.read(last.end() - 1, 1) != null;
   }
 
-  private void replayToEnd(Replay replay, long synced) throws IOException {
+  /** Returns what must be done to the end of the last file before a batch can follow. */
+  private DiskWork replayToEnd(Replay replay, Compaction compaction, long synced)
+      throws IOException {
     long end = segments.end();
     long tailStart = Math.max(synced, segments.startOf(end));
     while (replay.address() < end) {
       long address = replay.address();
+      long fileEnd = segments.nextStart(address, end);
       if (address >= tailStart && Tail.isTorn(segments, address, end)) {
-        segments.cutAt(address);
-        return;
+        compaction.endFile(address, replay.mark());
+        return () -> segments.cutAt(address);
       }
       if (!replay.step(end)) {
         suspect.add(new SegmentFiles.Span(address, replay.address()));
       }
+      if (replay.address() == fileEnd) {
+        compaction.endFile(fileEnd, replay.mark());
+      }
       Replay.spill(parts.pages, parts.pages.count());
     }
     BatchHeader last = replay.last();
-    if (last == null && end > 0) {
+    if (last == null) {
       // No replay could find its way to a batch that followed the gap in the same file.
-      segments.begin(end);
-    } else if (last != null) {
-      writeAgain(last);
+      return end > 0 ? () -> segments.begin(end) : () -> {};
     }
-  }
-
-  /** The last run may have ended after a failed sync, leaving this batch only in the page cache. */
-  private void writeAgain(BatchHeader last) throws IOException {
+    if (last.end() <= recordedSynced) {
+      return () -> {};
+    }
+    // The last run may have ended after a failed sync, leaving this batch only in the page cache.
     byte[] batch = segments.read(last.address(), last.batchBytes());
-    if (batch != null) {
-      segments.overwrite(last.address(), ByteBuffer.wrap(batch));
-    }
+    return batch == null
+        ? () -> {}
+        : () -> segments.overwrite(last.address(), ByteBuffer.wrap(batch));
   }
 
   private void findDamage(List<Damage> known) throws IOException {

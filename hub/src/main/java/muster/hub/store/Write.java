@@ -31,6 +31,15 @@ sealed interface Write {
 
   void write(Encoder out);
 
+  /** How much of its batch's data belongs to it. */
+  default long dataBytes() {
+    return 0;
+  }
+
+  default boolean isExtent() {
+    return this instanceof Note note && note.name().equals(EXTENT_NAME);
+  }
+
   static List<Write> readTable(Decoder in) {
     List<Write> writes = new ArrayList<>();
     for (int tag = in.u8(); tag != END; tag = in.u8()) {
@@ -93,7 +102,8 @@ sealed interface Write {
       out.list(leaves, Leaf::write);
     }
 
-    long dataBytes() {
+    @Override
+    public long dataBytes() {
       long bytes = 0;
       for (Leaf leaf : leaves) {
         bytes += leaf.recordBytes() + Checksum.BYTES;

@@ -52,7 +52,8 @@ class RocksIndexTest {
   @CsvSource({
     ".sst, rot", ".sst, cut", ".sst, delete",
     "MANIFEST, rot", "MANIFEST, cut", "MANIFEST, delete",
-    "CURRENT, rot", "CURRENT, cut", "CURRENT, delete"
+    "CURRENT, rot", "CURRENT, cut", "CURRENT, delete",
+    "MANIFEST, unreadable", "CURRENT, unreadable", ".sst, unreadable"
   })
   void survivesHarmToItsFiles(String name, String harm) throws IOException {
     RandomLogs logs = new RandomLogs(4);
@@ -68,6 +69,11 @@ class RocksIndexTest {
     bytes[bytes.length / 4] ^= (byte) (harm.equals("rot") ? 1 : 0);
     switch (harm) {
       case "delete" -> Files.delete(victim);
+      case "unreadable" -> {
+        // A folder opens as a file does, and fails every read.
+        Files.delete(victim);
+        Files.createDirectory(victim);
+      }
       case "cut" -> Files.write(victim, Arrays.copyOf(bytes, bytes.length / 2));
       default -> Files.write(victim, bytes);
     }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 
@@ -30,6 +31,7 @@ public final class MemoryDisk implements Disk {
   private long failingCall = -1;
   private long firstDeadCall = Long.MAX_VALUE;
   private boolean syncsFail;
+  private boolean readsFail;
   private int openFiles;
 
   public MemoryDisk(long seed) {
@@ -39,7 +41,7 @@ public final class MemoryDisk implements Disk {
   /**
    * The disk as it could be found after a power cut now: unsynced writes and names are lost, kept
    * or torn by sector. This disk is unchanged, so the result also serves as an old copy. The result
-   * is as full as this disk, and has no other fault set.
+   * is as full as this disk, keeps its bad sectors, and has no other fault set.
    */
   public synchronized MemoryDisk afterPowerCut() {
     MemoryDisk next = new MemoryDisk(random.nextLong());
@@ -80,6 +82,21 @@ public final class MemoryDisk implements Disk {
     syncsFail = fail;
   }
 
+  /** While set, each read fails. */
+  public synchronized void setReadsFail(boolean fail) {
+    readsFail = fail;
+  }
+
+  /** Makes the 4 KiB around a byte unreadable until they are written whole, as a bad sector is. */
+  public synchronized void spoil(String name, int offset) {
+    Objects.requireNonNull(files.get(name)).spoil(offset);
+  }
+
+  /** The same in a random file, if any file has content. */
+  public synchronized void spoil() {
+    atRandom(MemoryFile::spoil);
+  }
+
   /** While full, a write fails if it needs more space than deletions have freed since. */
   public void setFull(boolean full) {
     space.setFull(full);
@@ -118,10 +135,14 @@ public final class MemoryDisk implements Disk {
 
   /** Flips one bit of a random file, if any file has content. */
   public synchronized void rot() {
+    atRandom((file, offset) -> file.flipBit(offset, random.nextInt(8)));
+  }
+
+  private void atRandom(ObjIntConsumer<MemoryFile> harm) {
     List<MemoryFile> filled = files.values().stream().filter(f -> f.visible().size > 0).toList();
     if (!filled.isEmpty()) {
       MemoryFile file = filled.get(random.nextInt(filled.size()));
-      file.flipBit(random.nextInt(file.visible().size), random.nextInt(8));
+      harm.accept(file, random.nextInt(file.visible().size));
     }
   }
 
@@ -226,6 +247,9 @@ public final class MemoryDisk implements Disk {
         if (offset + into.remaining() > file.visible().size) {
           throw new EOFException("the file ends before byte " + (offset + into.remaining()));
         }
+        if (readsFail || !file.isReadable(offset, into.remaining())) {
+          throw new IOException("Input/output error");
+        }
         into.put(file.visible().bytes, (int) offset, into.remaining());
       }
     }
@@ -236,6 +260,9 @@ public final class MemoryDisk implements Disk {
         byte[] bytes = new byte[calls == failingCall ? from.remaining() / 2 : from.remaining()];
         from.get(bytes);
         if (!closed && calls < firstDeadCall && bytes.length > 0) {
+          if (!file.prepareWrite(offset, bytes.length)) {
+            throw new IOException("Input/output error");
+          }
           int size = file.visible().size;
           space.resize(size, Math.max(size, offset + bytes.length));
           file.change(new Change.Write(offset, bytes));

@@ -2,15 +2,22 @@ package muster.lab.disk;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /** A file of a {@link MemoryDisk}: what reads show, what is durable, and what lies between. */
 final class MemoryFile {
   private static final int SECTOR_BYTES = 512;
+  private static final int BLOCK_BYTES = 4096;
 
   private final List<Change> unsynced = new ArrayList<>();
   private final Image durable;
   private final Image visible;
+
+  /** Numbers of the blocks that cannot be read until they have been written whole. */
+  private final NavigableSet<Long> badBlocks = new TreeSet<>();
 
   MemoryFile() {
     this(new Image());
@@ -28,6 +35,30 @@ final class MemoryFile {
   void change(Change change) {
     visible.apply(change);
     unsynced.add(change);
+    badBlocks.tailSet(Math.ceilDiv((long) visible.size, BLOCK_BYTES)).clear();
+  }
+
+  void spoil(int offset) {
+    badBlocks.add((long) offset / BLOCK_BYTES);
+  }
+
+  boolean isReadable(long offset, int length) {
+    return badBlocksIn(offset, length).isEmpty();
+  }
+
+  /** As on Linux, a write into part of a block must first read it. Says whether it can go on. */
+  boolean prepareWrite(long offset, int length) {
+    Set<Long> touched = badBlocksIn(offset, length);
+    if (touched.stream()
+        .anyMatch(n -> n * BLOCK_BYTES < offset || (n + 1) * BLOCK_BYTES > offset + length)) {
+      return false;
+    }
+    touched.clear();
+    return true;
+  }
+
+  private Set<Long> badBlocksIn(long offset, int length) {
+    return badBlocks.subSet(offset / BLOCK_BYTES, Math.ceilDiv(offset + length, BLOCK_BYTES));
   }
 
   void sync() {
@@ -45,7 +76,9 @@ final class MemoryFile {
   MemoryFile afterPowerCut(RandomGenerator random) {
     Image image = durable.copy();
     tear(image, random);
-    return new MemoryFile(image);
+    MemoryFile next = new MemoryFile(image);
+    next.badBlocks.addAll(badBlocks.headSet(Math.ceilDiv((long) image.size, BLOCK_BYTES)));
+    return next;
   }
 
   void flipBit(int offset, int bit) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.lab.disk.MemoryDisk;
 import muster.lab.lie.Lies;
@@ -52,7 +53,9 @@ final class Faults {
     FORCE_HUBS,
     FORK_ROSTER,
     TIGHT_SPLIT,
-    ROT_IN_THE_ONLY_COPY
+    ROT_IN_THE_ONLY_COPY,
+    BAD_SECTOR,
+    FAILED_READS
   }
 
   private static final int MAX_UNIT_COPIES = 3;
@@ -109,6 +112,7 @@ final class Faults {
       hub.liar.tell(Lies.NONE);
       hub.disk().setFull(false);
       hub.disk().setSyncsFail(false);
+      hub.disk().setReadsFail(false);
       hub.disk().dieAtCall(Long.MAX_VALUE);
       hub.setSyncMicros(2_000);
       hub.setCheckMicros(2_000);
@@ -144,7 +148,9 @@ final class Faults {
         hub.disk().setFull(true);
         undo(() -> hub.disk().setFull(false));
       }
-      case BIT_ROT -> rot(hub);
+      case FAILED_READS -> failReads(hub);
+      case BIT_ROT -> harm(hub, MemoryDisk::rot);
+      case BAD_SECTOR -> harm(hub, MemoryDisk::spoil);
       case ROT_IN_THE_ONLY_COPY -> rotOnlyCopy(hub, unit);
       case EMPTY_DISK -> wipe(hub);
       case OLD_DISK -> oldDisk(hub);
@@ -209,12 +215,20 @@ final class Faults {
     undo(() -> world.network.resetAll(hub));
   }
 
-  private void rot(SimHub hub) {
-    // Rot in the last write looks like a torn one, which is a rollback that only peers can notice.
+  private void harm(SimHub hub, Consumer<MemoryDisk> fault) {
     if (world.mayBeHarmed(hub)) {
       rotten.add(hub);
-      hub.disk().rot();
+      fault.accept(hub.disk());
     }
+  }
+
+  /** This loses nothing, so it is outside the budget. The hub may stop, and is started again. */
+  private void failReads(SimHub hub) {
+    hub.disk().setReadsFail(true);
+    undo(() -> {
+      hub.disk().setReadsFail(false);
+      start(hub);
+    });
   }
 
   /** Damages a record that one hub alone has, and makes its unit forget it. */

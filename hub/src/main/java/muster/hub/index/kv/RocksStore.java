@@ -1,6 +1,7 @@
 package muster.hub.index.kv;
 
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
@@ -16,6 +17,8 @@ import org.rocksdb.WriteOptions;
  * flushed. It must not be closed while another thread uses it.
  */
 final class RocksStore implements OrderedStore {
+  private static final Pattern LOST = Pattern.compile("No such file|While p?read");
+
   private final RocksSettings settings;
   private final RocksDB db;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -84,14 +87,14 @@ final class RocksStore implements OrderedStore {
     }
   }
 
-  /** A missing file is an I/O error to RocksDB, but waiting will not bring it back. */
+  /** Only the message tells a missing file or a bad sector from an I/O error that will pass. */
   private static StoreException failure(RocksDBException e) {
     Status status = e.getStatus();
     Status.Code code = status == null ? Status.Code.Undefined : status.getCode();
     boolean corrupt =
         code == Status.Code.Corruption
             || code == Status.Code.InvalidArgument
-            || String.valueOf(e.getMessage()).contains("No such file");
+            || LOST.matcher(String.valueOf(e.getMessage())).find();
     return new StoreException(String.valueOf(e.getMessage()), corrupt, e);
   }
 

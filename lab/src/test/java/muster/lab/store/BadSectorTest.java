@@ -1,0 +1,123 @@
+package muster.lab.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import muster.hub.store.Store;
+import muster.lab.disk.MemoryDisk;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.DamagedException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sector that cannot be read is mended as rot is. A disk that gives no reads is waited for. */
+class BadSectorTest {
+  private static final int SECTOR_BYTES = 4096;
+
+  private MemoryDisk disk;
+  private StoreWorkload workload;
+  private Store store;
+
+  @BeforeEach
+  void fill() throws IOException {
+    disk = new MemoryDisk(5);
+    workload = new StoreWorkload(5);
+    store = Stores.open(disk);
+    for (int round = 0; round < 21; round++) {
+      workload.grow(store, 1, 10);
+      workload.grow(store, 2, 10);
+      Stores.commitAll(store);
+    }
+    store.checkpoint();
+    store.maintain();
+  }
+
+  @Test
+  void anyOneSectorOfAnyFileIsMendedWhileTheStoreRuns() throws IOException {
+    MemoryDisk sound = disk;
+    for (String name : sound.list()) {
+      for (int offset = 0; offset < sound.readAll(name).length; offset += SECTOR_BYTES) {
+        fill();
+        disk.spoil(name, offset);
+        Stores.scrubAll(store);
+        store.damage().forEach(damage -> workload.restore(store, damage));
+        workload.grow(store, 1, 40);
+        store.commit();
+        Stores.commitAll(store);
+        store.checkpoint();
+
+        assertThat(store.status().troubles()).as("%s at %d", name, offset).isEmpty();
+        workload.resume(Stores.open(disk.afterPowerCut()), store.mark());
+      }
+    }
+  }
+
+  @Test
+  void writesGoOnInANewFileIfTheLastEndsInABadSector() throws IOException {
+    String last = Stores.segments(disk).getLast();
+    disk.spoil(last, disk.readAll(last).length - 1);
+    workload.grow(store, 1, 1);
+
+    assertThat(store.commit()).isFalse();
+    assertThat(store.commit()).isTrue();
+    assertThat(store.status().writable()).isTrue();
+  }
+
+  @Test
+  void aReplayReadsTheTableOfABatchWithABadSectorInItsRecords() throws IOException {
+    workload.grow(store, 1, 300);
+    Stores.commitAll(store);
+    String last = Stores.segments(disk).getLast();
+    disk.spoil(last, disk.readAll(last).length - 20_000);
+
+    Store restarted = Stores.open(disk.afterPowerCut());
+
+    workload.twin().assertHashesHeldBy(restarted);
+    assertThat(restarted.damage()).hasSize(1);
+  }
+
+  @Test
+  void aSpellOfFailedReadsCostsARunningStoreNothing() throws IOException {
+    Branch branch = store.branches(1).getFirst();
+    branch.read(0, 1, 1);
+    disk.setReadsFail(true);
+    assertThatThrownBy(() -> branch.read(0, 1, 1)).isInstanceOf(DamagedException.class);
+    assertThatThrownBy(() -> branch.node(0, 100)).isInstanceOf(DamagedException.class);
+    Stores.scrubAll(store);
+    assertThat(store.status().writable()).isFalse();
+
+    disk.setReadsFail(false);
+    Stores.scrubAll(store);
+    store.maintain();
+
+    assertThat(store.status().troubles()).isEmpty();
+    workload.twin().assertHeldBy(store);
+  }
+
+  @Test
+  void aStartDuringASpellOfFailedReadsIsRefusedAndChangesNothing() throws IOException {
+    store.close();
+    disk.setReadsFail(true);
+    assertThatIOException().isThrownBy(() -> Stores.open(disk)).withMessageContaining("reads");
+
+    disk.setReadsFail(false);
+    assertThat(disk.list()).contains("checkpoint");
+    workload.resume(Stores.open(disk), store.mark());
+  }
+
+  @Test
+  void aStoreOpensOnADiskThatFailsWritesAndResumesByItself() throws IOException {
+    store.close();
+    disk.setSyncsFail(true);
+    Store restarted = Stores.open(disk);
+    workload.resume(restarted, store.mark());
+    assertThat(restarted.status().writable()).isFalse();
+
+    disk.setSyncsFail(false);
+    workload.grow(restarted, 1, 1);
+    assertThat(restarted.commit()).isTrue();
+    workload.resume(Stores.open(disk.afterPowerCut()), restarted.mark());
+  }
+}
