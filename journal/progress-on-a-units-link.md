@@ -29,3 +29,17 @@ Three ways were weighed, and only the last was built.
 - Asking only for records larger than the credit fails for a unit with several photos. Its credit follows its
   rate, so one photo earns it credit for the next, and a credit that shrinks cannot recall what has left.
 - A reservation is counted by both ends as batches use it, and lapses when no records wait behind.
+
+## What was checked
+
+The new tests use new events and classes, so they cannot be run on the old code. They were run with the fixes
+switched off together instead: progress, the mark of a reached hub, reservations, windowed and cancelled fills,
+the sweep of silent hubs, draining, the shared fold, the joiner's ping and the abandoned roster. The tests that
+the bug files name for those then failed. `UnitMemoryTest`, and the tests that only bound a liar, were not seen
+to fail.
+
+An earlier version missed `LatencyGateTest` on `sole-holder`, with a p99 of 489 ms against 455. It passed after
+the changes to dialling, which were not aimed at it. Over seeds 10 to 30 the median p99 is 417 ms, against 430
+at f41f734. One of those seeds gave 2,684 ms, where the worst at f41f734 was 859, and that is not explained. The
+cost on `one-machine-peak.json` was not measured. The fault simulator passed seeds 7001 to 7100, but it reports
+no progress to its units.

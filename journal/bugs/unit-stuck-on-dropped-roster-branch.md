@@ -9,11 +9,10 @@ another branch, and the unit never saved again.
 
 **Cause.** A hub took any roster that it did not hold for a newer one, and sent nothing.
 
-**Fix.** `RosterUpdates` sends the whole roster unless the unit's is longer and not abandoned. A unit that has
-only part of an abandoned branch was stuck too, since a branch is abandoned by its tip. A hub that holds that
-branch now sends the rest of it first.
+**Fix.** `RosterUpdates` sends the whole roster unless the unit's is longer and not abandoned. A wrong guess:
+that a unit with only part of an abandoned branch would stay stuck. Code for that was written, and removed when
+its test passed without it, since `resolve-fork` names every earlier end of the branch.
 
 **Test.** `UnitRosterTest`. The script exits with 0 after the fix.
 
-**Cost.** A unit with only part of an abandoned branch that no hub holds cannot check that its own is the one
-meant, and must `join` again.
+**Cost.** A unit on another branch is sent the roster from its start.

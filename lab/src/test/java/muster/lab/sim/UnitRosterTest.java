@@ -36,24 +36,26 @@ class UnitRosterTest {
   }
 
   @Test
-  void aUnitLeavesAnAbandonedBranchOfWhichItHasOnlyPart() {
+  void aUnitLeavesPartOfAnAbandonedBranchThatNoHubHolds() {
     ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
     SimAuthority authority = stage.world.authority;
     SimUnit unit = stage.unit(0);
     long shared = authority.roster().size();
-    authority.edit();
+    stage.isolate(unit, 0);
+    authority.editAt(stage.hub(0));
     stage.until(() -> unit.roster().equals(authority.roster()));
     unit.move(List.of());
-    authority.edit();
-    stage.run(2_000);
+    authority.editAt(stage.hub(0));
+    stage.run(1_000);
+    stage.hub(0).replaceDisk(new SimHub.Copy(new MemoryDisk(0), false), false);
 
     authority.forkAt(shared);
     authority.resolveBlindly(authority.roster());
-    stage.run(5_000);
+    authority.submit(authority.roster(), stage.hub(1));
+    stage.world.network.heal();
     unit.move(List.of(1));
-    stage.add(unit, 1);
+    stage.run(20_000);
 
-    stage.awaitSaved(unit);
     assertThat(unit.roster()).isEqualTo(authority.roster());
   }
 }

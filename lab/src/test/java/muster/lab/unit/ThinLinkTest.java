@@ -165,10 +165,15 @@ class ThinLinkTest {
   @Test
   void nearHubsThatCannotSaveDoNotHideFarOnesThatCan() {
     rig.scripts.subList(0, 2).forEach(script -> script.signers = List.of());
-    rig.scripts.subList(2, 5).forEach(script -> script.lateMillis = 800);
+    rig.scripts.get(2).lateMillis = 800;
+    rig.scripts.get(2).down = true;
     rig.handle(new UnitEvent.UseHubs(List.of(0, 2, 1)));
+    rig.append(Records.of("a", 1, 0));
+    rig.runFor(60_000);
 
-    assertThat(rig.saveOne()).isLessThan(15_000);
+    rig.scripts.get(2).down = false;
+
+    assertThat(rig.runUntilSaved()).isLessThan(70_000);
   }
 
   @Test

@@ -26,9 +26,7 @@ final class RosterUpdates {
   /** Less than this crosses any link before a unit loses patience. */
   private static final int UNANNOUNCED_BYTES = 2 << 10;
 
-  private record Start(Entry branch, long position) {}
-
-  private final Map<Start, RosterUpdate> byStart = new HashMap<>();
+  private final Map<Long, RosterUpdate> byStart = new HashMap<>();
   private @Nullable Entry cutFor;
 
   /** What a unit that holds {@code known} lacks. */
@@ -41,34 +39,17 @@ final class RosterUpdates {
       cutFor = current.entry();
       byStart.clear();
     }
-    if (current.hasPrefix(known)) {
-      return runs(current, known.size(), held);
-    }
-    for (Roster abandoned : held.rosterBranches()) {
-      if (abandoned.hasPrefix(known)) {
-        // A branch is abandoned by its tip, so the unit must get there to see that it is.
-        List<RosterUpdate> updates = runs(abandoned, known.size(), held);
-        updates.addAll(runs(current, current.sharedSize(abandoned), held));
-        return updates;
-      }
-    }
-    return runs(current, 0, held);
-  }
-
-  private List<RosterUpdate> runs(Roster roster, long from, Holdings held) {
-    Branch branch = Objects.requireNonNull(held.branchWith(roster.entry()));
+    long from = current.hasPrefix(known) ? known.size() : 0;
+    Branch branch = Objects.requireNonNull(held.branchWith(current.entry()));
     List<RosterUpdate> updates = new ArrayList<>();
     long bytes = 0;
-    for (long next = from; next < roster.size(); next = updates.getLast().run().end()) {
-      updates.add(
-          byStart.computeIfAbsent(
-              new Start(roster.entry(), next),
-              start -> cut(roster, branch, (int) start.position())));
+    for (long next = from; next < current.size(); next = updates.getLast().run().end()) {
+      updates.add(byStart.computeIfAbsent(next, start -> cut(current, branch, start.intValue())));
       bytes += updates.getLast().run().byteSize();
     }
     if (bytes > UNANNOUNCED_BYTES) {
       Seal seal = updates.getLast().run().seal();
-      updates.addFirst(new RosterUpdate(new Run(roster.size(), null, List.of(), seal)));
+      updates.addFirst(new RosterUpdate(new Run(current.size(), null, List.of(), seal)));
     }
     return updates;
   }
