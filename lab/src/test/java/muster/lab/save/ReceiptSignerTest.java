@@ -57,10 +57,10 @@ class ReceiptSignerTest {
     var setup = new HubSetup(cluster, PLAN.keyOf("h0"), HELD, true, false, new SplittableRandom(1));
     Identity identity = new Identity(setup, 0, store, turn);
     store.append(null, 0, HELD.records(), HELD.seal(), HELD.head().root());
+    OTHERS.forEach(hub -> identity.greetedBy(hub, null, Roster.of(HELD.records())));
     store.commit();
     identity.synced(store.mark());
     Ledger ledger = new Ledger(store, store.mark(), null, _ -> {});
-    OTHERS.forEach(hub -> identity.greetedBy(hub, null, ledger.roster()));
     Intake intake = new Intake(store, ledger, turn);
     CurrentStanding currentStanding =
         new CurrentStanding(identity, new RosterRepair(store), ledger, store, turn);

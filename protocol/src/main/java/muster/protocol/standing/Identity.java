@@ -177,6 +177,7 @@ public final class Identity {
       shown(shown, roster);
     }
     newcomer.greetedBy(peer);
+    newcomer.check(roster.quorum());
   }
 
   private void shown(Statement statement, Roster roster) {
