@@ -64,7 +64,7 @@ final class Acceptor implements TlsConnection.Owner {
       connection.refuse(
           new Refused(
               Refused.Cause.MALFORMED,
-              "this hub runs Muster 0.2, whose messages differ; upgrade this node, which keeps all its records"));
+              "this hub runs a newer Muster, whose messages differ; upgrade this node, which keeps all its records"));
     } else if (roster == null) {
       connection.refuse(new Refused(Refused.Cause.BUSY, "the hub is starting"));
     } else if (purpose == Purpose.JOIN) {

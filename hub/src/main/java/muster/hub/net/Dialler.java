@@ -25,11 +25,18 @@ final class Dialler implements TlsConnection.Owner {
   /** Longer, because each refusal costs both hubs a handshake. */
   private static final int REFUSED_PAUSE_MILLIS = 10_000;
 
+  /**
+   * A fresh attempt finds a healed link sooner than TCP's own repeats do. Every second one waits as
+   * long as an open link may be silent, so any path that can keep a link can also make one.
+   */
+  private static final int CONNECT_MILLIS = 3_500;
+
   private final Links links;
   private final HubInfo hub;
 
   private final Consumer<TlsConnection> connected;
   private int pauseMillis = FIRST_PAUSE_MILLIS;
+  private int attempts;
   private boolean stopped;
   private @Nullable Future<?> timer;
   private @Nullable TlsConnection attempt;
@@ -122,6 +129,7 @@ final class Dialler implements TlsConnection.Owner {
         .dial(
             hub,
             new InetSocketAddress(address, hub.port()),
+            ++attempts % 2 == 0 ? Purpose.HUB.deadAfterMillis : CONNECT_MILLIS,
             this,
             connection -> attempt = connection)
         .addListener(result -> {

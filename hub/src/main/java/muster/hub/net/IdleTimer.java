@@ -29,6 +29,13 @@ final class IdleTimer extends ChannelDuplexHandler {
     return sinceWriteMillis;
   }
 
+  /** The answer to a dial is something heard. */
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    sinceReadMillis = 0;
+    context.fireChannelActive();
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     sinceReadMillis = 0;

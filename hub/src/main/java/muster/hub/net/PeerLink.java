@@ -80,6 +80,7 @@ final class PeerLink implements TlsConnection.Owner {
     }
     Open replaced = forget();
     InetAddress host = ((InetSocketAddress) connection.channel().remoteAddress()).getAddress();
+    remember(host, dialled);
     CircuitHandle line =
         connection.openLine(
             links.port(),
@@ -118,6 +119,24 @@ final class PeerLink implements TlsConnection.Owner {
     (refused ? links.refusals() : links.changes()).write("Lost " + hub.name() + ": " + reason);
     dial(lowerId && !refused ? REDIAL_MILLIS : YIELD_MILLIS);
     links.node().accept(new Event.PeerDown(hub.id()));
+  }
+
+  /**
+   * Keeps the address for when the name service fails. Where a call came from need not be where its
+   * hub answers, so that counts only if the hub's name leads there.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither step fails.
+  private void remember(InetAddress address, boolean dialled) {
+    links
+        .addresses()
+        .lookUp(hub.host())
+        .thenAcceptAsync(
+            known -> {
+              if (dialled || known.contains(address)) {
+                links.addresses().worked(hub.host(), address);
+              }
+            },
+            links.threads().bulkDonors);
   }
 
   private @Nullable Open forget() {

@@ -21,7 +21,7 @@ import muster.proof.roster.HubInfo;
 /** Opens connections in either direction. */
 @SuppressWarnings("FutureReturnValueIgnored") // Listeners have no result.
 final class Sockets {
-  private static final int CONNECT_MILLIS = 3_500;
+
   private static final int HANDSHAKE_MILLIS = 30_000;
 
   private final Threads threads;
@@ -59,12 +59,13 @@ final class Sockets {
   ChannelFuture dial(
       HubInfo hub,
       InetSocketAddress address,
+      int connectMillis,
       TlsConnection.Owner owner,
       Consumer<TlsConnection> dialled) {
     return new Bootstrap()
         .group(threads.loop())
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, connectMillis)
         // Or else a dialled socket could hold the port that a hub on this machine is about to bind.
         .option(ChannelOption.SO_REUSEADDR, true)
         .handler(

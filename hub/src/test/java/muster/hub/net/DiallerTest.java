@@ -3,12 +3,16 @@ package muster.hub.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.io.address.AddressBook;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
@@ -16,6 +20,7 @@ import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class DiallerTest {
@@ -45,6 +50,31 @@ class DiallerTest {
       assertThat(first.await(Event.PeerUp.class).hub()).isEqualTo(9);
     } finally {
       testOver.complete(new InetAddress[0]);
+    }
+  }
+
+  @Test
+  void aHubThatRestartsWithNoNameServiceLinksWhereItLastDid(@TempDir Path folder) throws Exception {
+    InetAddress[] live = {InetAddress.getLoopbackAddress()};
+    AddressBook.Resolver down =
+        name -> {
+          throw new UnknownHostException(name);
+        };
+    Disk disk = FolderDisk.at(folder);
+    try (Station last = new Station(keys.getLast(), PLAIN, new AddressBook(down, null))) {
+      Roster roster = rosterAt(last.listen(0));
+      last.enrol(roster, 0);
+      try (Station first = new Station(keys.getFirst(), PLAIN, new AddressBook(_ -> live, disk))) {
+        first.enrol(roster, 9);
+        while (!disk.list().contains("addresses")) {
+          Thread.sleep(10);
+        }
+      }
+      try (Station again = new Station(keys.getFirst(), PLAIN, new AddressBook(down, disk))) {
+        again.enrol(roster, 9);
+
+        assertThat(again.await(Event.PeerUp.class).hub()).isEqualTo(9);
+      }
     }
   }
 

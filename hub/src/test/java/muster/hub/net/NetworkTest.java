@@ -197,8 +197,8 @@ class NetworkTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"muster/1/live", "muster/1/unit"})
-  void aNodeOfTheFirstReleaseIsToldToUpgrade(String protocol) throws IOException {
+  @ValueSource(strings = {"muster/1/live", "muster/1/unit", "muster/2/hub", "muster/2/unit"})
+  void aNodeOfAnEarlierReleaseIsToldToUpgrade(String protocol) throws IOException {
     h0.enrol(roster);
 
     Socket old = new Tls(unitKey).secure(dial(), hubKeys.getFirst().verifyingKey(), protocol);

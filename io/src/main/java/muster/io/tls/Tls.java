@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** One node's end of its TLS connections. Safe for use from several threads. */
 public final class Tls {
   /** The ALPN name of a unit's connection to a hub. */
-  public static final String UNIT_PROTOCOL = "muster/2/unit";
+  public static final String UNIT_PROTOCOL = "muster/3/unit";
 
   /** The ALPN name under which an enrolled node asks for the roster. */
   public static final String JOIN_PROTOCOL = "muster/1/join";

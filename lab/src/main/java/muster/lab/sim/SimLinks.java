@@ -54,12 +54,7 @@ final class SimLinks {
   }
 
   void broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) {
-    toPeers(
-        hubs.stream()
-            .filter(peer -> peers.containsKey(peer) && loadOf(peer).takesPushes())
-            .toList(),
-        Lane.LIVE,
-        bundle);
+    toPeers(hubs, Lane.LIVE, bundle);
   }
 
   void linkWith(SimHub other) {

@@ -64,7 +64,7 @@ final class Conduit {
     Conduit conduit = new Conduit(port, peer, true, computer.random.nextInt() | Integer.MIN_VALUE);
     computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), conduit::call);
     computer.later(
-        computer.nanos() + DIAL_LIMIT_NANOS,
+        computer.nanos() + Math.max(DIAL_LIMIT_NANOS, 4 * conduit.roundTripNanos()),
         () -> {
           if (conduit.other == null) {
             conduit.lose();

@@ -72,7 +72,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   void carryOut(Effect effect) {
     switch (effect) {
       case Effect.ToPeer(int hub, Message message) ->
-          send(peers.get(hub), message, TrafficClass.CONTROL);
+          send(peers.get(hub), message, message.trafficClass(0));
       case Effect.Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) -> {
         Message told = program.outgoing(bundle);
         if (told != null) {

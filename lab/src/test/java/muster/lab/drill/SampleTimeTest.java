@@ -10,6 +10,7 @@ import muster.lab.drill.SamplingRig.RigHub;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,22 @@ class SampleTimeTest {
     rig.run(5_000);
 
     assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+  }
+
+  @Test
+  void aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds() {
+    MadeLog log = rig.preload(0, 3_000_000, hubs.subList(1, 12));
+    rig.pullDelayMillis = 800;
+    List<Message> asked = new ArrayList<>();
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    asker.outgoing =
+        told -> {
+          asked.add(told);
+          return told;
+        };
+
+    assertThat(rig.runUntil(() -> asker.holds(log))).isGreaterThan(4_000);
+    assertThat(asked).noneMatch(SampleMessage.Locate.class::isInstance);
   }
 
   @Test

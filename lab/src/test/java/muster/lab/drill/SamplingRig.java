@@ -42,6 +42,7 @@ import muster.protocol.sample.Survey;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.Wire;
 
@@ -58,6 +59,9 @@ final class SamplingRig {
 
   /** How long each message about a stripe takes. */
   long sampleDelayMillis;
+
+  /** How long each answer to a pull takes. */
+  long pullDelayMillis;
 
   private final NavigableMap<Long, List<Runnable>> delayed = new TreeMap<>();
   private final Deque<Runnable> pending = new ArrayDeque<>();
@@ -211,9 +215,12 @@ final class SamplingRig {
       Message told = outgoing.apply(message);
       if (told != null) {
         byte[] frame = Wire.encode(told);
-        boolean slow = told instanceof SampleMessage && sampleDelayMillis > 0;
-        (slow
-                ? delayed.computeIfAbsent(millis + sampleDelayMillis, _ -> new ArrayList<>())
+        long delayMillis =
+            told instanceof SampleMessage
+                ? sampleDelayMillis
+                : told instanceof Pulled ? pullDelayMillis : 0;
+        (delayMillis > 0
+                ? delayed.computeIfAbsent(millis + delayMillis, _ -> new ArrayList<>())
                 : pending)
             .add(() -> hubs.get(hub).receive(id, Wire.decode(frame)));
       }

@@ -61,6 +61,19 @@ class EchoTest {
   }
 
   @Test
+  void aChallengeOutlivesHundredsOfInventories() {
+    Hash nonce = Hash.random(stage.world.random);
+    stage.hub(0).handle(new Event.Challenge(nonce));
+    long first = stage.view(0).own().getLast().inventory().counter();
+    while (stage.view(0).own().getLast().inventory().counter() < first + 300) {
+      stage.add(stage.unit(0), 1);
+      stage.run(50);
+    }
+
+    assertThat(Prover.seemsToAnswer(stage.view(0), nonce)).isTrue();
+  }
+
+  @Test
   void aHubThatPassesOnAReportCannotMakeItLookRecent() {
     stage.world.network.separate(stage.hub(0), stage.hub(2));
     stage.world.network.separate(stage.hub(0), stage.hub(3));

@@ -38,6 +38,7 @@ import muster.protocol.replica.Replica;
 import muster.protocol.save.Admission;
 import muster.protocol.save.BacklogPush;
 import muster.protocol.save.Bundler;
+import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.UnitDesk;
@@ -141,7 +142,8 @@ public final class HubNode implements Node {
     recovery = new StandingRecovery(identity, rosterRepair, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
     signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
-    bundler = new Bundler(peers, monitor, gatherer, signer, random, turn);
+    Fanout fanout = new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, turn);
+    bundler = new Bundler(peers, fanout, monitor, gatherer, signer, random, turn);
     checks =
         new HeadChecks(
             ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
@@ -151,7 +153,7 @@ public final class HubNode implements Node {
         new UnitDesk(
             ledger, intake, bundler, gatherer, admission, monitor, publisher::isCurrentSince, turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    release = new BacklogPush(ledger, listing, peers, witnesses, admission, monitor, turn);
+    release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     donations = new Donations(monitor, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
@@ -278,6 +280,7 @@ public final class HubNode implements Node {
       } else {
         offer(bundle.runs(), intake::push, share);
         signer.consider(bundle, share);
+        puller.hurry(bundle.asks());
       }
       offer(bundle.heartbeats(), intake::overhear, share);
     } catch (MalformedException _) {
@@ -443,7 +446,7 @@ public final class HubNode implements Node {
     monitor.tick(
         intake.addedRecords() - puller.pulledRecords(),
         intake.addedBytes() - puller.pulledBytes(),
-        new FeedingChoice.Progress(intake.addedRecords(), behindRecords, now),
+        new FeedingChoice.Progress(intake.addedRecords(), behindRecords, intake.writable(), now),
         intake.pressure(),
         ledger.roster().quorum().liars());
     greetings.tick();
@@ -477,6 +480,7 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     refreshStanding();
-    behindRecords = publisher.survey(puller.pulledRecords(), desk.waitingUnits()).behindRecords();
+    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits());
+    behindRecords = SyncSummary.behindNeighbours(peers, witnesses, ledger.stored());
   }
 }

@@ -32,7 +32,7 @@ final class Publisher {
   private final CatchUpMeter catchUp = new CatchUpMeter();
   private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
-  private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, 0, 0, 0);
+  private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0);
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
@@ -53,7 +53,7 @@ final class Publisher {
   }
 
   /** Takes the figures that are too costly to keep up with each event. */
-  SyncStatus survey(long pulledRecords, int waitingUnits) {
+  void survey(long pulledRecords, boolean crawling, int waitingUnits) {
     Holdings held = ledger.stored();
     heard = intake.heard();
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
@@ -63,10 +63,10 @@ final class Publisher {
             behindRecords,
             catchUp.read(turn.millis(), intake.addedRecords(), behindRecords),
             pulledRecords,
+            crawling,
             intake.repeatedBytes(),
             intake.keptBytes(),
             waitingUnits);
-    return status;
   }
 
   /** Whether readers now see all that was saved before that moment. */

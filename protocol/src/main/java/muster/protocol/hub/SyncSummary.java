@@ -54,8 +54,19 @@ final class SyncSummary {
 
   /** The most that b + 1 peers each list beyond us, so that a liar cannot inflate it. */
   static long behindRecords(Witnesses witnesses, Holdings held) {
-    List<Long> beyond = new ArrayList<>();
-    for (WitnessLog log : witnesses.all()) {
+    return behind(witnesses.all(), held);
+  }
+
+  /** The same among the peers from which records can be pulled now. */
+  static long behindNeighbours(Peers peers, Witnesses witnesses, Holdings held) {
+    return behind(
+        peers.all().stream().filter(Peer::direct).map(peer -> witnesses.of(peer.hub())).toList(),
+        held);
+  }
+
+  private static long behind(List<WitnessLog> logs, Holdings held) {
+    List<Long> beyond = new ArrayList<>(List.of(0L));
+    for (WitnessLog log : logs) {
       ReceivedInventory newest = log.newest();
       beyond.add(newest == null ? 0 : excess(newest.sizes(), held.sizes()));
     }

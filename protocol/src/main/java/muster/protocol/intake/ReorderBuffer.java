@@ -10,17 +10,20 @@ import muster.proof.log.Run;
 import muster.protocol.node.Turn;
 
 /**
- * Runs from peers that start beyond a gap. They wait in memory, unchecked and briefly, and what is
- * dropped is pulled later.
+ * Runs from peers that start beyond a gap. They wait in memory, unchecked, and what is dropped is
+ * pulled later.
  */
 final class ReorderBuffer {
   private static final long MAX_BYTES = 64 << 20;
-  private static final long WAIT_MILLIS = 20_000;
+  private static final long PUSHED_WAIT_MILLIS = 20_000;
+
+  /** What comes before a pulled run has been asked for too, and may take a thin link this long. */
+  private static final long PULLED_WAIT_MILLIS = 1_800_000;
 
   /** Twice what a busy unit sends in that time. It bounds the cost of keeping them in order. */
   private static final int MAX_RUNS_OF_A_UNIT = 2_048;
 
-  private record Parked(Run run, long bytes, long atMillis) {}
+  private record Parked(Run run, long bytes, long untilMillis) {}
 
   private final Turn turn;
 
@@ -50,7 +53,9 @@ final class ReorderBuffer {
     while (index > 0 && waiting.get(index - 1).run().start() > run.start()) {
       index--;
     }
-    waiting.add(index, new Parked(run, size, turn.millis()));
+    waiting.add(
+        index,
+        new Parked(run, size, turn.millis() + (pulled ? PULLED_WAIT_MILLIS : PUSHED_WAIT_MILLIS)));
     bytes += size;
   }
 
@@ -81,6 +86,6 @@ final class ReorderBuffer {
   }
 
   private boolean isStale(Parked parked) {
-    return turn.millis() - parked.atMillis() > WAIT_MILLIS;
+    return turn.millis() > parked.untilMillis();
   }
 }

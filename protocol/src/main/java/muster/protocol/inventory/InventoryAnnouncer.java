@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import muster.proof.claim.Inventory;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Anchor;
 import muster.proof.log.Entry;
 import muster.proof.tree.HashTree;
 import muster.protocol.Moment;
@@ -30,11 +31,17 @@ import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.CircuitClock;
 import muster.transport.circuit.Packet;
+import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
 /** Signs this hub's inventories, and reports each to every peer. */
 public final class InventoryAnnouncer {
-  private static final int MAX_OWN = 256;
+  /** An inventory is kept up to this long for its challenge, or for a far hub's echo of it. */
+  private static final long KEEP_MILLIS = 30_000;
+
+  /** So many are kept however old they are. */
+  private static final int LEAST_KEPT = 256;
+
   private static final int MAX_CHALLENGES = 256;
 
   private final Ledger ledger;
@@ -52,8 +59,8 @@ public final class InventoryAnnouncer {
   private final List<Hash> challenges = new ArrayList<>();
   private List<OwnInventory> own = List.of();
 
-  /** Counts down the inventories for which the last challenge is still among {@link #own}. */
-  private int challengeLife;
+  /** The counter of the last inventory that took in a challenge. */
+  private long challengedCounter = -1;
 
   public InventoryAnnouncer(
       Ledger ledger,
@@ -151,8 +158,7 @@ public final class InventoryAnnouncer {
   private Inventory sign(Holdings held, Hash previous, HashTree echoes) {
     List<Hash> nonceParts = new ArrayList<>(List.of(Hash.random(random)));
     nonceParts.addAll(challenges);
-    challengeLife = challenges.isEmpty() ? Math.max(0, challengeLife - 1) : MAX_OWN;
-    challenges.clear();
+
     Identity identity = currentStanding.identity();
     Inventory.Fields fields =
         new Inventory.Fields(
@@ -168,11 +174,36 @@ public final class InventoryAnnouncer {
             echoes.size(),
             echoes.root());
     Inventory inventory = Inventory.sign(held.roster().cluster(), identity.key(), fields);
-    List<OwnInventory> kept =
-        new ArrayList<>(own.subList(own.size() < MAX_OWN ? 0 : 1, own.size()));
+    challengedCounter = challenges.isEmpty() ? challengedCounter : inventory.counter();
+    challenges.clear();
+    List<OwnInventory> kept = new ArrayList<>(own.subList(firstToKeep(), own.size()));
     kept.add(new OwnInventory(inventory, turn.now(), List.copyOf(nonceParts), listing.shortened()));
     own = Collections.unmodifiableList(kept);
     return inventory;
+  }
+
+  private int firstToKeep() {
+    int first = own.size() < Anchor.MAX_CHAIN ? 0 : 1;
+    while (own.size() - first >= LEAST_KEPT && !isNeeded(own.get(first))) {
+      first++;
+    }
+    return first;
+  }
+
+  private boolean isNeeded(OwnInventory made) {
+    long ageMillis = turn.millis() - made.madeAt().millis();
+    boolean challenged = made.nonceParts().size() > 1;
+    return ageMillis <= KEEP_MILLIS
+        && (challenged || peers.all().stream().anyMatch(peer -> ageMillis <= echoMillis(peer)));
+  }
+
+  /** How old an inventory may be when this peer's echo of it comes. */
+  private long echoMillis(Peer peer) {
+    PathState path = monitor.pathTo(peer);
+    if (path == null) {
+      return peer.reachable() && !peer.direct() ? KEEP_MILLIS : 0;
+    }
+    return 2 * (InventorySchedule.MAX_GAP_MILLIS + path.roundTripMillis() + path.waitMillis());
   }
 
   /** This hub is a witness like any other, and echoes its own last inventory. */
@@ -197,14 +228,16 @@ public final class InventoryAnnouncer {
     }
     Inventory echoed = newest.inventory();
     boolean withPath = !peer.direct() || newest.echo().wantsPath();
-    CircuitClock clock = monitor.links().clocks().get(peer.hub());
-    CircuitClock.Reading reading = clock == null ? null : clock.heard();
+    PathState path = monitor.pathTo(peer);
+    CircuitClock.Reading reading = path == null ? null : path.clock().heard();
     return new Echo(
         echoed.counter(),
         withPath ? echoes.path(peer.hub()) : List.of(),
         turn.millis() - newest.arrivedAt().millis(),
         writable,
-        peer.direct() ? new Echo.Direct(echoed.hash().w0(), reading, challengeLife > 0) : null);
+        peer.direct()
+            ? new Echo.Direct(echoed.hash().w0(), reading, own(challengedCounter) != null)
+            : null);
   }
 
   private ReportStream feed(Peer peer) {

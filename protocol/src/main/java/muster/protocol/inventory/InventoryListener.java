@@ -34,6 +34,7 @@ import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Resync;
 import muster.protocol.wire.Statement;
 import muster.transport.circuit.CircuitClock;
+import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -186,9 +187,10 @@ public final class InventoryListener {
 
   /** When we made what the report echoes, or sent a later packet whose clock it returns. */
   private Moment madeAfter(Peer peer, Echo echo, Moment echoedAt) {
-    CircuitClock clock = monitor.links().clocks().get(peer.hub());
+    PathState path = monitor.pathTo(peer);
     CircuitClock.Reading reading = echo.direct() == null ? null : echo.direct().reading();
-    long millis = clock == null || reading == null ? Long.MIN_VALUE : clock.ownMillis(reading);
+    long millis =
+        path == null || reading == null ? Long.MIN_VALUE : path.clock().ownMillis(reading);
     return millis > echoedAt.millis() && millis <= turn.millis()
         ? new Moment(millis * 1_000_000, echoedAt.wallMillis() + millis - echoedAt.millis() - 1)
         : echoedAt;

@@ -4,7 +4,9 @@ import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.node.Turn;
 import muster.transport.flow.Batching;
+import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
+import muster.transport.flow.PathState;
 
 /**
  * When the next inventory is due. While records flow it is soon; otherwise it is just often enough
@@ -13,8 +15,19 @@ import muster.transport.flow.HubLoad;
 final class InventorySchedule {
   private static final long IDLE_MILLIS = 1_500;
 
-  /** A routed report costs every link on its way. */
+  /**
+   * A routed report costs every link on its way. A hub that is outrun has no more room for them.
+   */
   private static final long ROUTED_MILLIS = 200;
+
+  /** A shorter wait on one path is jitter, or a burst. */
+  private static final int USUAL_WAIT_MILLIS = 15;
+
+  /** A path with a longer wait is full, whatever share of the cluster's records it carries. */
+  private static final int FULL_WAIT_MILLIS = 150;
+
+  /** Short enough for a hub to count as heard from, and for its evidence to stay fresh. */
+  static final long MAX_GAP_MILLIS = 2_500;
 
   private final LinkMonitor monitor;
   private final Turn turn;
@@ -43,13 +56,25 @@ final class InventorySchedule {
   /** The least time between reports to that peer, which skips the inventories in between. */
   long gapMillis(Peer peer) {
     if (!peer.direct()) {
-      return ROUTED_MILLIS;
+      return Math.clamp(peer.roundTripMillis() / 2, ROUTED_MILLIS, MAX_GAP_MILLIS);
     }
     HubLoad load = monitor.loadOf(peer);
-    int queueMillis = load == null ? 0 : load.linkMillis();
-    return Math.min(
-        IDLE_MILLIS,
-        Batching.reportGapMillis(roundBytes, queueMillis, monitor.clusterBytesPerSecond()));
+    PathState path = monitor.pathTo(peer);
+    int waitMillis = path == null ? 0 : path.waitMillis();
+    int queueMillis =
+        Math.max(load == null ? 0 : load.linkMillis(), waitMillis - USUAL_WAIT_MILLIS);
+    Feeding feeding = monitor.feedingOf(peer);
+    double pushedBytesPerSecond = feeding == Feeding.PUSHED ? monitor.clusterBytesPerSecond() : 0;
+    long usualMillis =
+        Math.min(
+            IDLE_MILLIS, Batching.reportGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
+    long fullMillis =
+        Math.min(
+            MAX_GAP_MILLIS, Batching.reportGapMillis(roundBytes, waitMillis - FULL_WAIT_MILLIS, 0));
+    // Reports are never dropped, so they must not come faster than they leave.
+    long leastMillis =
+        Math.max(waitMillis - FULL_WAIT_MILLIS, feeding == Feeding.OUTRUN ? ROUTED_MILLIS : 0);
+    return Math.max(Math.max(usualMillis, fullMillis), leastMillis);
   }
 
   void made(long roundBytes) {

@@ -9,6 +9,7 @@ import muster.transport.flow.Feeding;
 import muster.transport.flow.FeedingChoice;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
+import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
 import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,18 @@ public final class LinkMonitor {
   /** Null if the peer is not linked, or not answering. */
   public @Nullable HubLoad loadOf(Peer peer) {
     return links.peers().get(peer.hub());
+  }
+
+  /** Null if the peer is not linked. */
+  public @Nullable PathState pathTo(Peer peer) {
+    return links.paths().get(peer.hub());
+  }
+
+  /** What the peer last said of how it wants new records. */
+  public Feeding feedingOf(Peer peer) {
+    HubLoad load = loadOf(peer);
+    PathState path = pathTo(peer);
+    return load != null ? load.feeding() : path != null ? path.feeding() : Feeding.PUSHED;
   }
 
   public boolean takesPushes() {

@@ -23,6 +23,9 @@ public final class Peer {
   /** The hubs after this one on the way there, ending with it; empty if there is no route. */
   List<Integer> route = List.of();
 
+  /** How many routes have been given up since one worked. */
+  int silentRoutes;
+
   long routedAtMillis = NEVER;
   long heardAtMillis = NEVER;
   long relayedAtMillis = NEVER;

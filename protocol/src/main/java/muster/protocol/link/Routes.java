@@ -20,6 +20,9 @@ public final class Routes {
   private static final int NEIGHBOURS_ASKED = 2;
   private static final long UNHEARD_MILLIS = 4_000;
 
+  /** A way may be too long for that, and cannot be timed until it has worked. */
+  private static final int MAX_DOUBLINGS = 2;
+
   private final Peers peers;
   private final Turn turn;
   private long askedAtMillis;
@@ -43,6 +46,9 @@ public final class Routes {
     for (Peer peer : peers.all()) {
       if (!peer.route.isEmpty() && !works(peer)) {
         peer.route = List.of();
+        peer.silentRoutes = Math.min(MAX_DOUBLINGS, peer.silentRoutes + 1);
+      } else if (peer.heardAtMillis > peer.routedAtMillis && peer.roundTripMillis() >= 0) {
+        peer.silentRoutes = 0;
       }
       if (peer.direct) {
         neighbours.add(peer);
@@ -123,6 +129,8 @@ public final class Routes {
   }
 
   private static long patienceMillis(Peer peer) {
-    return UNHEARD_MILLIS + 500L * peer.route.size() + 2 * peer.roundTripMillis();
+    return (UNHEARD_MILLIS << peer.silentRoutes)
+        + 500L * peer.route.size()
+        + 2 * peer.roundTripMillis();
   }
 }

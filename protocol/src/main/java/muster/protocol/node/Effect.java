@@ -16,7 +16,7 @@ public sealed interface Effect {
   /** Sends a message to a hub. With no connection it is dropped. */
   record ToPeer(int hub, Message message) implements Effect {}
 
-  /** Gets this hub's own bundle to those of these hubs that take pushes, by any ways. */
+  /** Gets this hub's own bundle to these hubs, by any ways. */
   record Broadcast(List<Integer> hubs, PeerMessage.Bundle bundle) implements Effect {}
 
   /** Has {@link Donor} answer off this thread, and sends that in the class that the pull names. */

@@ -32,6 +32,14 @@ final class Needs {
   /** What comes from further beyond a gap might find no room to wait, and be fetched twice. */
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
+  /** The usual record's size is averaged over so many records, or so many bytes if that is less. */
+  private static final double MEMORY_RECORDS = 200;
+
+  private static final double MEMORY_BYTES = 200_000;
+
+  /** Makes any rank less than all that are drawn. */
+  private static final double FIRST = 1e-32;
+
   private final Replica replica;
   private final Ledger ledger;
   private final Intake intake;
@@ -86,12 +94,14 @@ final class Needs {
   /**
    * Puts logs in a random order in which each comes first as often as its share of what is missing.
    * All then finish together, and few records must wait in memory behind any one slow answer.
+   * Before them come the logs for which a receipt is awaited, the nearest to done first.
    */
-  int[] inTurn(BitSet lacking, ReceivedInventory offer, RandomGenerator random) {
+  int[] inTurn(BitSet lacking, BitSet awaited, ReceivedInventory offer, RandomGenerator random) {
     long[] draws = new long[lacking.cardinality()];
     int count = 0;
     for (int ordinal = lacking.nextSetBit(0); ordinal >= 0; ) {
-      double rank = random.nextExponential() / (offer.sizeAt(ordinal) - coveredUpTo[ordinal]);
+      long missing = offer.sizeAt(ordinal) - coveredUpTo[ordinal];
+      double rank = awaited.get(ordinal) ? FIRST * missing : random.nextExponential() / missing;
       // Positive floats sort as their bits do.
       draws[count++] = (long) Float.floatToIntBits((float) rank) << Integer.SIZE | ordinal;
       ordinal = lacking.nextSetBit(ordinal + 1);
@@ -149,8 +159,10 @@ final class Needs {
         : null;
   }
 
+  /** An answer has at least one record, however large. */
   int bytesOf(Want want, int maxBytes) {
-    return (int) Math.min(maxBytes, 200 + (want.size() - want.from()) * recordBytes);
+    return (int)
+        Math.min(atLeastOneRecord(maxBytes), 200 + (want.size() - want.from()) * recordBytes);
   }
 
   void ask(Want want) {
@@ -161,10 +173,16 @@ final class Needs {
     asked.computeIfPresent(want.unit(), (_, all) -> all.remove(want) && all.isEmpty() ? null : all);
   }
 
+  /** What an answer of about that many bytes may well come to. */
+  int atLeastOneRecord(int maxBytes) {
+    return (int) Math.max(maxBytes, recordBytes);
+  }
+
   void observe(Run run) {
     int count = run.records().size();
     if (count > 0) {
-      recordBytes += ((double) run.byteSize() / count - recordBytes) * count / (count + 200.0);
+      double weight = Math.max(count / MEMORY_RECORDS, run.byteSize() / MEMORY_BYTES);
+      recordBytes += ((double) run.byteSize() / count - recordBytes) * weight / (1 + weight);
     }
   }
 

@@ -5,12 +5,14 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
+import muster.transport.flow.RateMeter;
 
 /** One peer as a place to pull from. */
 final class PullSource {
   private static final long MAX_REST_MILLIS = 30_000;
   private static final long MIN_REST_MILLIS = 500;
 
+  private static final long FLOW_MEMORY_MILLIS = 1_000;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
 
@@ -30,14 +32,40 @@ final class PullSource {
   /** How long its last answer in bulk took. A donor that every hub needs is slow, yet working. */
   long answerMillis;
 
+  /** The id of the newest pull in bulk for which it has given records. */
+  long answeredId;
+
+  private final RateMeter flow;
+  private long answerBytes;
+  private long flowedAtMillis = Long.MIN_VALUE / 2;
   private final BitSet declined = new BitSet();
   private long declinedAtMillis = Long.MIN_VALUE / 2;
   private int declines;
   private int failures;
   private long failedAtMillis = Long.MIN_VALUE / 2;
 
-  PullSource(Peer peer) {
+  PullSource(Peer peer, long nowMillis) {
     this.peer = peer;
+    this.flow = new RateMeter(FLOW_MEMORY_MILLIS, nowMillis);
+  }
+
+  /** Takes the transport's count of what has come of its answers. */
+  void follow(long totalBytes, long nowMillis) {
+    if (totalBytes > answerBytes) {
+      flow.add(totalBytes - answerBytes, nowMillis);
+      flowedAtMillis = nowMillis;
+    }
+    answerBytes = totalBytes;
+  }
+
+  /** How fast its answers have been arriving. */
+  double bytesPerSecond(long nowMillis) {
+    return flow.perSecond(nowMillis);
+  }
+
+  /** When a part of an answer last came. */
+  long flowedAtMillis() {
+    return flowedAtMillis;
   }
 
   /** Whether it is a suspect, or has failed so lately that others should be asked first. */

@@ -33,6 +33,7 @@ import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
+import muster.transport.flow.PathState;
 import muster.transport.flow.PullWindow;
 
 /**
@@ -51,6 +52,20 @@ public final class Puller {
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
 
+  /** On a full link, the parts of one answer may come this far apart, beyond the round trips. */
+  private static final long PAUSE_MILLIS = 3_000;
+
+  /** A donor may trickle on purpose, so even an answer that is arriving is not awaited for ever. */
+  private static final long LEAST_CRAWL_MILLIS = 15_000;
+
+  /** Less than this is no flow, but what a meter remembers of one. */
+  private static final double LEAST_BYTES_PER_SECOND = 200;
+
+  private static final long MAX_TURN_MILLIS = 120_000;
+
+  /** Longer than a hub leaves between its requests for one receipt. */
+  private static final long AWAITED_MILLIS = 10_000;
+
   private record Asked(PullSource source, Pull pull, int bytes, long atMillis) {}
 
   private final Replica replica;
@@ -68,6 +83,13 @@ public final class Puller {
   private final Map<Integer, PullSource> sources = new HashMap<>();
   private final Map<Long, Asked> open = new LinkedHashMap<>();
   private final SequencedMap<Long, Asked> givenUp = new LinkedHashMap<>();
+  private final BitSet awaited = new BitSet();
+  private long awaitedSinceMillis;
+
+  /** How long an answer that is arriving is waited for. It grows each time that was too short. */
+  private long crawlMillis = LEAST_CRAWL_MILLIS;
+
+  private long crawledAtMillis = Long.MIN_VALUE / 2;
   private long lastId;
   private long plannedAtMillis;
   private boolean tookPushes = true;
@@ -112,7 +134,30 @@ public final class Puller {
     return !open.isEmpty();
   }
 
+  /** Whether answers have lately been arriving, but slowly. */
+  public boolean isCrawling() {
+    return turn.millis() - crawledAtMillis < MAX_ANSWER_MILLIS;
+  }
+
+  /** Another hub has had to ask for receipts, so these logs are pulled before any backlog. */
+  public void hurry(List<Entry> asks) {
+    for (Entry ask : asks) {
+      int ordinal = ledger.holdings().ordinalOf(ask.unit());
+      if (ordinal >= 0) {
+        awaited.set(ordinal);
+      }
+    }
+  }
+
   public void tick() {
+    if (turn.millis() - awaitedSinceMillis > AWAITED_MILLIS) {
+      awaited.clear();
+      awaitedSinceMillis = turn.millis();
+    }
+    for (PullSource source : sources.values()) {
+      PathState path = monitor.pathTo(source.peer);
+      source.follow(path == null ? 0 : path.answerBytes(), turn.millis());
+    }
     if (monitor.takesPushes() && !tookPushes) {
       window.giveWay();
     } else if (tookPushes && !monitor.takesPushes()) {
@@ -133,7 +178,11 @@ public final class Puller {
     }
     list.remove(pulled.id());
     if (asked.pull().lane() == Lane.BULK && !pulled.runs().isEmpty()) {
-      asked.source().answerMillis = Math.min(MAX_ANSWER_MILLIS, turn.millis() - asked.atMillis());
+      long tookMillis = turn.millis() - asked.atMillis();
+      asked.source().answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
+      asked.source().answeredId = Math.max(asked.source().answeredId, pulled.id());
+      crawlMillis = Math.max(LEAST_CRAWL_MILLIS, Math.max(crawlMillis / 2, 4 * tookMillis));
+      crawledAtMillis = tookMillis > PATIENCE_MILLIS ? turn.millis() : crawledAtMillis;
     }
     if (late) {
       window.late(turn.millis() - asked.atMillis());
@@ -147,6 +196,9 @@ public final class Puller {
           turn.millis() - asked.atMillis(),
           monitor.links().own().pullQueueMillis(),
           turn.millis());
+    }
+    if (!pulled.runs().isEmpty()) {
+      window.waited(turn.millis() - asked.atMillis() - 4 * peer.roundTripMillis());
     }
     receivedBytes += pulled.runs().stream().mapToLong(Run::byteSize).sum();
     if (intake.pressure() < 1) {
@@ -233,7 +285,7 @@ public final class Puller {
     List<PullSource> order = new ArrayList<>();
     for (Peer peer : peers.all()) {
       if (peer.direct()) {
-        order.add(sources.computeIfAbsent(peer.hub(), _ -> new PullSource(peer)));
+        order.add(sources.computeIfAbsent(peer.hub(), _ -> new PullSource(peer, turn.millis())));
       }
     }
     window.shareAmong((int) order.stream().filter(source -> source.pulls > 0).count());
@@ -289,7 +341,7 @@ public final class Puller {
       needs.ask(want);
       bytes += needs.bytesOf(want, maxBytes);
     }
-    for (int ordinal : needs.inTurn(lacking, offer, random)) {
+    for (int ordinal : needs.inTurn(lacking, awaited, offer, random)) {
       if (bytes >= maxBytes || wants.size() == Wire.MAX_WANTS) {
         break;
       }
@@ -302,14 +354,20 @@ public final class Puller {
       }
     }
     if (!wants.isEmpty()) {
-      send(source, wants, Math.min(bytes, maxBytes), bytes > maxBytes * 3 / 4);
+      send(
+          source,
+          wants,
+          Math.min(bytes, needs.atLeastOneRecord(maxBytes)),
+          bytes > maxBytes * 3 / 4);
     }
   }
 
   private void send(PullSource source, List<Want> wants, int bytes, boolean full) {
     Lane lane = full || bytes > MAX_LIVE_BYTES || !monitor.takesPushes() ? Lane.BULK : Lane.LIVE;
     // The size is a guess from the usual record, so the answer gets room to be larger.
-    Pull pull = new Pull(++lastId, lane, Math.max(2 * bytes, MIN_ANSWER_BYTES), wants);
+    Pull pull =
+        new Pull(
+            ++lastId, lane, Math.clamp(2L * bytes, MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES), wants);
     open.put(pull.id(), new Asked(source, pull, bytes, turn.millis()));
     source.pulls++;
     window.asked(bytes);
@@ -323,6 +381,14 @@ public final class Puller {
           PATIENCE_MILLIS + 3 * (asked.source().peer.roundTripMillis() + window.answerMillis());
       boolean overdue =
           turn.millis() - asked.atMillis() > Math.max(patienceMillis, 2 * usualMillis);
+      if (overdue && waitsItsTurn(asked)) {
+        crawledAtMillis = turn.millis();
+        overdue = false;
+      } else if (overdue && isArriving(asked)) {
+        crawledAtMillis = turn.millis();
+        overdue = turn.millis() - asked.atMillis() > crawlMillis;
+        crawlMillis *= overdue ? 4 : 1;
+      }
       if (overdue || !asked.source().peer.direct()) {
         open.remove(asked.pull().id());
         close(asked);
@@ -334,6 +400,30 @@ public final class Puller {
         }
       }
     }
+  }
+
+  /**
+   * Whether other donors' answers are arriving so slowly that the link cannot have had room for it.
+   */
+  private boolean waitsItsTurn(Asked asked) {
+    double othersPerSecond =
+        sources.values().stream()
+            .filter(source -> !source.equals(asked.source()))
+            .mapToDouble(source -> source.bytesPerSecond(turn.millis()))
+            .sum();
+    long ageMillis = turn.millis() - asked.atMillis();
+    return othersPerSecond > LEAST_BYTES_PER_SECOND
+        && ageMillis < MAX_TURN_MILLIS
+        && othersPerSecond * ageMillis / 1000 < 3.0 * window.askedBytes();
+  }
+
+  /** A donor answers in turn, so this answer is on its way unless a later one has come. */
+  private boolean isArriving(Asked asked) {
+    PullSource source = asked.source();
+    return source.flowedAtMillis() > asked.atMillis()
+        && turn.millis() - source.flowedAtMillis()
+            < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
+        && source.answeredId < asked.pull().id();
   }
 
   private void close(Asked asked) {

@@ -22,6 +22,9 @@ final class GapMonitor {
   /** With no pull succeeding for this long, the hubs that list a gap are not going to fill it. */
   private static final long STALL_MILLIS = 5_000;
 
+  /** The same while answers crawl in. Cells would only take the thin link from them. */
+  private static final long CRAWLING_STALL_MILLIS = 1_800_000;
+
   /** Spreads the hubs out, so that one rebuilds and the others pull from it. */
   private static final long JITTER_MILLIS = 4_000;
 
@@ -46,7 +49,11 @@ final class GapMonitor {
   private final ColumnStore columnStore;
   private final SequencedMap<Long, Finding> findings = new LinkedHashMap<>();
   private Map<Place, Watch> watched = Map.of();
-  private final long awakeAtMillis;
+  private long awakeAtMillis;
+
+  /** The most that it has had since it last had none. */
+  private int neighbours;
+
   private long checkAtMillis;
   private long tellAtMillis;
   private boolean checking;
@@ -76,6 +83,14 @@ final class GapMonitor {
 
   void tick(List<Target> gaps) {
     long now = sampleContext.millis();
+    // A new neighbour's inventory and answers are yet to come.
+    if (sampleContext.neighbours().size() > neighbours) {
+      awakeAtMillis = now + LINKING_MILLIS;
+    }
+    neighbours =
+        sampleContext.neighbours().isEmpty()
+            ? 0
+            : Math.max(neighbours, sampleContext.neighbours().size());
     if (now < awakeAtMillis) {
       return;
     }
@@ -110,11 +125,15 @@ final class GapMonitor {
   private boolean isStuck(Target gap, Watch watch) {
     long stalledMillis = sampleContext.millis() - Math.max(watch.sinceMillis(), pulledAtMillis);
     return sampleContext.view().writable()
-        && (stalledMillis >= STALL_MILLIS
+        && (stalledMillis >= (isCrawling() ? CRAWLING_STALL_MILLIS : STALL_MILLIS)
             || sampleContext.neighbours().stream()
                 .allMatch(hub ->
                     sampleContext.isSuspect(hub)
                         || !sampleContext.lists(hub, gap.unit(), gap.position())));
+  }
+
+  private boolean isCrawling() {
+    return sampleContext.view().sync().crawling();
   }
 
   private void rebuild(Target gap) {
@@ -166,7 +185,8 @@ final class GapMonitor {
 
   private void check(List<Target> gaps) {
     List<Target> certain = gaps.stream().filter(Target::certain).toList();
-    if (checking || certain.isEmpty() || sampleContext.millis() < checkAtMillis) {
+    long dueMillis = checkAtMillis + (isCrawling() ? CRAWLING_STALL_MILLIS : 0);
+    if (checking || certain.isEmpty() || sampleContext.millis() < dueMillis) {
       return;
     }
     checking = true;

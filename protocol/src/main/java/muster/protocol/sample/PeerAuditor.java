@@ -48,6 +48,15 @@ final class PeerAuditor {
 
   private static final int ALERT_PULLS_FOR_EACH_TICK = 4;
 
+  /** By then a hub that lacks what a peer lists has found out whether its pulls crawl. */
+  private static final long SETTLE_MILLIS = 1_500;
+
+  /**
+   * An answer that is overdue may be a large record on a thin link. No more are asked for
+   * meanwhile.
+   */
+  private static final long OVERDUE_MILLIS = 60_000;
+
   /** A record that a peer is being asked for. */
   private static final class Case {
     final Want want;
@@ -72,6 +81,7 @@ final class PeerAuditor {
   private final Set<Integer> unresponsive = new TreeSet<>();
   private final Map<Integer, Long> askedAtMillis = new HashMap<>();
   private long alertUntilMillis;
+  private long overdueAtMillis = Long.MIN_VALUE / 2;
   private int turn;
   private long records = -1;
 
@@ -99,6 +109,12 @@ final class PeerAuditor {
     }
   }
 
+  /** An answer has come after its time ran out. */
+  void late(int hub, Pulled reply) {
+    account(hub, reply);
+    overdueAtMillis = Long.MIN_VALUE / 2;
+  }
+
   void tick(long elapsedMillis) {
     List.copyOf(cases.keySet()).forEach(this::review);
     long total = 0;
@@ -109,7 +125,15 @@ final class PeerAuditor {
     records = total;
     budget.setPerSecond(
         Math.min(MAX_BYTES_PER_SECOND, IDLE_BYTES_PER_SECOND + BYTES_FOR_EACH_RECORD * added));
-    List<Integer> neighbours = sampleContext.neighbours();
+    if (sampleContext.view().sync().crawling()
+        || (!unresponsive().isEmpty()
+            && sampleContext.millis() - overdueAtMillis < OVERDUE_MILLIS)) {
+      return;
+    }
+    List<Integer> neighbours =
+        sampleContext.neighbours().stream()
+            .filter(hub -> sampleContext.inventory(hub, SETTLE_MILLIS) != null)
+            .toList();
     if (!neighbours.isEmpty() && budget.debtMillis(sampleContext.millis()) == 0) {
       int hub = neighbours.get(Math.floorMod(turn++, neighbours.size()));
       open(hub);
@@ -248,6 +272,7 @@ final class PeerAuditor {
   private void account(int hub, @Nullable Message reply) {
     if (reply == null) {
       unresponsive.add(hub);
+      overdueAtMillis = sampleContext.millis();
       askedAtMillis.remove(hub);
     } else {
       unresponsive.remove(hub);

@@ -147,7 +147,9 @@ public final class SampleNode {
   }
 
   private void dispatch(int hub, Message message) {
-    if (message instanceof Pulled pulled) {
+    if (message instanceof Pulled pulled && !calls.isOpen(pulled.id())) {
+      auditor.late(hub, pulled);
+    } else if (message instanceof Pulled pulled) {
       calls.answered(hub, pulled.id(), pulled);
     } else if (message instanceof SampleMessage sample) {
       // A request that finds the queue full is dropped, and its sender's time runs out.

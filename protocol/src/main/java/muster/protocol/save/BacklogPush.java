@@ -55,6 +55,9 @@ public final class BacklogPush {
 
   private static final long STALL_MILLIS = 5_000;
 
+  /** With this much waiting for the uplink, a large record is still on its way out. */
+  private static final long SENDING_MILLIS = 1_000;
+
   /** After a stall, pulls get this long, however often the links come and go. */
   private static final long REST_MILLIS = 60_000;
 
@@ -63,6 +66,7 @@ public final class BacklogPush {
   private final Ledger ledger;
   private final Listing listing;
   private final Peers peers;
+  private final Fanout fanout;
   private final Witnesses witnesses;
   private final Admission admission;
   private final LinkMonitor monitor;
@@ -78,13 +82,19 @@ public final class BacklogPush {
   private int mostHeard;
   private long gatheredAtMillis;
   private long movedAtMillis;
+  private long sendingAtMillis = Long.MIN_VALUE / 2;
 
   private long restUntilMillis;
+  private int stalls;
+
+  /** What has been handed to one peer since the last stall. */
+  private long handedBytes;
 
   public BacklogPush(
       Ledger ledger,
       Listing listing,
       Peers peers,
+      Fanout fanout,
       Witnesses witnesses,
       Admission admission,
       LinkMonitor monitor,
@@ -92,6 +102,7 @@ public final class BacklogPush {
     this.ledger = ledger;
     this.listing = listing;
     this.peers = peers;
+    this.fanout = fanout;
     this.witnesses = witnesses;
     this.admission = admission;
     this.monitor = monitor;
@@ -117,10 +128,14 @@ public final class BacklogPush {
       mostHeard = heardBefore;
       movedAtMillis = turn.millis();
     }
+    if (monitor.links().own().sendWaitMillis() > SENDING_MILLIS) {
+      sendingAtMillis = turn.millis();
+      movedAtMillis = turn.millis();
+    }
     if (!joined && heard.size() > heardBefore && turn.millis() >= restUntilMillis) {
       findSoleLogs();
     }
-    if (!heard.isEmpty()) {
+    if (!heard.isEmpty() && turn.millis() - sendingAtMillis > SENDING_MILLIS + FIRST_PUSH_MILLIS) {
       findStuckLogs();
     }
     joined = heard.size() + 1 >= ledger.roster().quorum().receipts();
@@ -133,9 +148,13 @@ public final class BacklogPush {
       gatheredAtMillis = turn.millis() + GATHER_MILLIS;
     }
     noteListed();
-    logs.keySet().removeIf(ordinal -> soleRecords(ordinal) <= 0);
-    if (turn.millis() - movedAtMillis > STALL_MILLIS + 4 * monitor.roundTripMillis()) {
+    if (logs.keySet().removeIf(ordinal -> soleRecords(ordinal) <= 0)) {
+      stalls = 0;
+    }
+    if (turn.millis() - movedAtMillis > patienceMillis()) {
       logs.clear();
+      stalls++;
+      handedBytes = 0;
       restUntilMillis = turn.millis() + REST_MILLIS;
     }
     fetch();
@@ -149,13 +168,35 @@ public final class BacklogPush {
       int ordinal = UnitId.ordinal(run.unit());
       boolean endsLog = run.end() == size;
       if (logs.replace(ordinal, endsLog ? Long.MAX_VALUE : run.end()) != null) {
-        Fanout.send(
-            new Bundle(peers.self(), Bundle.UNNUMBERED, runs, List.of(), List.of()), peers, turn);
+        send(run);
         admission.released(run.byteSize());
         unlisted.add(new Sent(ordinal, run.end(), endsLog));
         fetch();
       }
     }
+  }
+
+  /**
+   * A thin path drops pushes that wait for it too long. So after a stall the records go to one peer
+   * at a time, as bulk, which is never dropped. Once that peer lists them, all can pull them.
+   */
+  private void send(Run run) {
+    Bundle bundle = new Bundle(peers.self(), Bundle.UNNUMBERED, List.of(run), List.of(), List.of());
+    boolean stalled = turn.millis() < restUntilMillis && !heard.isEmpty();
+    Peer one = stalled ? peers.get(heard.get(stalls % heard.size()).hub()) : null;
+    if (one != null && one.direct()) {
+      peers.send(one, bundle);
+      handedBytes += run.byteSize();
+    } else {
+      fanout.send(bundle, listing.leavesOut(run.head().entry()));
+    }
+  }
+
+  /** It doubles with each stall, up to what the thinnest link needs, at a byte a millisecond. */
+  private long patienceMillis() {
+    return STALL_MILLIS
+        + 4 * monitor.roundTripMillis()
+        + Math.min(handedBytes, STALL_MILLIS << Math.min(stalls, Byte.SIZE));
   }
 
   private List<ReceivedInventory> heardNow() {

@@ -1,6 +1,7 @@
 package muster.protocol.save;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,14 @@ public final class Bundler {
   private static final long HEARTBEAT_MILLIS = 5_000;
 
   private final Peers peers;
+  private final Fanout fanout;
   private final LinkMonitor monitor;
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
   private final Turn turn;
   private final Pushes pushes = new Pushes();
   private final Map<UnitSession, Entry> asks = new LinkedHashMap<>();
+  private final Map<UnitSession, Entry> olderAsks = new HashMap<>();
   private final Map<Long, Head> heartbeats = new LinkedHashMap<>();
   private long counter;
   private long nextAtMillis;
@@ -43,12 +46,14 @@ public final class Bundler {
   /** Counters start at random, so that a receipt for an earlier run's bundle finds nothing. */
   public Bundler(
       Peers peers,
+      Fanout fanout,
       LinkMonitor monitor,
       ReceiptGatherer gatherer,
       ReceiptSigner signer,
       RandomGenerator random,
       Turn turn) {
     this.peers = peers;
+    this.fanout = fanout;
     this.monitor = monitor;
     this.gatherer = gatherer;
     this.signer = signer;
@@ -72,6 +77,20 @@ public final class Bundler {
 
   void ask(UnitSession session, Entry entry) {
     asks.put(session, entry);
+  }
+
+  /**
+   * Asks again for a session's newest entry, and for the first that was overdue until that is
+   * saved. Hubs that lag behind a steady writer never hold its newest.
+   */
+  void askAgain(UnitSession session, Entry newest) {
+    Entry first = session.overdue;
+    if (first == null || first.size() <= session.savedSize || first.size() >= newest.size()) {
+      session.overdue = newest;
+    } else {
+      olderAsks.put(session, first);
+    }
+    ask(session, newest);
   }
 
   void heartbeat(Head head) {
@@ -102,8 +121,14 @@ public final class Bundler {
       runs.add(push.run());
     }
     List<Entry> asked = new ArrayList<>();
-    for (var each = asks.entrySet().iterator(); each.hasNext() && sessions.size() < MAX_ENTRIES; ) {
+    for (var each = asks.entrySet().iterator();
+        each.hasNext() && sessions.size() + 1 < MAX_ENTRIES; ) {
       Map.Entry<UnitSession, Entry> ask = each.next();
+      Entry older = olderAsks.remove(ask.getKey());
+      if (older != null) {
+        sessions.add(ask.getKey());
+        asked.add(older);
+      }
       sessions.add(ask.getKey());
       asked.add(ask.getValue());
       each.remove();
@@ -112,7 +137,7 @@ public final class Bundler {
     heads.forEach(head -> heartbeats.remove(head.unit()));
     heartbeatsAtMillis = turn.millis() + (heartbeats.isEmpty() ? HEARTBEAT_MILLIS : 0);
     Bundle bundle = new Bundle(self(), ++counter, runs, asked, heads);
-    Fanout.send(bundle, peers, turn);
+    fanout.send(bundle, false);
     nextAtMillis = turn.millis();
     if (pushes.isEmpty()) {
       nextAtMillis += monitor.batching().bundleMillis(burstBytes);

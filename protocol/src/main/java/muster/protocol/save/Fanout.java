@@ -2,28 +2,66 @@ package muster.protocol.save;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.transport.flow.Feeding;
 
-/** Addresses a bundle to every other hub. The transport chooses the ways, and the relays. */
-final class Fanout {
-  private Fanout() {}
+/**
+ * Addresses a bundle to the other hubs. The transport chooses the ways, and the relays. A hub that
+ * takes no pushes is spared them only as long as saving can do without it.
+ */
+public final class Fanout {
+  private final IntSupplier receipts;
+  private final Peers peers;
+  private final LinkMonitor monitor;
+  private final Turn turn;
 
-  /** A hub with no direct link gets only the manifest, and pulls the records from a neighbour. */
-  static void send(Bundle bundle, Peers peers, Turn turn) {
-    List<Integer> linked = new ArrayList<>();
+  /** {@code receipts} says how many it takes to save a record. */
+  public Fanout(IntSupplier receipts, Peers peers, LinkMonitor monitor, Turn turn) {
+    this.receipts = receipts;
+    this.peers = peers;
+    this.monitor = monitor;
+    this.turn = turn;
+  }
+
+  /**
+   * A hub with no direct link gets only the manifest, and pulls the records from a neighbour. So
+   * does one that takes no pushes, if receipts are overdue.
+   *
+   * @param unlisted whether the records are old, and yet no hub can pull them
+   */
+  void send(Bundle bundle, boolean unlisted) {
+    long takers =
+        peers.all().stream()
+            .filter(peer ->
+                peer.partner() && peer.direct() && monitor.feedingOf(peer) == Feeding.PUSHED)
+            .count();
+    boolean tooFew = takers + 1 < receipts.getAsInt();
+    List<Integer> pushedTo = new ArrayList<>();
     for (Peer peer : peers.all()) {
-      if (peer.partner() && peer.direct()) {
-        linked.add(peer.hub());
-      } else if (peer.partner() && peer.reachable()) {
+      if (!peer.partner() || !peer.reachable()) {
+        continue;
+      }
+      boolean pushed =
+          switch (monitor.feedingOf(peer)) {
+            case PUSHED -> true;
+            // It may be far behind in other logs only.
+            case CATCHING_UP -> unlisted || tooFew;
+            case OUTRUN -> unlisted && tooFew;
+          };
+      if (peer.direct() && pushed) {
+        pushedTo.add(peer.hub());
+      } else if (!peer.direct() || !bundle.asks().isEmpty()) {
         peers.send(peer, bundle.withoutRecords());
       }
     }
-    if (!linked.isEmpty()) {
-      turn.emit(new Effect.Broadcast(linked, bundle));
+    if (!pushedTo.isEmpty()) {
+      turn.emit(new Effect.Broadcast(pushedTo, bundle));
     }
   }
 }

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * unit has doubted that signer.
  */
 public final class ReceiptGatherer {
-  private static final long EXPIRE_MILLIS = 15_000;
+  private static final long EXPIRE_MILLIS = 60_000;
   private static final int MAX_BUNDLES = 4_096;
 
   private record Signed(Receipt receipt, Standing standing) {}

@@ -34,6 +34,10 @@ public final class ReceiptSigner {
   private static final long PARTIAL_AGAIN_MILLIS = 150;
 
   private static final long EXPIRE_MILLIS = 3_000;
+
+  /** With no direct link, records come by a push, an inventory, a grace and a pull. */
+  private static final int ROUND_TRIPS_TO_PULL = 8;
+
   private static final int MAX_WAITING = 2_048;
 
   /** About 13 MB, and several seconds of the peak. Only a stalled disk lets so many gather. */
@@ -166,7 +170,8 @@ public final class ReceiptSigner {
   }
 
   private boolean isAbandoned(Request request) {
-    return turn.millis() - request.atMillis > EXPIRE_MILLIS
+    return turn.millis() - request.atMillis
+            > EXPIRE_MILLIS + ROUND_TRIPS_TO_PULL * monitor.roundTripMillis()
         || (request.payer != null && request.payer.isSpent());
   }
 

@@ -194,7 +194,7 @@ public final class UnitDesk {
       }
       if (waiting != null && turn.millis() >= session.askAtMillis) {
         session.progressAtMillis = progressDueMillis();
-        bundler.ask(session, waiting);
+        bundler.askAgain(session, waiting);
         session.patienceMillis = Math.min(2 * session.patienceMillis, mostPatienceMillis());
         session.askAtMillis = turn.millis() + session.patienceMillis;
       }

@@ -52,6 +52,9 @@ final class UnitSession {
   /** The newest head that wants receipts and has not had enough. */
   @Nullable Entry waiting;
 
+  /** The entry for which receipts were first asked again. It may since have been saved. */
+  @Nullable Entry overdue;
+
   /** Whether the run that was last admitted is to go to the other hubs. If not, it goes later. */
   boolean pushesNext;
 

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param behindRecords how many more records peers list than this hub holds
  * @param catchUp null unless this hub has been far behind for some seconds
  * @param pulledRecords how many records pulls have brought since the hub started
+ * @param crawling whether answers to pulls are arriving, but slowly
  * @param repeatedBytes of records that have come since then although the hub had them
  * @param parkedBytes records that are held beyond a gap
  * @param waitingUnits connected units whose newest records are not yet saved
@@ -19,6 +20,7 @@ public record SyncStatus(
     long behindRecords,
     @Nullable CatchUp catchUp,
     long pulledRecords,
+    boolean crawling,
     long repeatedBytes,
     long parkedBytes,
     int waitingUnits) {

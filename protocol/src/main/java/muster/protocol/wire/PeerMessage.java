@@ -13,6 +13,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /** From one hub to another. Any of these may be lost, repeated or late, at a cost in time only. */
@@ -81,6 +82,11 @@ public sealed interface PeerMessage extends Message {
     @Override
     public boolean carriesRecords() {
       return runs.stream().anyMatch(run -> !run.records().isEmpty());
+    }
+
+    @Override
+    public TrafficClass trafficClass(int bytes) {
+      return carriesRecords() ? TrafficClass.BULK : TrafficClass.CONTROL;
     }
 
     static Bundle read(Decoder in) {

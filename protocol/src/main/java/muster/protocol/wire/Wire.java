@@ -46,7 +46,7 @@ import muster.protocol.wire.UnitMessage.Hello;
  * No message has tag 40, with which a compressed frame begins, or one from 128 on, as a packet has.
  */
 public final class Wire {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** The most record bytes to put in one message. One more record may pass it. */
   public static final int MAX_RUN_BYTES = 1 << 20;
@@ -123,7 +123,7 @@ public final class Wire {
       case Ask _ -> 37;
       case Cells _ -> 38;
       case Declined _ -> 39;
-      case UnitMessage.Inquiry _ -> 40;
+      case UnitMessage.Inquiry _ -> 27;
       case HubMessage.Finding _ -> 41;
     };
   }
@@ -169,7 +169,7 @@ public final class Wire {
       case 37 -> Ask.read(in);
       case 38 -> Cells.read(in);
       case 39 -> new Declined(in.varint());
-      case 40 -> new UnitMessage.Inquiry(in.varint(), Entry.read(in));
+      case 27 -> new UnitMessage.Inquiry(in.varint(), Entry.read(in));
       case 41 -> new HubMessage.Finding(in.varint(), in.list(MAX_ITEMS, Seal::read));
       default -> throw new MalformedException("unknown message type " + tag);
     };

@@ -13,7 +13,7 @@ class PullSourceTest {
   void aDeclinedLogIsAskedForAgainOnAClockThatIsBelowZero() {
     Peers peers = new Peers(0, new Turn(new Moment(0, 0)));
     peers.enrol(List.of(1), List.of(1));
-    PullSource source = new PullSource(peers.all().getFirst());
+    PullSource source = new PullSource(peers.all().getFirst(), 0);
 
     source.declinedLogs(-60_000).set(1);
 

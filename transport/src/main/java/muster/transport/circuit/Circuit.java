@@ -74,6 +74,11 @@ public final class Circuit {
     return message;
   }
 
+  /** Drops live messages that the path has held back for too long. */
+  public void dropStale(long nowMicros) {
+    sender.dropStale(nowMicros);
+  }
+
   public void close() {
     closed = true;
     endpoint.remove(this);
@@ -107,7 +112,27 @@ public final class Circuit {
     return sender.outward.usualMillis();
   }
 
-  /** The same there and back. */
+  /**
+   * How long a control message waits now: to leave, and then in queues of this path alone.
+   *
+   * @param sharedMillis the queue that all paths show, which is the uplink's or a longer way round
+   */
+  public long controlWaitMillis(int sharedMillis, long nowMicros) {
+    return sender.queue(TrafficClass.CONTROL).waitMicros(nowMicros) / 1000
+        + Math.max(0, outwardQueueMillis() - sharedMillis - 2 * sender.outward.jitterMillis());
+  }
+
+  /** Whether the path has been losing more than a damaged link does. */
+  public boolean isLossHeavy() {
+    return sender.isLossHeavy();
+  }
+
+  /** All that has come of repairs and of bulk, in whole messages or not. */
+  public long answerBytes() {
+    return receiver.takenBytes(TrafficClass.REPAIR) + receiver.takenBytes(TrafficClass.BULK);
+  }
+
+  /** How long packets have lately spent in queues there and back. */
   public int queueMillis() {
     return outwardQueueMillis() + receiver.inward.usualMillis();
   }

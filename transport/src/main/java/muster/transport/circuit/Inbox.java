@@ -23,11 +23,17 @@ final class Inbox {
   private int next;
 
   private int heldBytes;
+  private long takenBytes;
 
   Inbox(boolean ordered, int maxMessageBytes, Consumer<byte[]> deliver) {
     this.ordered = ordered;
     this.maxMessageBytes = maxMessageBytes;
     this.deliver = deliver;
+  }
+
+  /** Of all the pieces that were new. */
+  long takenBytes() {
+    return takenBytes;
   }
 
   /** Takes the piece at the buffer's position, and says whether it was new. */
@@ -54,6 +60,7 @@ final class Inbox {
     MalformedException.require(
         assembly.messageBytes() == label.messageBytes(), "a message changed its size");
     boolean fresh = assembly.add(in.array(), from, label.offset(), label.length());
+    takenBytes += fresh ? label.length() : 0;
     settle(serial, assembly);
     MalformedException.require(
         ahead < MAX_AHEAD && heldBytes <= 3 * maxMessageBytes, "too many messages are unfinished");

@@ -10,6 +10,7 @@ public final class Outgoing {
   /** It is given as the message starts to leave, so one that is dropped leaves no hole. */
   int serial;
 
+  boolean kept;
   int sentBytes;
   int acknowledgedBytes;
 
@@ -18,6 +19,11 @@ public final class Outgoing {
     this.bytes = bytes;
     this.guarded = guarded;
     this.queuedAtMicros = queuedAtMicros;
+  }
+
+  /** It is not to be dropped for having waited long. */
+  public void keep() {
+    kept = true;
   }
 
   public boolean hasArrived() {

@@ -46,6 +46,10 @@ final class Receiver {
     return heardAtMicros;
   }
 
+  long takenBytes(TrafficClass trafficClass) {
+    return inboxes.get(trafficClass.rank).takenBytes();
+  }
+
   long status() {
     return status;
   }
@@ -87,15 +91,15 @@ final class Receiver {
     if ((flags & (Packet.URGENT | Packet.PROBE)) != 0) {
       arrivals.reportBy(nowMicros);
     }
-    readBody(in, flags, number, nowMicros);
+    readBody(in, from, flags, number, nowMicros);
     if (arrivals.isFull()) {
       sender.sendAck(nowMicros);
     }
   }
 
-  private void readBody(ByteBuffer in, int flags, long number, long nowMicros) {
+  private void readBody(ByteBuffer in, Carrier from, int flags, long number, long nowMicros) {
     if ((flags & Packet.PROBE) != 0) {
-      sender.echo(in.getLong());
+      sender.echo(in.getLong(), from, nowMicros);
     } else if ((flags & Packet.PARITY) != 0) {
       ParityGroup.Mended mended = parity.mend(in, number);
       if (mended != null && arrivals.fill(mended.number())) {

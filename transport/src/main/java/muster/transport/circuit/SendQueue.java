@@ -24,6 +24,11 @@ final class SendQueue {
     return bytes;
   }
 
+  /** How long ago the oldest message that has yet to leave whole was queued. */
+  long waitMicros(long nowMicros) {
+    return waiting.isEmpty() ? 0 : nowMicros - waiting.getFirst().queuedAtMicros;
+  }
+
   boolean hasLost() {
     return !lost.isEmpty();
   }
@@ -35,12 +40,18 @@ final class SendQueue {
     return piece;
   }
 
-  /** Drops the messages that were queued before that time and have not started, and counts them. */
+  /**
+   * Drops the unstarted messages from before that time, up to one that is kept, and counts them.
+   */
   int dropBefore(long micros) {
     Outgoing started =
         waiting.isEmpty() || waiting.getFirst().sentBytes == 0 ? null : waiting.remove();
     int dropped = 0;
-    for (; !waiting.isEmpty() && waiting.getFirst().queuedAtMicros < micros; dropped++) {
+    for (;
+        !waiting.isEmpty()
+            && waiting.getFirst().queuedAtMicros < micros
+            && !waiting.getFirst().kept;
+        dropped++) {
       bytes -= waiting.remove().bytes.length;
     }
     if (started != null) {

@@ -64,6 +64,10 @@ final class Sender {
     return flight.timeouts();
   }
 
+  boolean isLossHeavy() {
+    return window.isLossHeavy();
+  }
+
   boolean isWindowFull() {
     return flight.bytes() >= window.bytes();
   }
@@ -71,8 +75,8 @@ final class Sender {
   /** False if there is no room for a control message, which cannot be dropped. */
   boolean offer(Outgoing message, long nowMicros) {
     SendQueue queue = queue(message.trafficClass);
-    if (message.trafficClass == TrafficClass.LIVE && isWindowFull()) {
-      endpoint.tally.dropped.add(queue.dropBefore(nowMicros - STALE_MICROS));
+    if (message.trafficClass == TrafficClass.LIVE) {
+      dropStale(nowMicros);
     }
     if (queue.bytes() < MAX_QUEUED_BYTES) {
       queue.add(message);
@@ -80,6 +84,12 @@ final class Sender {
     }
     endpoint.tally.dropped.increment();
     return message.trafficClass != TrafficClass.CONTROL;
+  }
+
+  void dropStale(long nowMicros) {
+    if (isWindowFull()) {
+      endpoint.tally.dropped.add(queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
+    }
   }
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
@@ -149,8 +159,18 @@ final class Sender {
     }
   }
 
-  void echo(long token) {
+  /**
+   * Answers a probe by the carrier in use, and also the way that it came. Either may be dead: a TLS
+   * connection is, behind one segment that is too large for the path.
+   */
+  void echo(long token, Carrier from, long nowMicros) {
     owedEcho = token;
+    if (!from.equals(path.carrier())) {
+      sendParity(nowMicros);
+      ByteBuffer out = beginBare(Packet.PROBE_REPLY, nowMicros).putLong(token);
+      seal(out);
+      from.carry(out);
+    }
   }
 
   void acknowledged(ByteBuffer in, int flags, int inwardMillis, long nowMicros) {

@@ -6,7 +6,7 @@ import java.util.List;
 public enum Feeding {
   /** It keeps up, and every record is pushed to it. */
   PUSHED,
-  /** It is too far behind to use pushes, and pulls at its own pace. */
+  /** It is too far behind to use pushes, or its disk refuses them. It pulls at its own pace. */
   CATCHING_UP,
   /** Pushes came faster than it could take them, so it pulls at its own pace. */
   OUTRUN;

@@ -28,13 +28,14 @@ public final class FeedingChoice {
    * Where a hub stands.
    *
    * @param storedRecords all that the hub has stored since it started
-   * @param behindRecords how many records its peers hold that it lacks
+   * @param behindRecords how many records the peers in its reach hold that it lacks
+   * @param writable whether its disk takes writes
    */
-  public record Progress(long storedRecords, long behindRecords, long atMillis) {}
+  public record Progress(long storedRecords, long behindRecords, boolean writable, long atMillis) {}
 
   public FeedingChoice(long nowMillis) {
     this.keptUpAtMillis = nowMillis;
-    this.spellStart = new Progress(0, 0, nowMillis);
+    this.spellStart = new Progress(0, 0, true, nowMillis);
   }
 
   public Feeding feeding() {
@@ -45,6 +46,10 @@ public final class FeedingChoice {
   public void review(LinkState links, int liars, long roundTripMillis, Progress now) {
     if (now.atMillis - spellStart.atMillis >= SPELL_MILLIS) {
       endSpell(now);
+    }
+    if (!now.writable) {
+      stopPushes(Feeding.CATCHING_UP, now);
+      return;
     }
     if (feeding == Feeding.PUSHED) {
       if (isOutrun(links, liars, now.atMillis) && links.mayBeOutrun() > 0) {

@@ -2,8 +2,7 @@ package muster.transport.flow;
 
 /**
  * The one owner of what a hub takes from its units. Live records go by the pace of most hubs.
- * Backlogs get only what that leaves at every hub that keeps up. Neither outruns the hub's own
- * uplink.
+ * Backlogs get only what that leaves at those hubs. Neither outruns the hub's own uplink.
  */
 public final class IntakeControl {
   /** Holding live records back for a pause would only add a backlog to it. */
@@ -94,7 +93,7 @@ public final class IntakeControl {
     // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
     double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
     backlog.review(
-        links.tightestQueueMillis(liars),
+        links.paceQueueMillis(liars),
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
         usualRoom / hubs / 2,

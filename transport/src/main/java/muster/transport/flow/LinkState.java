@@ -4,21 +4,20 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToIntFunction;
-import muster.transport.circuit.CircuitClock;
 
 /**
  * What a hub's transport has measured.
  *
  * @param uplinkBytesPerSecond what its uplink is thought to carry
  * @param peers by id, the hubs that are linked and answering
- * @param clocks those of the circuits to them, which go on changing
+ * @param paths by id, the hubs that are linked
  * @param lossShare of the packets that it has lately sent
  */
 public record LinkState(
     double uplinkBytesPerSecond,
     HubLoad own,
     Map<Integer, HubLoad> peers,
-    Map<Integer, CircuitClock> clocks,
+    Map<Integer, PathState> paths,
     double lossShare) {
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
@@ -51,7 +50,7 @@ public record LinkState(
   }
 
   /**
-   * The queue by which live records are let in. The slowest three tenths of the hubs do not set the
+   * The queue by which records are let in. The slowest three tenths of the hubs do not set the
    * pace, and nor do the liars. Hubs that have already been outrun are among those three tenths, so
    * that leaving some behind does not go on to leave the next.
    */
@@ -60,18 +59,11 @@ public record LinkState(
     return Math.max(worst(rank, HubLoad::intakeMillis), median(HubLoad::sendWaitMillis));
   }
 
-  /** How many more hubs may be left to pull at their own pace. */
+  /** How many more hubs may be left to pull at their own pace. Of three, one may. */
   int mayBeOutrun() {
     long outrun = peers.values().stream().filter(peer -> peer.feeding() == Feeding.OUTRUN).count();
-    return (int) (3 * (peers.size() + 1L) / 10 - outrun);
-  }
-
-  /**
-   * The queue by which backlogs are let in. The downlink of every hub that keeps up with live
-   * records counts. Processors count as for live records, since a few are always in a pause.
-   */
-  public int tightestQueueMillis(int liars) {
-    return Math.max(worst(liars, HubLoad::linkMillis), paceQueueMillis(liars));
+    long hubs = peers.size() + 1L;
+    return (int) (Math.max(3 * hubs / 10, hubs >= 3 ? 1 : 0) - outrun);
   }
 
   /** The room of a relay that is drawn by its room, on average. It is at least 1. */

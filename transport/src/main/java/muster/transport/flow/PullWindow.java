@@ -18,6 +18,10 @@ public final class PullWindow {
 
   private static final int MIN_BYTES = 64 << 10;
   private static final int MAX_BYTES = 48 << 20;
+
+  /** Answers that wait longer than this show a link too thin for the window, whatever its queue. */
+  private static final long SLOW_MILLIS = 2_000;
+
   private static final int MIN_PULL_BYTES = 8 << 10;
   private static final int MAX_PULL_BYTES = 512 << 10;
   private static final int MAX_SHARES = 24;
@@ -65,7 +69,7 @@ public final class PullWindow {
 
   /** Pushes begin again, and will take much of what pulls have had. */
   public void giveWay() {
-    windowBytes = Math.max(MIN_BYTES, windowBytes / 2);
+    shrink(0.5, MIN_BYTES);
   }
 
   public void asked(int bytes) {
@@ -86,6 +90,21 @@ public final class PullWindow {
     askedBytes -= bytes;
   }
 
+  /**
+   * An answer, timely or late, took this much longer than its round trips, with those of its
+   * resends.
+   */
+  public void waited(long millis) {
+    if (Math.min(millis, answerMillis()) > SLOW_MILLIS) {
+      shrink(0.5, MIN_PULL_BYTES);
+    }
+  }
+
+  /** What has been asked for, and has not come. */
+  public long askedBytes() {
+    return askedBytes;
+  }
+
   public void abandoned(int bytes) {
     askedBytes -= bytes;
   }
@@ -95,11 +114,15 @@ public final class PullWindow {
     answerMillis = Math.max(answerMillis, tookMillis / 3.0);
   }
 
+  private void shrink(double share, int leastBytes) {
+    windowBytes = Math.min(windowBytes, Math.max(leastBytes, share * windowBytes));
+  }
+
   private void endRound(long nowMillis) {
     if (leastQueueMillis > QUEUE_MILLIS) {
       // Answers come in bursts, so a link with no queue at all would stand idle between them.
       double queuedShare = (leastQueueMillis - QUEUE_MILLIS / 2.0) / (answerMillis + 1);
-      windowBytes = Math.max(MIN_BYTES, windowBytes * (1 - Math.min(queuedShare, MAX_CUT)));
+      shrink(1 - Math.min(queuedShare, MAX_CUT), MIN_BYTES);
       growth = GROWTH_AFTER_A_CUT;
     } else if (mostQueueMillis <= QUEUE_MILLIS) {
       growth = Math.min(1, 2 * growth);

@@ -137,8 +137,18 @@ final class Broadcaster {
   static void sendPlain(Chunk chunk, List<Neighbour> targets, long nowMicros) {
     if (!targets.isEmpty()) {
       byte[] bytes = chunk.encode(List.of());
-      targets.forEach(target -> target.circuit.send(TrafficClass.LIVE, bytes, false, nowMicros));
+      targets.forEach(target -> enqueue(chunk, bytes, target, false, nowMicros));
     }
+  }
+
+  private static Outgoing enqueue(
+      Chunk chunk, byte[] bytes, Neighbour to, boolean guarded, long nowMicros) {
+    Outgoing sent = to.circuit.send(TrafficClass.LIVE, bytes, guarded, nowMicros);
+    if (chunk.count() > 1 && chunk.isOfLargeMessage()) {
+      // To drop one chunk would waste all the others.
+      sent.keep();
+    }
+    return sent;
   }
 
   private void deal(Chunk chunk, List<Neighbour> targets, int copies, long nowMicros) {
@@ -178,8 +188,7 @@ final class Broadcaster {
 
   private void handOver(Chunk chunk, Neighbour relay, List<Neighbour> onward, long nowMicros) {
     byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
-    Outgoing sent =
-        relay.circuit.send(TrafficClass.LIVE, bytes, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
+    Outgoing sent = enqueue(chunk, bytes, relay, onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));
   }
 

@@ -16,6 +16,7 @@ record Chunk(
   static final int MAX_COUNT = 255;
 
   private static final int HEADER_BYTES = 10;
+  private static final int LARGE_BYTES = 280 << 10;
 
   static Chunk read(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
@@ -35,6 +36,14 @@ record Chunk(
   /** Names it among its origin's recent chunks. */
   int id() {
     return serial << Byte.SIZE | index;
+  }
+
+  /**
+   * Whether its message is larger than any bundle of small records, and so is slow on any thin
+   * link.
+   */
+  boolean isOfLargeMessage() {
+    return (long) count * payloadBytes() > LARGE_BYTES;
   }
 
   int payloadBytes() {

@@ -17,6 +17,9 @@ final class Handovers {
   /** By then the records have been pulled. */
   private static final long FORGET_MICROS = 4_000_000;
 
+  /** A large message is watched for as long as a thin uplink may need to send it. */
+  private static final long FORGET_LARGE_MICROS = 300_000_000;
+
   /** One chunk with one relay. */
   static final class Handover {
     final Neighbour relay;
@@ -64,13 +67,20 @@ final class Handovers {
     for (var each = byChunk.values().iterator(); each.hasNext(); ) {
       List<Handover> handovers = each.next();
       handovers.removeIf(handover ->
-          nowMicros - handover.atMicros > FORGET_MICROS
+          isForgotten(handover, nowMicros)
               || (hasFailed(handover, nowMicros) && failed.add(handover)));
       if (handovers.isEmpty()) {
         each.remove();
       }
     }
     return failed;
+  }
+
+  private static boolean isForgotten(Handover handover, long nowMicros) {
+    return handover.chunk.isOfLargeMessage()
+        ? nowMicros - handover.atMicros > FORGET_LARGE_MICROS
+            || nowMicros - handover.arrivedAtMicros > FORGET_MICROS
+        : nowMicros - handover.atMicros > FORGET_MICROS;
   }
 
   private static boolean hasFailed(Handover handover, long nowMicros) {

@@ -13,7 +13,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import muster.transport.circuit.Circuit;
-import muster.transport.circuit.CircuitClock;
 import muster.transport.circuit.Endpoint;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
@@ -21,6 +20,7 @@ import muster.transport.flow.CpuUse;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
+import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +60,9 @@ public final class Mesh {
 
   /** Past this wait, an origin that takes over half of the uplink is not relayed for. */
   private static final int GREEDY_WAIT_MILLIS = 500;
+
+  /** The same for large messages, which may also fill this much of the queue. */
+  private static final int GREEDY_BYTES = 2 << 20;
 
   /** Whoever takes live records. */
   public interface Listener {
@@ -158,11 +161,9 @@ public final class Mesh {
     return circuit;
   }
 
-  /** Sends live records to those of these hubs that are linked and take pushes. */
+  /** Sends live records to those of these hubs that are linked. */
   public void broadcast(int self, List<Integer> hubs, byte[] message, long nowMicros) {
-    List<Neighbour> targets = linked(hubs);
-    targets.removeIf(target -> !target.load().takesPushes());
-    broadcaster.send(self, message, targets, nowMicros);
+    broadcaster.send(self, message, linked(hubs), nowMicros);
   }
 
   public void advise(Advice next) {
@@ -225,7 +226,9 @@ public final class Mesh {
 
   private void relay(Neighbour origin, Chunk chunk, long nowMicros) {
     long nowMillis = nowMicros / 1000;
+    // One large record is no greed, however long it takes a thin uplink.
     if (state.own().sendWaitMillis() > GREEDY_WAIT_MILLIS
+        && (!chunk.isOfLargeMessage() || waitingBytes() > GREEDY_BYTES)
         && 2 * origin.relayedForIt.perSecond(nowMillis) > state.uplinkBytesPerSecond()) {
       return;
     }
@@ -239,6 +242,10 @@ public final class Mesh {
           targets,
           nowMicros);
     }
+  }
+
+  private double waitingBytes() {
+    return state.uplinkBytesPerSecond() * state.own().sendWaitMillis() / 1000;
   }
 
   private List<Neighbour> linked(List<Integer> hubs) {
@@ -255,15 +262,21 @@ public final class Mesh {
   private void tick(long nowMicros) {
     neighbours.values().removeIf(neighbour -> neighbour.circuit.isClosed());
     Map<Integer, HubLoad> peers = HashMap.newHashMap(neighbours.size());
-    Map<Integer, CircuitClock> clocks = HashMap.newHashMap(neighbours.size());
+    Map<Integer, PathState> paths = HashMap.newHashMap(neighbours.size());
     List<Neighbour> answering = new ArrayList<>(neighbours.size());
     long queuedBytes = 0;
+    int sharedQueueMillis =
+        neighbours.values().stream()
+            .mapToInt(each -> each.circuit.outwardQueueMillis())
+            .min()
+            .orElse(0);
     for (Neighbour each : neighbours.values()) {
       if (each.isAnswering(nowMicros)) {
         answering.add(each);
         peers.put(each.hub, each.load());
-        clocks.put(each.hub, each.circuit.clock());
       }
+      paths.put(each.hub, each.review(sharedQueueMillis, nowMicros));
+      each.circuit.dropStale(nowMicros);
       if (!each.circuit.isBlocked()) {
         queuedBytes += each.circuit.queuedBytes(TrafficClass.CONTROL);
         queuedBytes += each.circuit.queuedBytes(TrafficClass.REPAIR);
@@ -280,7 +293,7 @@ public final class Mesh {
     lostPackets.follow(tally.packetsLost(), nowMicros / 1000);
     double loss =
         lostPackets.perSecond(nowMicros / 1000) / (1 + sentPackets.perSecond(nowMicros / 1000));
-    state = new LinkState(uplink, own, peers, clocks, loss);
+    state = new LinkState(uplink, own, peers, paths, loss);
     broadcaster.tick(state, stream, (long) (STRAIN_WEIGHT * strainMillis), answering, nowMicros);
   }
 

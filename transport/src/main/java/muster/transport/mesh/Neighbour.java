@@ -2,6 +2,7 @@ package muster.transport.mesh;
 
 import muster.transport.circuit.Circuit;
 import muster.transport.flow.HubLoad;
+import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
 
 /** A hub with which there is a circuit. */
@@ -23,6 +24,11 @@ final class Neighbour {
   /** A relay that claims a longer wait than this is not waited for. */
   private static final long MAX_FORWARDING_MICROS = 1_000_000;
 
+  /** A full link with next to no buffer shows as heavy loss, which counts as this wait. */
+  private static final int OVERFLOW_MILLIS = 400;
+
+  private static final double WAIT_MEMORY_MICROS = 500_000;
+
   final int hub;
   final Circuit circuit;
 
@@ -32,12 +38,15 @@ final class Neighbour {
   final Confirmations confirmations = new Confirmations();
   private long shunnedUntilMicros = Long.MIN_VALUE / 2;
   private long shunMicros;
+  private double waitMillis;
+  private long reviewedAtMicros;
   private long word;
   private HubLoad load = HubLoad.unpack(0);
 
   Neighbour(int hub, Circuit circuit, long nowMicros) {
     this.hub = hub;
     this.circuit = circuit;
+    this.reviewedAtMicros = nowMicros;
     this.relayedForIt = new RateMeter(Mesh.USE_MEMORY_MILLIS, nowMicros / 1000);
   }
 
@@ -47,6 +56,24 @@ final class Neighbour {
       load = HubLoad.unpack(word);
     }
     return load;
+  }
+
+  /** Measures the path anew. */
+  PathState review(int sharedQueueMillis, long nowMicros) {
+    long presentMillis =
+        Math.max(
+            circuit.controlWaitMillis(sharedQueueMillis, nowMicros),
+            circuit.isLossHeavy() ? OVERFLOW_MILLIS : 0);
+    long elapsedMicros = nowMicros - reviewedAtMicros;
+    reviewedAtMicros = nowMicros;
+    waitMillis +=
+        (presentMillis - waitMillis) * elapsedMicros / (elapsedMicros + WAIT_MEMORY_MICROS);
+    return new PathState(
+        circuit.clock(),
+        load().feeding(),
+        circuit.roundTripMicros() / 1000,
+        (int) waitMillis,
+        circuit.answerBytes());
   }
 
   /** How long it says that a chunk would wait there. */

@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the chunks of broadcast messages. Each neighbour's unfinished ones have a bound. */
 final class Reassembly {
-  /** By then the records have been pulled. */
-  private static final long EXPIRE_MICROS = 5_000_000;
+  /** Since its last chunk. One chunk takes the thinnest links many seconds. */
+  private static final long EXPIRE_MICROS = 60_000_000;
+
+  /** The same when its room is needed. */
+  private static final long CROWDED_EXPIRE_MICROS = 5_000_000;
 
   private static final int MAX_BYTES_FROM_A_NEIGHBOUR = 4 << 20;
 
@@ -29,7 +32,7 @@ final class Reassembly {
     }
   }
 
-  private record Unfinished(long sinceMicros, NavigableMap<Integer, Part> parts) {}
+  private record Unfinished(long movedAtMicros, NavigableMap<Integer, Part> parts) {}
 
   private final int maxMessageBytes;
   private final SequencedMap<Key, Unfinished> unfinished = new LinkedHashMap<>();
@@ -46,15 +49,18 @@ final class Reassembly {
       return join(List.of(part));
     }
     while (!unfinished.isEmpty()
-        && nowMicros - unfinished.firstEntry().getValue().sinceMicros() > EXPIRE_MICROS) {
+        && nowMicros - unfinished.firstEntry().getValue().movedAtMicros()
+            > (isFull(neighbour) ? CROWDED_EXPIRE_MICROS : EXPIRE_MICROS)) {
       release(unfinished.pollFirstEntry().getValue());
     }
-    if (heldBytes.getOrDefault(neighbour, 0) > MAX_BYTES_FROM_A_NEIGHBOUR) {
+    if (isFull(neighbour)) {
       return null;
     }
     Key key = new Key(chunk.origin(), chunk.serial(), chunk.count());
+    Unfinished before = unfinished.get(key);
     Unfinished message =
-        unfinished.computeIfAbsent(key, _ -> new Unfinished(nowMicros, new TreeMap<>()));
+        new Unfinished(nowMicros, before == null ? new TreeMap<>() : before.parts());
+    unfinished.putLast(key, message);
     if (message.parts().putIfAbsent(chunk.index(), part) == null) {
       heldBytes.merge(neighbour, part.heldBytes(), Integer::sum);
     }
@@ -64,6 +70,10 @@ final class Reassembly {
     unfinished.remove(key);
     release(message);
     return join(message.parts().values());
+  }
+
+  private boolean isFull(int neighbour) {
+    return heldBytes.getOrDefault(neighbour, 0) > MAX_BYTES_FROM_A_NEIGHBOUR;
   }
 
   private byte @Nullable [] join(Collection<Part> parts) {

@@ -48,7 +48,7 @@ class FeedingChoiceTest {
       nowMillis += 100;
       stored += storedPerSecond / 10;
       behind += (MADE_PER_SECOND - storedPerSecond) / 10;
-      choice.review(LINKS, 1, 80, new FeedingChoice.Progress(stored, behind, nowMillis));
+      choice.review(LINKS, 1, 80, new FeedingChoice.Progress(stored, behind, true, nowMillis));
     }
     return choice.feeding();
   }

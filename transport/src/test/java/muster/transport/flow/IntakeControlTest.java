@@ -12,12 +12,22 @@ class IntakeControlTest {
 
   private final IntakeControl control = new IntakeControl(0);
   private long nowMillis;
+  private int slowHubs;
 
   @Test
-  void backlogsGiveWayToAQueueAtOneOtherHub() {
+  void backlogsGiveWayToAQueueAtOverThreeTenthsOfTheHubs() {
+    slowHubs = 4;
     long free = backlogBytesInLastSecond(2, 0);
 
     assertThat(backlogBytesInLastSecond(10, 100)).isLessThan(free / 4);
+  }
+
+  @Test
+  void theSlowestThreeTenthsDoNotSetThePaceOfBacklogs() {
+    slowHubs = 3;
+    long free = backlogBytesInLastSecond(2, 0);
+
+    assertThat(backlogBytesInLastSecond(10, 100)).isGreaterThanOrEqualTo(free);
   }
 
   @Test
@@ -43,10 +53,10 @@ class IntakeControlTest {
     return bytes;
   }
 
-  private void review(int sendWaitMillis, int queueAtOnePeerMillis) {
+  private void review(int sendWaitMillis, int slowQueueMillis) {
     Map<Integer, HubLoad> peers = new HashMap<>();
     for (int hub = 1; hub < 10; hub++) {
-      peers.put(hub, new HubLoad(Feeding.PUSHED, 1e6, 0, hub == 1 ? queueAtOnePeerMillis : 0, 0));
+      peers.put(hub, new HubLoad(Feeding.PUSHED, 1e6, 0, hub <= slowHubs ? slowQueueMillis : 0, 0));
     }
     HubLoad own = new HubLoad(Feeding.PUSHED, 1e6, sendWaitMillis, 0, 0);
     nowMillis += 25;

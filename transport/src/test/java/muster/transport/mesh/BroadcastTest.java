@@ -7,9 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import muster.transport.circuit.TrafficClass;
-import muster.transport.flow.Feeding;
 import org.junit.jupiter.api.Test;
 
 /** A thin hub's records reach eleven others, of which three have wide uplinks. */
@@ -85,19 +83,6 @@ class BroadcastTest {
     assertThat(lateShare(400_000)).isLessThan(0.02);
     // One copy of each message is half of that, and the chatter most of the rest.
     assertThat(cluster.bottleneckBytes).isLessThan(3L * MESSAGE_BYTES * sentAtMicros.size());
-  }
-
-  @Test
-  void aHubThatPullsIsPushedNothing() {
-    warmUp(WIDE_HUBS);
-    cluster.hub(5).mesh.advise(new Mesh.Advice(Feeding.CATCHING_UP, 0, Set.of()));
-    cluster.run(500, 50, this::chatter);
-    write(2_000);
-
-    assertThat(cluster.hub(5).arrivals)
-        .noneMatch(arrival -> arrival.trafficClass() == TrafficClass.LIVE);
-    assertThat(cluster.hub(6).arrivals)
-        .anyMatch(arrival -> arrival.trafficClass() == TrafficClass.LIVE);
   }
 
   private void write(long millis) {

@@ -45,6 +45,10 @@ final class Cluster {
     long jitterMicros;
     double loss;
     int mostDatagramBytes = 1_472;
+
+    /** Its TLS connections deliver nothing. */
+    boolean streamsStuck;
+
     boolean withholds;
     boolean frozen;
     long maxQueueMicros = 250_000;
@@ -183,7 +187,7 @@ final class Cluster {
     Hub to = way.to();
     boolean datagram = way.address() != Way.STREAM;
     from.upQueueMicros = Math.max(0, from.upFreeAtMicros - nowMicros);
-    if ((datagram && packet.length > from.mostDatagramBytes)
+    if ((datagram ? packet.length > from.mostDatagramBytes : from.streamsStuck)
         || from.upQueueMicros > from.maxQueueMicros) {
       return;
     }

@@ -51,6 +51,15 @@ class PathTest {
   }
 
   @Test
+  void aLinkMovesToDatagramsThoughItsConnectionIsStuck() {
+    cluster.hubs.forEach(hub -> hub.streamsStuck = true);
+    write(5_000, 2_000);
+
+    assertThat(circuit.isTunnelled()).isFalse();
+    assertThat(cluster.hub(1).arrivals).isNotEmpty();
+  }
+
+  @Test
   void anAnswerToAProbeCountsThoughItComesLate() {
     cluster.hubs.forEach(hub -> hub.delayMicros = 500);
     write(500, 2_000);

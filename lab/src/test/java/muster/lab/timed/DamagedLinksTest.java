@@ -1,0 +1,195 @@
+package muster.lab.timed;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import muster.cli.cluster.BudgetOptions;
+import muster.lab.report.Rejoins;
+import muster.lab.report.RunReport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
+class DamagedLinksTest {
+  private static final String USUAL =
+      """
+      {"version": 1, "name": "damaged", "seed": 1, "duration_s": 60, "settle_s": 30,
+       "hubs": 5, "hub_cores": 2, "units": 1, "reach": 1, "skew": {"units": 0, "hubs": 0},
+       "rate": [[0, 5]], "reads": [{"type": "cover", "per_s": 2}], "links": [], "events": []}
+      """;
+
+  private final ObjectMapper json = new ObjectMapper();
+
+  @TempDir Path out;
+
+  @Test
+  void aBriefContactWithHubsFarAheadStopsNoSaving() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"units": 5, "settle_s": 5, "preload": [{"records": 100000, "units": "u3", "hubs": "h3-4"}],
+             "links": [{"on": "h3-4", "up_mbit": 0.5}],
+             "events": [{"at_s": 0, "do": "silent", "on": "u3-4", "for_s": 65},
+                        {"at_s": 10, "do": "destroy", "on": "h3-4"}]}
+            """);
+
+    assertSavesEveryFewSeconds(run);
+  }
+
+  @Test
+  void newRecordsAreSavedWhileTheBacklogsOfAHealedSplitCross() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"units": 5, "settle_s": 5,
+             "preload": [{"records": 80000, "units": "u3", "hubs": "h3-4"},
+                         {"records": 80000, "units": "u0", "hubs": "h0-2"}],
+             "links": [{"on": "h3-4", "up_mbit": 0.1, "down_mbit": 0.1}],
+             "events": [{"at_s": 0, "do": "silent", "on": "u3-4", "for_s": 65}]}
+            """);
+
+    assertSavesEveryFewSeconds(run);
+  }
+
+  @Test
+  void aSteadyWriterIsSavedByHubsThatLagBehindIt() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"links": [{"on": "h*", "delay_ms": 600}],
+             "events": [{"at_s": 0, "do": "partition", "sides": ["h0", "h2-4"]}]}
+            """);
+
+    assertThat(run.series().subList(30, 60).stream().mapToLong(RunReport.Second::saved).sum())
+        .isGreaterThan(75);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"up_mbit", "down_mbit"})
+  void theLargestRecordCrossesThinLinks(String thinWay) throws IOException {
+    RunReport run =
+        play(
+            1_000_000,
+            """
+            {"rate": [[0, 0.02]], "duration_s": 200, "settle_s": 120,
+             "links": [{"on": "h*", "%s": 1}]}
+            """
+                .formatted(thinWay));
+
+    assertThat(run.records().saved()).isPositive().isEqualTo(run.records().made());
+    assertThat(run.ackMs().p50()).isLessThan(60_000);
+  }
+
+  @Test
+  void aFullDiskDoesNotSetThePace() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"hubs": 3, "events": [{"at_s": 1, "do": "disk_full", "on": "h2", "for_s": 58},
+                                   {"at_s": 10, "do": "burst", "on": "u0", "records": 10000}]}
+            """);
+
+    assertThat(run.ackMs().max()).isLessThan(20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void oneThinHubDoesNotSetThePace(int hubs) throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"hubs": %d, "settle_s": 300, "links": [{"on": "h*", "delay_ms": 10}, {"on": "h2", "down_mbit": 0.5}],
+             "events": [{"at_s": 10, "do": "burst", "on": "u0", "records": 10000}]}
+            """
+                .formatted(hubs));
+
+    assertThat(run.ackMs().max()).isLessThan(20_000);
+  }
+
+  @Test
+  void reportsLeaveRoomForRecordsBetweenTwoRegions() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"rate": [[0, 20]], "bottlenecks": [{"between": ["h0-2", "h3-4"], "mbit": 0.256}]}
+            """);
+
+    assertThat(run.reportToProofMs().p99()).isLessThan(5_000);
+  }
+
+  @Test
+  void reportsLeaveRoomForRecordsOnTheDownlinkOfOneHubOfThree() throws IOException {
+    RunReport run =
+        play(
+            300,
+            """
+            {"hubs": 3, "rate": [[0, 20]], "links": [{"on": "h*", "delay_ms": 5}, {"on": "h2", "down_mbit": 0.256}]}
+            """);
+
+    assertThat(run.reportToProofMs().p99()).isLessThan(5_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.064, 1000, 1000", "0.512, 5000, 1000", "2, 16, 500000", "0.256, 4, 1000000"})
+  void aHubCatchesUpAtAboutTheRateOfItsThinLink(double mbit, int records, int bytes)
+      throws IOException {
+    RunReport run =
+        play(
+            bytes,
+            """
+            {"rate": [[0, 0]], "duration_s": 400, "preload": [{"records": %d, "units": "u0", "hubs": "h0-3"}],
+             "links": [{"on": "h*", "delay_ms": 10}, {"on": "h4", "down_mbit": %s}],
+             "events": [{"at_s": 0, "do": "kill", "on": "h4", "for_s": 2}]}
+            """
+                .formatted(records, mbit));
+
+    Rejoins.Rejoin rejoin = requireNonNull(run.rejoins()).hubs().getFirst();
+    assertThat(rejoin.records()).isEqualTo(records);
+    assertThat(rejoin.timesMinimum()).isLessThan(3.5);
+  }
+
+  @Test
+  void aHubWithNearNeighboursProvesWithAFarWitness() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"rate": [[0, 50]], "links": [{"on": "h2-4", "delay_ms": 3000}],
+             "events": [{"at_s": 0, "do": "destroy", "on": "h3-4"}]}
+            """);
+
+    assertThat(run.reportToProofMs().p99()).isLessThan(20_000);
+  }
+
+  private static void assertSavesEveryFewSeconds(RunReport run) {
+    for (int from = 10; from < 60; from += 5) {
+      assertThat(run.series().subList(from, from + 5))
+          .as("from second %d", from)
+          .anyMatch(second -> second.saved() > 0);
+    }
+  }
+
+  private RunReport play(int recordBytes, String changes) throws IOException {
+    ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
+    scenario.setAll(json.readValue(changes, ObjectNode.class));
+    ObjectNode kind = scenario.putArray("kinds").addObject();
+    kind.put("name", "note").put("op", "log").put("share", 1).put("keys", 100).put("skew", 0);
+    kind.putArray("bytes").add(recordBytes).add(recordBytes);
+    int hubs = scenario.get("hubs").intValue();
+    return new Playback(BudgetOptions.quorum(hubs, hubs / 2, 0), Hardware.MEASURED, 1)
+        .play(scenario.toString(), out, _ -> {});
+  }
+}
