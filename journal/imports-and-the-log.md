@@ -24,18 +24,23 @@ log cannot give: paths, fingerprints, and copies that outlast the outbox for the
 
 ## What the unit cannot see
 
-`OwnHistory` says from which position it saw everything. A plain import never needs more: rows that may be missing are
-appended again under their ids. Taking back does, and then asks for `--hub`.
+`OwnHistory` says from which position it saw everything. Rows that the book knows and that may be missing are appended
+again under their ids. Taking back needs more, and so does the first new import after a restore. Those ask for `--hub`.
 
 We first meant to take back a trimmed import from its checked copy, with no hub. But a hole that a restore left is
 trimmed away in the end too, and then the two cases look the same. So an import that has left the outbox, after 256 MiB
 of later records, needs `--hub` to be corrected. That is the cost, along with reading the outbox at every import.
 
-## A wrong guess
+## Wrong guesses
 
-After a restore, a `set` sheet gets an id that includes its file's time, so that it cannot be swallowed as a repeat of an
-import in the hole. The first test of that failed: the undo took back the new import, and so brought back the same rows
-from the one in the hole. An import found in the log is now marked as replaced if the next of its kind has the same rows.
+The independent test of this design found ten bugs in twenty minutes, and our own seeded test had passed.
+
+- We held that a plain import never needs to see into a hole, since a repeat counts once. But a correction has another id
+  than its rows alone, and an undo in the hole cancels rows that are sent again. Four bugs came of that. The seeded test
+  missed them because it never imported the same rows twice.
+- We made a `set` sheet with unchanged rows the twin of the one before, so that one undo took back both. That suits a copy
+  of a file, and voids yesterday's true report. Dropping it removed code.
+- We deleted from the book a correction that the outbox lacked. An outbox that has just been moved aside lacks everything.
 
 ## Evidence
 

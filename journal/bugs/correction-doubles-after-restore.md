@@ -1,6 +1,6 @@
 # A restored unit imports a corrected file again, and it counts twice
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -23,3 +23,7 @@ readers raise `imported_twice` only across units.
 4. Import `second.csv`. A fresh query gives 240.
 
 In the control, step 2 imports only `second.csv`, with no `--replaces`.
+
+**Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
+has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+`ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

@@ -1,6 +1,6 @@
 # A dry run deletes a correction from the book, and the file then counts twice
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -23,3 +23,6 @@ in reach deletes them too, even if it is then refused. That gave 240 in one run.
 4. Run `muster flush`, and import `second.csv`. A fresh query gives 240.
 
 The control leaves out step 3.
+
+**Fix.** A dry run changes no entry, and a correction that the log lacks stays in the book until another takes its
+place. `ImportHistoryTest.neitherADryRunNorARerunAfterALostOutboxMakesTheBookForget` shows it.

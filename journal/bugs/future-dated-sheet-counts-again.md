@@ -1,6 +1,6 @@
 # A sheet whose file time is ahead of the clock is a new report at every run
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -20,3 +20,6 @@ gives. It showed in three runs of three, the control passed, and 0.2 leaves the 
 3. Run the same import again. A fresh query gives `open`.
 
 The control dates the file five hours back.
+
+**Fix.** The entry keeps the file's own time, and a file that still has it is not new.
+`ImportHistoryTest.aFileThatIsDatedAheadIsNoNewReportWhenItIsRunAgain` shows it.

@@ -14,7 +14,7 @@ first sheet. Under the same name it is not, or a job that downloads an unchanged
 the log and overrule people for ever.
 
 **Test.** `ImportHistoryTest.aNewSheetClosesARoadThatAnAppendOpened` and
-`aNewSheetIsHeardAfterAnotherUnitOverruledTheLastAndOneUndoTakesBothBack`. The script
+`aNewSheetIsHeardAfterAnotherUnitOverruledTheLast`. The script
 `new-sheet-ignored-after-append` now exits with 0.
 
 **Cost.** A newer copy of such a sheet under another name is appended again.

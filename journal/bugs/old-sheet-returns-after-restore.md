@@ -1,6 +1,6 @@
 # After a restore, running an old `set` import again hides a later report
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -22,3 +22,7 @@ import, made with no gap, had the plain id, so the rows are no repeats. `LaterRe
 4. Import `roads.csv` again. A fresh query gives `open`.
 
 The control does not put the copy back.
+
+**Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
+has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+`ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

@@ -1,6 +1,6 @@
 # A new sheet that is given with `--replaces` is skipped, and the road stays open
 
-Status: open
+Status: fixed
 
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -20,3 +20,6 @@ rows, `ImportPlan.of` goes to `again` instead, which looks at neither the file's
 2. Write `wednesday.csv` (`R1,closed`), and import it with `--replaces` the first. A fresh query gives `open`.
 
 The control leaves out `--replaces`.
+
+**Fix.** A sheet that was saved later is a new import under `--replaces` too.
+`ImportHistoryTest.aNewSheetIsHeardInPlaceOfOneWithTheSameRows` shows it.

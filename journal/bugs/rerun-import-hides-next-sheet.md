@@ -1,6 +1,6 @@
 # After an old import is run again past a gap, the next saving of its sheet is skipped
 
-Status: open
+Status: fixed
 
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -22,3 +22,6 @@ repeats. A trimmed outbox should do the same, which was not tried.
 4. Save `roads.csv` again with the same row, and import it. A fresh query gives `open`.
 
 The control leaves out step 3.
+
+**Fix.** Later reports are looked for from the import's first rows on.
+`ImportHistoryTest.neitherADryRunNorARerunAfterALostOutboxMakesTheBookForget` shows it.

@@ -1,6 +1,6 @@
 # A restored unit imports a file again and corrects it, and two corrections count
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -23,3 +23,7 @@ appended again are repeats of rows in the hole. `Withdrawal` takes them for the 
 4. Import `v100.csv`, and then `v130.csv` (`water,130`) with `--replaces` the first. A fresh query gives 250.
 
 The control does not put the copy back, and the last import is then refused.
+
+**Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
+has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+`ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

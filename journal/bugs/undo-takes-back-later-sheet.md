@@ -1,6 +1,6 @@
 # The undo of Monday's sheet takes back Wednesday's
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -20,3 +20,6 @@ such imports can stand, and their paths are not compared. By the same code, an u
 2. Import `monday.csv` with `--undo`. A fresh query gives `open`.
 
 In the control, Wednesday's sheet also has `R2,open`.
+
+**Fix.** Under `set`, if this path has had an import of these rows, only that one is taken back.
+`ImportHistoryTest.anUndoTakesBackOnlyItsOwnDaysSheet` shows it.

@@ -1,6 +1,6 @@
 # An undo takes back an earlier release's import of the same file, whatever its columns
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -21,3 +21,6 @@ its copy. It does so before it looks for an import of these very rows.
 3. Import it with `--key district --undo`. A fresh query gives 0 for `D1` and 100 for `Gorkha`.
 
 In the control, step 1 uses the present release.
+
+**Fix.** An earlier release's import goes by its path only if the file is now refused.
+`ImportHistoryTest.anUndoPrefersTheImportOfItsRowsToAnEarlierReleasesOfItsFile` shows it.

@@ -1,6 +1,6 @@
 # The undo of a sheet also voids the day before's, if that had the same rows
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -21,3 +21,6 @@ copy of one file, but not an unchanged daily report, and neither the manual nor 
 2. Import `wednesday.csv` with `--undo`. A fresh query gives `open`.
 
 In the control, Wednesday's sheet also has `R2,open`.
+
+**Fix.** Twins are gone. Each new report is an import of its own, and is taken back by itself.
+`ImportHistoryTest.anUndoTakesBackOnlyItsOwnDaysSheet` shows it.

@@ -1,6 +1,6 @@
 # After a restore, a file that was undone is "imported" again, and nothing counts
 
-Status: open
+Status: fixed
 
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -21,3 +21,7 @@ asks for `--hub`, and says nothing of the hole.
 4. Import `stock.csv`. It exits with 0, and a fresh query gives 0.
 
 The control does not put the copy back.
+
+**Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
+has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+`ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

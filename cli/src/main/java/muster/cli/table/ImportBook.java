@@ -28,11 +28,16 @@ import muster.proof.log.FieldRecord;
  * so {@link Imports} checks them against it. One import at a time has the book open.
  */
 final class ImportBook implements Closeable {
+  /** Holds how much of the log has been compared with the book at a hub. */
+  private static final String CHECKED = "checked";
+
+  private final boolean dryRun;
   private final Path folder;
   private final Disk disk;
   private final FileChannel lock;
 
-  ImportBook(Path unitFolder) throws IOException {
+  ImportBook(Path unitFolder, boolean dryRun) throws IOException {
+    this.dryRun = dryRun;
     folder = unitFolder.resolve("imports");
     disk = FolderDisk.at(folder);
     lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
@@ -50,12 +55,28 @@ final class ImportBook implements Closeable {
   }
 
   void put(ImportEntry entry) throws IOException {
-    disk.replace(entry.id() + ".json", ApiJson.MAPPER.writeValueAsBytes(entry));
+    if (!dryRun) {
+      disk.replace(entry.id() + ".json", ApiJson.MAPPER.writeValueAsBytes(entry));
+    }
   }
 
   void remove(ImportEntry entry) throws IOException {
-    Files.delete(folder.resolve(entry.id() + ".json"));
-    Files.deleteIfExists(copyOf(entry));
+    if (!dryRun) {
+      Files.delete(folder.resolve(entry.id() + ".json"));
+      Files.deleteIfExists(copyOf(entry));
+    }
+  }
+
+  long checkedSize() throws IOException {
+    return disk.list().contains(CHECKED)
+        ? ApiJson.MAPPER.readValue(disk.readAll(CHECKED), Long.class)
+        : 0;
+  }
+
+  void markChecked(long size) throws IOException {
+    if (!dryRun) {
+      disk.replace(CHECKED, ApiJson.MAPPER.writeValueAsBytes(size));
+    }
   }
 
   /** Keeps the records. The next {@link #put} makes the file's name durable. */
@@ -101,8 +122,9 @@ final class ImportBook implements Closeable {
   }
 
   /** Whether the file has not been saved since it was imported. */
-  boolean isAsImported(ImportEntry entry, long savedMillis) throws IOException {
-    return hasCopy(entry) && savedMillis <= Files.getLastModifiedTime(copyOf(entry)).toMillis();
+  boolean isAsImported(ImportEntry entry, Path file) throws IOException {
+    return hasCopy(entry)
+        && Files.getLastModifiedTime(file).compareTo(Files.getLastModifiedTime(copyOf(entry))) <= 0;
   }
 
   @Override

@@ -116,7 +116,7 @@ public final class ImportCommand implements Callable<Integer> {
       ImportPlan plan;
       long from;
       long to;
-      try (ImportBook book = new ImportBook(folder)) {
+      try (ImportBook book = new ImportBook(folder, dryRun)) {
         if (!dryRun) {
           // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
           submitter.end();
@@ -161,27 +161,21 @@ public final class ImportCommand implements Callable<Integer> {
     return plan;
   }
 
-  /** An earlier release made other records of some files, so its imports also go by their path. */
   private ImportEntry toUndo(Imports imports, Spool spool) throws IOException {
     List<ImportEntry> entries = imports.entries();
     if (replaces != null) {
-      return ImportPlan.named(entries, replaces);
+      return ImportPlan.named(imports, replaces);
     }
-    List<ImportEntry> earlier = new ArrayList<>();
-    for (ImportEntry entry : entries) {
-      if (entry.version() < ImportEntry.VERSION
-          && entry.rows() > 0
-          && entry.kind().equals(mapping.kind())
-          && entry.op() == mapping.op()
-          && entry.file().equals(file.toRealPath().toString())
-          && imports.book().isAsImported(entry, Sheet.savedMillis(file))) {
-        earlier.add(entry);
+    String path = file.toRealPath().toString();
+    ImportEntry found;
+    try {
+      found = ImportPlan.standing(imports, check(spool).fingerprint().rows(), path);
+    } catch (CommandFailure | MalformedException refused) {
+      found = takenByEarlierRelease(imports, path);
+      if (found == null) {
+        throw refused;
       }
     }
-    ImportEntry found =
-        earlier.size() == 1 && earlier.getFirst().replacedBy() == null
-            ? earlier.getFirst()
-            : ImportPlan.standing(imports, check(spool).fingerprint().rows());
     if (found == null) {
       throw CommandFailure.badInput(
           "No import of these rows stands at this unit, so there is nothing to undo.",
@@ -192,6 +186,23 @@ public final class ImportCommand implements Callable<Integer> {
               + ImportPlan.listing(entries));
     }
     return found;
+  }
+
+  /** The one standing import of this unchanged file, made under rules that let it through. */
+  private @Nullable ImportEntry takenByEarlierRelease(Imports imports, String path)
+      throws IOException {
+    List<ImportEntry> found = new ArrayList<>();
+    for (ImportEntry entry : imports.entries()) {
+      if (entry.version() < ImportEntry.VERSION
+          && entry.rows() > 0
+          && entry.kind().equals(mapping.kind())
+          && entry.op() == mapping.op()
+          && entry.file().equals(path)
+          && imports.book().isAsImported(entry, file)) {
+        found.add(entry);
+      }
+    }
+    return found.size() == 1 && found.getFirst().replacedBy() == null ? found.getFirst() : null;
   }
 
   private CheckedRows check(Spool spool) throws IOException {

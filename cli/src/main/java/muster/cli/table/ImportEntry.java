@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param content the {@link Fingerprint} of its rows, or "" if the entry was made from the log
  * @param cells the fingerprint of its cells alone, or ""
  * @param timed whether its times came from a column
+ * @param fileMillis the time that its file had, or 0 if that is not known
  * @param from no row lies before this position
  * @param to the position after its records, or 0 if their append was not seen to end
  */
@@ -26,6 +27,7 @@ record ImportEntry(
     String kind,
     Op op,
     boolean timed,
+    long fileMillis,
     long rows,
     long from,
     long to,
@@ -35,16 +37,18 @@ record ImportEntry(
 
   private static final int SUCCESSOR_DIGITS = 8;
 
-  static ImportEntry of(String id, CheckedRows rows, String file) {
+  static ImportEntry of(String id, Sheet sheet) {
+    CheckedRows rows = sheet.rows();
     return new ImportEntry(
         VERSION,
         id,
         rows.fingerprint().rows().hex(),
         rows.fingerprint().cells().hex(),
-        file,
+        sheet.path(),
         rows.kind(),
         rows.op(),
         rows.hasTimes(),
+        sheet.fileMillis(),
         rows.count(),
         0,
         0,
@@ -66,16 +70,11 @@ record ImportEntry(
   ImportEntry undo() {
     String none = Hash.ZERO.hex();
     String undoId = idOf(Hash.ZERO) + suffixOf(id);
-    return new ImportEntry(VERSION, undoId, none, none, file, kind, op, timed, 0, 0, 0, null);
+    return new ImportEntry(VERSION, undoId, none, none, file, kind, op, timed, 0, 0, 0, 0, null);
   }
 
   boolean has(Hash rowsPrint) {
     return content.isEmpty() ? id.startsWith(idOf(rowsPrint)) : content.equals(rowsPrint.hex());
-  }
-
-  boolean hasRowsOf(ImportEntry other) {
-    return id.regionMatches(0, other.id, 0, SharedIds.CONTENT_DIGITS)
-        || (!content.isEmpty() && content.equals(other.content));
   }
 
   boolean isLike(ImportEntry other) {
@@ -84,11 +83,23 @@ record ImportEntry(
 
   ImportEntry at(long newFrom, long newTo) {
     return new ImportEntry(
-        VERSION, id, content, cells, file, kind, op, timed, rows, newFrom, newTo, replacedBy);
+        VERSION,
+        id,
+        content,
+        cells,
+        file,
+        kind,
+        op,
+        timed,
+        fileMillis,
+        rows,
+        newFrom,
+        newTo,
+        replacedBy);
   }
 
   ImportEntry replaced(@Nullable String successor) {
     return new ImportEntry(
-        version, id, content, cells, file, kind, op, timed, rows, from, to, successor);
+        version, id, content, cells, file, kind, op, timed, fileMillis, rows, from, to, successor);
   }
 }

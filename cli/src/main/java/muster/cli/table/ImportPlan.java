@@ -17,34 +17,40 @@ import org.jspecify.annotations.Nullable;
  * @param entry the import that has these rows
  * @param appendsRows false if the log has them, or they were replaced
  * @param withdrawn the import to take back, if any
- * @param twin a {@code set} import of the same rows, which these only say again
  */
-record ImportPlan(
-    ImportEntry entry,
-    boolean appendsRows,
-    @Nullable ImportEntry withdrawn,
-    @Nullable ImportEntry twin) {
+record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry withdrawn) {
   static ImportPlan of(Imports imports, Sheet sheet, @Nullable String replaces, boolean separate)
       throws IOException {
-    List<ImportEntry> entries = imports.entries();
-    ImportEntry old = replaces == null ? null : named(entries, replaces);
-    ImportEntry same = withContent(entries, sheet.content(), old != null);
-    if (same != null && old != null && !same.id().equals(old.id()) && old.replacedBy() == null) {
-      // Under set the last record wins, so rows that an import has overtaken must come again.
-      if (same.op() != Op.SET || same.to() > old.to()) {
-        return new ImportPlan(same, !imports.isQueued(same), old, null);
-      }
-    } else if (same != null) {
-      return old == null ? repeating(imports, sheet, same, separate) : again(imports, same);
+    ImportEntry same = withContent(imports.entries(), sheet.content(), replaces != null);
+    if (replaces != null) {
+      return replacing(imports, sheet, same, named(imports, replaces));
     }
-    if (old != null) {
-      requireStanding(old);
-      return fresh(sheet, ImportEntry.suffixOf(old.id()), old, null);
+    if (same != null) {
+      return repeating(imports, sheet, same, separate);
     }
-    // A report may be in a part of the log that cannot be seen, and this one must count all the
-    // same.
-    boolean mayReturn = sheet.isReport() && imports.reach().from() > 0;
-    return fresh(sheet, mayReturn ? sheet.occasion() : "", null, null);
+    if (imports.hasUnreadHole() && !separate) {
+      throw CommandFailure.badInput(
+          "This unit was restored, and cannot tell whether it has imported these rows since its backup.",
+          "Nothing was written. Give --hub once, so that it reads its log there. If all the rows are new, give --separate.");
+    }
+    // A new report must count even if the same rows lie in a part of the log that cannot be seen.
+    boolean mayReturn = sheet.isReport() && imports.hasUnreadHole();
+    return fresh(sheet, mayReturn ? sheet.occasion() : "", null);
+  }
+
+  private static ImportPlan replacing(
+      Imports imports, Sheet sheet, @Nullable ImportEntry same, ImportEntry old)
+      throws IOException {
+    boolean isNews = same == null || (sheet.isReport() && sheet.isNewerThan(same, imports.book()));
+    if (same != null && (old.replacedBy() != null || same.id().equals(old.id())) && !isNews) {
+      return again(imports, same);
+    }
+    requireStanding(old);
+    // Under set the last record wins, so rows that an import has overtaken must come again.
+    if (same != null && !isNews && (same.op() != Op.SET || same.to() > old.to())) {
+      return new ImportPlan(same, !imports.isQueued(same), old);
+    }
+    return fresh(sheet, ImportEntry.suffixOf(old.id()), old);
   }
 
   /** The plan that puts an import of no rows in place of another. */
@@ -55,20 +61,31 @@ record ImportPlan(
           "Import " + old.id() + " is itself an undo.",
           "To bring rows back, import their file with --replaces " + old.id() + ".");
     }
-    return new ImportPlan(old.undo(), false, old, null);
+    return new ImportPlan(old.undo(), false, old);
   }
 
-  /** The standing import that has these rows, or null. */
-  static @Nullable ImportEntry standing(Imports imports, Hash content) {
-    return withContent(imports.entries(), content, true);
+  /** The standing import of these rows, or null. If this file has had one, no other will do. */
+  static @Nullable ImportEntry standing(Imports imports, Hash content, String path) {
+    List<ImportEntry> ofFile =
+        imports.entries().stream()
+            .filter(one -> one.has(content) && one.file().equals(path))
+            .toList();
+    boolean several = !ofFile.isEmpty() && ofFile.getFirst().op() == Op.SET;
+    return withContent(several ? ofFile : imports.entries(), content, true);
   }
 
-  /** The import of this id, or the latest that only said its rows again. */
-  static ImportEntry named(List<ImportEntry> entries, String id) {
+  /** The import of this id, which must not be a correction that never took effect. */
+  static ImportEntry named(Imports imports, String id) {
+    List<ImportEntry> entries = imports.entries();
     for (ImportEntry entry : entries) {
       if (entry.id().equals(id)) {
-        ImportEntry next = successorOf(entries, entry);
-        return next != null && next.hasRowsOf(entry) ? named(entries, next.id()) : entry;
+        ImportEntry before = imports.predecessorOf(entry);
+        if (before != null && !imports.isReplaced(before)) {
+          throw CommandFailure.badInput(
+              "Import " + id + " is not in the log, so the one that it was to replace stands.",
+              "Give --replaces " + before.id() + ".");
+        }
+        return entry;
       }
     }
     throw CommandFailure.badInput(
@@ -94,7 +111,13 @@ record ImportPlan(
     return imports.entries().stream()
         .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
         .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
+        .filter(other -> !isLostCorrectionOfWithdrawn(imports, other))
         .toList();
+  }
+
+  private boolean isLostCorrectionOfWithdrawn(Imports imports, ImportEntry other) {
+    ImportEntry before = imports.predecessorOf(other);
+    return withdrawn != null && before != null && before.id().equals(withdrawn.id());
   }
 
   /** Rows that were imported before. A sheet that was saved since may be a new report. */
@@ -104,7 +127,7 @@ record ImportPlan(
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
       if (overtaken || separate || !sheet.hasNameOf(same)) {
-        return fresh(sheet, sheet.occasion(), null, overtaken ? null : same);
+        return fresh(sheet, sheet.occasion(), null);
       }
     }
     ImportEntry successor = successorOf(imports.entries(), same);
@@ -119,7 +142,7 @@ record ImportPlan(
   /** Finishes an import that the log may lack, with the taking back that went with it. */
   private static ImportPlan again(Imports imports, ImportEntry same) {
     if (same.replacedBy() != null) {
-      return new ImportPlan(same, false, null, null);
+      return new ImportPlan(same, false, null);
     }
     boolean queued = imports.isQueued(same);
     ImportEntry before = imports.predecessorOf(same);
@@ -128,14 +151,13 @@ record ImportPlan(
             || before.rows() == 0
             || imports.traceOf(before).isWithdrawn()
             || (queued && before.from() < imports.reach().from());
-    return new ImportPlan(same, !queued, withdrawn ? null : before, null);
+    return new ImportPlan(same, !queued, withdrawn ? null : before);
   }
 
   /** A request id counts once for good, so rows that come back need a suffix to their id. */
-  private static ImportPlan fresh(
-      Sheet sheet, String suffix, @Nullable ImportEntry withdrawn, @Nullable ImportEntry twin) {
-    String id = ImportEntry.idOf(sheet.content()) + suffix;
-    return new ImportPlan(ImportEntry.of(id, sheet.rows(), sheet.path()), true, withdrawn, twin);
+  private static ImportPlan fresh(Sheet sheet, String suffix, @Nullable ImportEntry withdrawn) {
+    return new ImportPlan(
+        ImportEntry.of(ImportEntry.idOf(sheet.content()) + suffix, sheet), true, withdrawn);
   }
 
   /** A file that was replaced comes back only in place of another, never by being run again. */

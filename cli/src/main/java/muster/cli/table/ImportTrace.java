@@ -81,6 +81,7 @@ final class ImportTrace {
             firstRow.kind(),
             firstRow.op(),
             timesDiffer,
+            0,
             rows.length(),
             from,
             to,

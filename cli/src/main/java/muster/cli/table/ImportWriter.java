@@ -53,10 +53,9 @@ final class ImportWriter {
     }
     book.put(
         entry.at(entry.to() == 0 ? span.from() : Math.min(entry.from(), span.from()), span.to()));
-    for (ImportEntry before : new ImportEntry[] {old, plan.twin()}) {
-      if (before != null) {
-        book.put(before.replaced(entry.id()));
-      }
+    if (old != null) {
+      imports.forgetLostSuccessorOf(old, entry);
+      book.put(old.replaced(entry.id()));
     }
     return span;
   }

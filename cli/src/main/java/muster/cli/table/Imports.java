@@ -3,14 +3,12 @@ package muster.cli.table;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import muster.cli.write.Spool;
-import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +20,7 @@ final class Imports {
   private final OwnHistory history;
   private final Map<String, ImportTrace> traces = new HashMap<>();
   private final OwnHistory.Reach reach;
+  private final boolean hasUnreadHole;
 
   /** As the book has them, once it is brought up to date. */
   private final Map<String, ImportEntry> noted = new TreeMap<>();
@@ -41,6 +40,10 @@ final class Imports {
     book.entries().forEach(entry -> noted.put(entry.id(), entry));
     noteRows();
     noteWithdrawals();
+    if (history.hasHub()) {
+      book.markChecked(history.size());
+    }
+    hasUnreadHole = reach.holeEnd() > book.checkedSize();
   }
 
   ImportBook book() {
@@ -53,6 +56,11 @@ final class Imports {
 
   OwnHistory.Reach reach() {
     return reach;
+  }
+
+  /** Whether another copy of the unit may have made imports of which the book knows nothing. */
+  boolean hasUnreadHole() {
+    return hasUnreadHole;
   }
 
   /** Every import that may be in the log. One is replaced only if the log does not deny it. */
@@ -71,9 +79,19 @@ final class Imports {
   /** The import that this one was to take back. */
   @Nullable ImportEntry predecessorOf(ImportEntry entry) {
     return noted.values().stream()
-        .filter(other -> entry.id().equals(other.replacedBy()) && !other.hasRowsOf(entry))
+        .filter(other -> entry.id().equals(other.replacedBy()))
         .findAny()
         .orElse(null);
+  }
+
+  /** Forgets a correction of this import that never reached the log, now that another has. */
+  void forgetLostSuccessorOf(ImportEntry old, ImportEntry successor) throws IOException {
+    for (ImportEntry other : noted.values()) {
+      ImportEntry before = predecessorOf(other);
+      if (before != null && before.id().equals(old.id()) && !other.id().equals(successor.id())) {
+        book.remove(other);
+      }
+    }
   }
 
   ImportTrace traceOf(ImportEntry entry) {
@@ -85,32 +103,27 @@ final class Imports {
     return undone != null && isReplaced(undone);
   }
 
-  private boolean isReplaced(ImportEntry entry) {
+  boolean isReplaced(ImportEntry entry) {
     ImportEntry successor = entry.replacedBy() == null ? null : noted.get(entry.replacedBy());
     if (successor == null) {
       return false;
     }
-    // No record takes back an undo, or rows that the same rows have hidden.
+    // No record takes back an undo.
     boolean shown =
-        (entry.rows() == 0 || successor.hasRowsOf(entry))
+        entry.rows() == 0
             ? (successor.rows() > 0 && isQueued(successor))
             : traceOf(entry).isWithdrawn();
     return shown || successor.to() <= reach.from();
   }
 
-  /**
-   * Whether it was killed before its append, or was a correction that was lost with an outbox. Any
-   * other lost import stays in the book, since it may be on another branch of the log.
-   */
-  private boolean cameToNothing(ImportEntry entry) {
-    return entry.from() >= reach.from()
-        && !traceOf(entry).hasRows()
-        && !isQueued(entry)
-        && (entry.to() == 0 || predecessorOf(entry) != null);
+  /** An import that was lost later stays in the book, since it may be on another branch. */
+  private boolean wasKilledBeforeItsAppend(ImportEntry entry) {
+    return entry.to() == 0 && entry.from() >= reach.from() && !traceOf(entry).hasRows();
   }
 
   private void noteRows() throws IOException {
-    for (ImportEntry entry : noted.values().stream().filter(this::cameToNothing).toList()) {
+    for (ImportEntry entry :
+        noted.values().stream().filter(this::wasKilledBeforeItsAppend).toList()) {
       book.remove(entry);
       noted.remove(entry.id());
     }
@@ -129,16 +142,6 @@ final class Imports {
     copyFromLog(unnoted);
     for (ImportEntry entry : unnoted) {
       note(entry);
-    }
-    for (ImportEntry entry : unnoted) {
-      ImportEntry next =
-          noted.values().stream()
-              .filter(other -> other.isLike(entry) && other.from() >= entry.to())
-              .min(Comparator.comparingLong(ImportEntry::from))
-              .orElse(null);
-      if (entry.op() == Op.SET && next != null && next.hasRowsOf(entry)) {
-        note(entry.replaced(next.id()));
-      }
     }
   }
 

@@ -58,7 +58,7 @@ final class LaterReports {
     OwnHistory.Reach reach =
         history.visit((record, id, superseded) -> {
           boolean own = RowId.importOf(record).equals(earlier.id());
-          boolean later = id.position() >= earlier.to();
+          boolean later = id.position() >= earlier.from();
           if ((own && superseded)
               || (later && differs(record) >= 0)
               || (later
@@ -66,7 +66,7 @@ final class LaterReports {
             overtaken.set(true);
           }
         });
-    return overtaken.get() || reach.from() > earlier.to();
+    return overtaken.get() || reach.from() > earlier.from();
   }
 
   /** Checks the copies of other imports, which outlast the outbox. */

@@ -38,10 +38,10 @@ final class OwnHistory {
    * How much of the log could be seen.
    *
    * @param from every record from this position on was seen
-   * @param hasHole whether some that were not seen were written by another copy of the unit
+   * @param holeEnd the end of the last stretch that a restore skipped, or 0
    */
-  record Reach(long from, boolean hasHole) {
-    static final Reach ALL = new Reach(0, false);
+  record Reach(long from, long holeEnd) {
+    static final Reach ALL = new Reach(0, 0);
   }
 
   private final UnitFolder unit;
@@ -136,7 +136,7 @@ final class OwnHistory {
 
           @Override
           public void gap(long to, boolean trimmed) {
-            reach = new Reach(to, reach.hasHole() || !trimmed);
+            reach = new Reach(to, trimmed ? reach.holeEnd() : to);
           }
         };
     KeptRecords.walk(unit.disk(), unit.self().id(), status.queued(), walker);

@@ -14,15 +14,14 @@ import muster.proof.log.Op;
 /**
  * A file that is being imported.
  *
- * @param savedMillis when it was last saved, which is the time of rows that have none
+ * @param fileMillis when it says that it was last saved
+ * @param savedMillis that, or now if that is earlier; it is the time of rows that have none
  */
-record Sheet(CheckedRows rows, String path, long savedMillis) {
+record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
   static Sheet of(CheckedRows rows, Path file) throws IOException {
-    return new Sheet(rows, file.toRealPath().toString(), savedMillis(file));
-  }
-
-  static long savedMillis(Path file) throws IOException {
-    return Math.min(Files.getLastModifiedTime(file).toMillis(), System.currentTimeMillis());
+    long millis = Files.getLastModifiedTime(file).toMillis();
+    return new Sheet(
+        rows, file.toRealPath().toString(), millis, Math.min(millis, System.currentTimeMillis()));
   }
 
   Hash content() {
@@ -40,7 +39,7 @@ record Sheet(CheckedRows rows, String path, long savedMillis) {
 
   /** A suffix for an id, which tells this saving of the rows from any other. */
   String occasion() {
-    return ImportEntry.suffixOf(Long.toString(savedMillis));
+    return ImportEntry.suffixOf(Long.toString(fileMillis));
   }
 
   /** A file keeps its name when its folder is moved or copied. */
@@ -51,7 +50,10 @@ record Sheet(CheckedRows rows, String path, long savedMillis) {
   boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {
     AtomicLong latest = new AtomicLong(Long.MIN_VALUE);
     book.forEachRecord(entry, row -> latest.accumulateAndGet(row.timeMillis(), Math::max));
-    return savedMillis > latest.get();
+    // An entry that has no note of its file's time may be of this very file, if that is ahead.
+    boolean resaved =
+        entry.fileMillis() == 0 ? fileMillis == savedMillis : fileMillis != entry.fileMillis();
+    return resaved && savedMillis > latest.get();
   }
 
   /** The records to append. */

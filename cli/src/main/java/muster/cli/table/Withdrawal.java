@@ -36,9 +36,8 @@ final class Withdrawal {
     this.notices = trace.undoings();
     OwnHistory.Reach reach = imports.reach();
     if (entry.rows() > 0 && !history.hasHub()) {
-      // A row that only repeats one in a hole is not the one to supersede.
-      boolean mayRepeat = reach.hasHole() && entry.op() != Op.ADD;
-      if (!trace.hasFirstRow() || entry.from() < reach.from() || mayRepeat) {
+      // A row that only repeats one in a hole is not the one to take back.
+      if (!trace.hasFirstRow() || entry.from() < reach.from() || imports.hasUnreadHole()) {
         throw OwnHistory.hubNeeded("what became of import " + entry.id());
       }
     }

@@ -44,7 +44,7 @@ class ImportHistoryTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 40);
+    cluster = new RunningCluster(temp, 50);
   }
 
   @AfterAll
@@ -72,16 +72,81 @@ class ImportHistoryTest {
   }
 
   @Test
-  void aNewSheetIsHeardAfterAnotherUnitOverruledTheLastAndOneUndoTakesBothBack()
-      throws IOException {
-    String first = idOf(set(sheet("R1,closed")));
+  void aNewSheetIsHeardAfterAnotherUnitOverruledTheLast() throws IOException {
+    set(sheet("R1,closed")).exitedWith(0);
     report(0, "R1", "open", recordId());
-    Path again = sheet("R1,closed");
-    set(again).exitedWith(0);
+    set(sheet("R1,closed")).exitedWith(0);
     assertThat(read().at("/results/0/contested").asBoolean()).isTrue();
+  }
 
-    set(again, "--undo", "--replaces", first).exitedWith(0);
-    assertThat(values()).isEqualTo(Map.of("R1", "open"));
+  @Test
+  void aNewSheetIsHeardInPlaceOfOneWithTheSameRows() throws IOException {
+    String first = idOf(set(sheet("R1,closed")));
+    report(index, "R1", "open", "");
+    set(sheet("R1,closed"), "--replaces", first).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void aFileThatIsDatedAheadIsNoNewReportWhenItIsRunAgain() throws IOException {
+    Path file = saved(sheet("R1,open"), Instant.now().plus(Duration.ofHours(5)));
+    set(file).exitedWith(0);
+    report(index, "R1", "closed", "");
+    set(file).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"open, 0", "closed, 2"})
+  void anUndoTakesBackOnlyItsOwnDaysSheet(String tuesday, int undone) throws IOException {
+    List<Path> days = new ArrayList<>();
+    for (String state : List.of("closed", tuesday, "closed")) {
+      days.add(sheet("R1," + state));
+      set(days.getLast()).exitedWith(0);
+    }
+    set(days.get(undone), "--undo").exitedWith(0);
+    set(days.get(undone), "--undo").exitedWith(2);
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void neitherADryRunNorARerunAfterALostOutboxMakesTheBookForget() throws IOException {
+    Path second = sheet("water,120");
+    add(second, "--replaces", idOf(add(sheet("water,100")))).exitedWith(0);
+    Path roads = sheet("R1,closed");
+    set(roads).exitedWith(0);
+    delete(unit.resolve("data"));
+    add(second, "--dry-run");
+    muster("flush", unit, "--wait", "60s").exitedWith(0);
+    report(index, "R1", "open", "");
+
+    add(second, "--hub", cluster.folder.hub(0)).exitedWith(0);
+    set(roads).exitedWith(0);
+    set(saved(roads, Instant.now())).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "120", "R1", "closed"));
+  }
+
+  @Test
+  void aRestoredUnitReadsItsLogOnceBeforeItImportsAgain() throws IOException {
+    Path backup = copy(unit);
+    Path first = sheet("water,100");
+    Path second = sheet("water,120");
+    add(second, "--replaces", idOf(add(first))).exitedWith(0);
+    restore(backup);
+
+    assertThat(add(second).exitedWith(2).err()).contains("--hub");
+    add(second, "--hub", cluster.folder.hub(0)).exitedWith(0);
+    add(sheet("rice,5")).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "120", "rice", "5"));
+  }
+
+  @Test
+  void anUndoPrefersTheImportOfItsRowsToAnEarlierReleasesOfItsFile() throws IOException {
+    Path file = saved(sheet("water,100"), Instant.EPOCH);
+    markAsVersion1(idOf(add(file)));
+    add(saved(Files.writeString(file, "k,v\nrice,7"), Instant.EPOCH), "--separate").exitedWith(0);
+    add(file, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "100", "rice", "0"));
   }
 
   @Test
@@ -194,7 +259,7 @@ class ImportHistoryTest {
     Path file = sheet("R1,open");
     set(file).exitedWith(0);
     restore(backup);
-    set(file).exitedWith(0);
+    set(file, "--hub", cluster.folder.hub(0)).exitedWith(0);
 
     assertThat(set(file, "--undo").exitedWith(2).err()).contains("--hub");
     set(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
@@ -239,9 +304,7 @@ class ImportHistoryTest {
   @Test
   void anImportOfAnEarlierReleaseIsUndoneThoughItsFileIsNowRefused() throws IOException {
     Path file = sheet("water,100");
-    Path note = unit.resolve("imports").resolve(idOf(add(file)) + ".json");
-    Files.writeString(
-        note, Files.readString(note).replace("\"version\":2", "\"version\":1,\"starts\":[]"));
+    markAsVersion1(idOf(add(file)));
     saved(Files.writeString(file, "k,v\nwater,100\n,7"), Instant.EPOCH);
 
     add(file, "--undo").exitedWith(0);
@@ -355,6 +418,12 @@ class ImportHistoryTest {
                     .replaceAll("\"from\":\\d+,\"to\":\\d+", "\"from\":0,\"to\":0"));
       }
     }
+  }
+
+  private void markAsVersion1(String id) throws IOException {
+    Path note = unit.resolve("imports").resolve(id + ".json");
+    Files.writeString(
+        note, Files.readString(note).replace("\"version\":2", "\"version\":1,\"starts\":[]"));
   }
 
   private void restore(Path backup) throws IOException {
