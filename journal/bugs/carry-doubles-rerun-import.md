@@ -1,6 +1,6 @@
 # `carry` counts an import twice, if it was run again after it had left the outbox
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -21,3 +21,6 @@ there is no restore, and a trimmed gap brings no warning.
 4. Revoke `u0` with `--keep 13`, enrol a new `u0`, and `carry` to it. A fresh query gives 200.
 
 The control's tmpfs has 400 MiB.
+
+**Fix.** An import that has only been trimmed is not appended again.
+`ImportHistoryTest.anImportThatWasTrimmedIsNotSentAgainAndIsUndoneOnlyWithAHub` shows it.

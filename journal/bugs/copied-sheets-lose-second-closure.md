@@ -1,6 +1,6 @@
 # Of sheets with one file time, a second closure is skipped
 
-Status: open
+Status: fixed
 
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -19,3 +19,6 @@ of them the same millisecond.
 2. Import them in that order. A fresh query gives `open`.
 
 In the control, their times are a second apart.
+
+**Fix.** A sheet of equal time and another name is a new report if the unit has said something else since.
+`ImportHistoryTest.sheetsThatWereCopiedTogetherCountInTheOrderOfTheirImports` shows it.

@@ -1,6 +1,6 @@
 # Totals for each item at a sheet's foot double every sum
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -14,3 +14,5 @@ so it misses a row that says `Total` and equals all earlier rows of its own key.
 
 **Steps.** Import the sheet of [true-totals-refused](true-totals-refused.md) with `--kind supply --op add --key item --value n`, and
 query the kind. The control ends with the one row `Total,all,14`, and is refused.
+
+**Fix.** `Totals` also keeps a sum for each part of a key. `CheckedRowsTest.anOrdinaryFileGivesItsRows` shows it.

@@ -1,6 +1,6 @@
 # `--totals skip` refuses totals that are right
 
-Status: open
+Status: fixed
 
 Kind: Promise. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -25,3 +25,6 @@ Total,rice,9
 ```
 
 The control ends with the one row `Total,all,14`.
+
+**Fix.** `Totals` also keeps a sum for each part of a key, and takes a total of one row once the sheet has had another
+total. `CheckedRowsTest.anOrdinaryFileGivesItsRows` shows it.

@@ -1,6 +1,6 @@
 # A well-formed cell of two lines is refused as a stray quote
 
-Status: open
+Status: fixed
 
 Kind: Promise. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -23,3 +23,6 @@ R2,open
 ```
 
 The control has `landslide at km 4`.
+
+**Fix.** A cell is refused only if it starts as a ditto mark would, or in a file of three columns or more lies between
+others or has three lines. `CheckedRowsTest.anOrdinaryFileGivesItsRows` shows it.

@@ -1,6 +1,6 @@
 # An undo believes another cluster's hub, and a row can then never be taken back
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -22,3 +22,6 @@ reaches the saved size. `Withdrawal` finds no rows, and writes an empty notice u
 3. Give `--undo --hub` with the right hub. A fresh query gives 0 for rice and 100 for water.
 
 The control names the right hub both times.
+
+**Fix.** The hub must be of the unit's cluster, and the unit is asked for by its ordinal.
+`ImportHistoryTest.theHubOfAnotherClusterIsRefused` shows it.

@@ -1,6 +1,6 @@
 # An undo exits with 0 and takes back only a part, if the outbox is trimmed meanwhile
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -22,3 +22,6 @@ Neither was tried.
 4. Import the file with `--undo`. Stop the posts, and run `muster flush`. The sums of a fresh query are not 0.
 
 The control leaves out step 2.
+
+**Fix.** Each walk that makes records checks its own reach, and asks for `--hub` if that falls short. No test in the
+repo trims between two walks.

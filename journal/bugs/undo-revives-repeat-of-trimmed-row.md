@@ -1,6 +1,6 @@
 # An undo brings back a row that was only a repeat of a trimmed one
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
@@ -23,3 +23,7 @@ trimmed record should do the same, which was not tried.
 5. Import `mistake.csv` (`R1,typo`), and take it back with `--undo`. A fresh query gives `open`.
 
 The control leaves out step 4.
+
+**Fix.** An import that has only been trimmed is not appended again, and rows that repeat ones in a hole are passed
+over. An app's retry of a trimmed record can still pass for the last word.
+`ImportHistoryTest.anImportThatWasTrimmedIsNotSentAgainAndIsUndoneOnlyWithAHub` shows it.

@@ -94,8 +94,13 @@ public final class CsvLines implements Closeable {
     String marks = String.valueOf(delimiter);
     String text = marks.repeat(column) + cell + marks.repeat(width - column - 1);
     List<String> rows = text.lines().filter(row -> !row.isBlank()).toList();
+    // In the first or last column, a comma on one line of an address would be enough.
+    boolean ditto = cell.lines().findFirst().orElse("").isBlank() || cell.startsWith(marks);
+    boolean suspect =
+        ditto || (width > 2 && (rows.size() > 2 || (column > 0 && column < width - 1)));
     MalformedException.require(
         rows.size() < 2
+            || !suspect
             || rows.stream()
                 .anyMatch(row -> row.chars().filter(c -> c == delimiter).count() != width - 1),
         ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if that"

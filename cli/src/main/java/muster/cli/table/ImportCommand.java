@@ -143,7 +143,7 @@ public final class ImportCommand implements Callable<Integer> {
   private ImportPlan plan(Imports imports, Sheet sheet) throws IOException {
     ImportPlan plan = ImportPlan.of(imports, sheet, replaces, separate);
     ImportEntry entry = plan.entry();
-    // Rows that the outbox has only ceased to keep were checked when they first came.
+    // Rows that lie in a hole were checked when they first came.
     boolean outOfSight = entry.to() > 0 && entry.to() <= imports.reach().from();
     if (separate || !plan.appendsRows() || outOfSight) {
       return plan;

@@ -123,10 +123,14 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   /** Rows that were imported before. A sheet that was saved since may be a new report. */
   private static ImportPlan repeating(
       Imports imports, Sheet sheet, ImportEntry same, boolean separate) throws IOException {
-    if (sheet.isReport() && sheet.isNewerThan(same, imports.book())) {
+    boolean newer = sheet.isReport() && sheet.isNewerThan(same, imports.book());
+    if (newer || (sheet.isReport() && sheet.isSiblingOf(same))) {
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
-      if (overtaken || separate || !sheet.hasNameOf(same)) {
+      if (!overtaken && imports.wasCutShort(same)) {
+        return new ImportPlan(same, true, null);
+      }
+      if (overtaken || (newer && (separate || !sheet.hasNameOf(same)))) {
         return fresh(sheet, sheet.occasion(), null);
       }
     }

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import muster.cli.write.Spool;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class Imports {
   private final ImportBook book;
   private final OwnHistory history;
   private final Map<String, ImportTrace> traces = new HashMap<>();
+  private final Set<String> cutShort = new HashSet<>();
   private final OwnHistory.Reach reach;
   private final boolean hasUnreadHole;
 
@@ -73,7 +76,17 @@ final class Imports {
 
   /** Whether the log surely has these rows. If not, appending them again does no harm. */
   boolean isQueued(ImportEntry entry) {
-    return entry.rows() == 0 ? tookEffect(entry) : traceOf(entry).endsWithRow(entry.rows());
+    boolean trimmed = entry.to() > reach.holeEnd() && entry.to() <= reach.from();
+    return entry.rows() == 0 ? tookEffect(entry) : (trimmed || isSeen(entry));
+  }
+
+  /** Whether its command was killed before it could say that its rows were queued. */
+  boolean wasCutShort(ImportEntry entry) {
+    return cutShort.contains(entry.id());
+  }
+
+  private boolean isSeen(ImportEntry entry) {
+    return traceOf(entry).endsWithRow(entry.rows());
   }
 
   /** The import that this one was to take back. */
@@ -128,7 +141,10 @@ final class Imports {
       noted.remove(entry.id());
     }
     for (ImportEntry entry : List.copyOf(noted.values())) {
-      if (entry.rows() > 0 && isQueued(entry)) {
+      if (isSeen(entry)) {
+        if (entry.to() == 0) {
+          cutShort.add(entry.id());
+        }
         note(traceOf(entry).place(entry));
       }
     }

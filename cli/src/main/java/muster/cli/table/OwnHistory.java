@@ -18,6 +18,7 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
@@ -79,19 +80,27 @@ final class OwnHistory {
     // A complete read has all that is saved, and the outbox all that is not.
     long saved = status.saved();
     Set<RecordId> alsoKept = Hubs.use(hub, client -> visitAt(client, saved, visitor));
-    visitKept((record, id, _) -> {
-      if (id.position() >= saved && !alsoKept.contains(id)) {
-        visitor.visit(record, id, false);
-      }
-    });
+    Reach kept =
+        visitKept((record, id, _) -> {
+          if (id.position() >= saved && !alsoKept.contains(id)) {
+            visitor.visit(record, id, false);
+          }
+        });
+    if (kept.from() > saved) {
+      throw new IOException(
+          "The outbox was trimmed while it was read. Nothing was written; try again.");
+    }
     return Reach.ALL;
   }
 
   /** Visits the counted records of every branch, and returns the ids from {@code saved} on. */
   private Set<RecordId> visitAt(HubClient client, long saved, Visitor visitor) throws IOException {
+    if (!client.status().cluster().equals(unit.roster().cluster().hex())) {
+      throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
+    }
     Set<RecordId> unsaved = new HashSet<>();
     Question question =
-        Question.ofUnit(unit.self().name(), 0)
+        Question.ofUnit(unit.self().name() + "@" + UnitId.ordinal(unit.self().id()), 0)
             .withLimit(Page.MAX_LIMIT)
             .withBlobs()
             .canonicalOnly();

@@ -40,6 +40,10 @@ final class RestoredReports {
   private final Set<Long> orphans = new HashSet<>();
 
   private final Set<String> voidImports = new HashSet<>();
+
+  /** Imports whose rows, where the outbox has them, only repeat ones that it lacks. */
+  private final Set<String> firstUsedInHole = new HashSet<>();
+
   private final Restatements ofVoid = new Restatements();
   private final Restatements ofWithdrawn = new Restatements();
   private final Set<String> usedIds = new HashSet<>();
@@ -70,6 +74,9 @@ final class RestoredReports {
       if (entry.replacedBy() != null) {
         voidImports.add(entry.id());
       }
+      if (entry.from() < imports.reach().holeEnd()) {
+        firstUsedInHole.add(entry.id());
+      }
     }
   }
 
@@ -78,8 +85,11 @@ final class RestoredReports {
       return;
     }
     try (Spool held = imports.history().newSpool()) {
-      imports.history().visit((record, id, superseded) -> note(record, id, superseded, held));
-      long seenFrom = imports.reach().from();
+      long seenFrom =
+          imports
+              .history()
+              .visit((record, id, superseded) -> note(record, id, superseded, held))
+              .from();
       if (seenFrom > 0
           && words.values().stream().filter(word -> word.id.position() >= seenFrom).count()
               < orphans.size()) {
@@ -110,6 +120,9 @@ final class RestoredReports {
       return;
     }
     String origin = RowId.importOf(record);
+    if (firstUsedInHole.contains(origin) && id.position() >= imports.reach().holeEnd()) {
+      return;
+    }
     boolean isWithdrawn = ofWithdrawn.isOrRestates(record, origin.equals(withdrawn.id()));
     Word last = words.get(key);
     if (!ofVoid.isOrRestates(record, voidImports.contains(origin))) {

@@ -39,12 +39,17 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
 
   /** A suffix for an id, which tells this saving of the rows from any other. */
   String occasion() {
-    return ImportEntry.suffixOf(Long.toString(fileMillis));
+    return ImportEntry.suffixOf(fileMillis + " " + Path.of(path).getFileName());
   }
 
   /** A file keeps its name when its folder is moved or copied. */
   boolean hasNameOf(ImportEntry entry) {
     return Path.of(entry.file()).endsWith(Path.of(path).getFileName());
+  }
+
+  /** Files that were copied together have one time, and only their names tell them apart. */
+  boolean isSiblingOf(ImportEntry entry) {
+    return fileMillis == entry.fileMillis() && !hasNameOf(entry);
   }
 
   boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {

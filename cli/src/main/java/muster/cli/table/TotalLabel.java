@@ -1,5 +1,7 @@
 package muster.cli.table;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.regex.Pattern;
 import muster.cli.table.Table.Row;
 
@@ -48,6 +50,14 @@ final class TotalLabel {
                 || other.texts().stream()
                     .map(TotalLabel::letters)
                     .anyMatch(rest::equalsIgnoreCase));
+  }
+
+  /** The parts of a key, each without any label. */
+  static List<String> namesIn(String key) {
+    return Arrays.stream(key.split("/", -1))
+        .map(part -> isIn(part) ? LABEL.matcher(part).replaceAll("").strip() : part)
+        .filter(part -> !part.isEmpty())
+        .toList();
   }
 
   private static String letters(String text) {

@@ -2,8 +2,10 @@ package muster.cli.table;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import muster.cli.table.Table.Row;
 import muster.proof.codec.MalformedException;
@@ -19,6 +21,9 @@ final class Totals {
 
   /** How deep totals that head their rows may nest. */
   private static final int MAX_LEVELS = 100;
+
+  private static final int MAX_NAMES = 100_000;
+  private static final Tally NONE = new Tally(BigInteger.ZERO, 0);
 
   /** What the user has said of rows that look like totals. */
   enum Treatment {
@@ -45,7 +50,7 @@ final class Totals {
 
   private final @Nullable Treatment treatment;
   private final String rowNoun;
-  private Tally all = new Tally(BigInteger.ZERO, 0);
+  private Tally all = NONE;
 
   /** The tally at the last total, at the last change of key, and of a key's first part. */
   private Tally atTotal = all;
@@ -55,6 +60,9 @@ final class Totals {
 
   /** The sums at which earlier totals stood, since a total may span several subtotals. */
   private final Set<BigInteger> sumsAtTotals = new HashSet<>();
+
+  /** The rows under each part of a key, for totals that are gathered at the foot. */
+  private final Map<String, Tally> byName = new HashMap<>();
 
   /** Skipped rows that are no sum of the rows above, and so must head the rows below. */
   private final List<Seen> unexplained = new ArrayList<>();
@@ -98,6 +106,11 @@ final class Totals {
       }
     }
     all = all.with(amount);
+    for (String part : Set.copyOf(TotalLabel.namesIn(key))) {
+      if (byName.size() < MAX_NAMES || byName.containsKey(part)) {
+        byName.put(part, byName.getOrDefault(part, NONE).with(amount));
+      }
+    }
     lastAdded = row;
     if (largest == null || amount.abs().compareTo(largest.amount().abs()) > 0) {
       largest = seen;
@@ -145,7 +158,7 @@ final class Totals {
     if (!outright && (!TotalLabel.isIn(row) || lastAdded == null || TotalLabel.isIn(lastAdded))) {
       return false;
     }
-    boolean explained = sumsRowsAbove(row, seen.amount());
+    boolean explained = sumsRowsAbove(row, seen.amount()) || sumsRowsNamedBy(seen, outright);
     if (!outright && !explained) {
       return false;
     }
@@ -174,11 +187,20 @@ final class Totals {
           || (group.rows() == 1
               && group.sum().equals(amount)
               && lastAdded != null
-              && TotalLabel.namesOnly(row, lastAdded))) {
+              && (TotalLabel.namesOnly(row, lastAdded)
+                  || (!skipped.isEmpty() && start.equals(atTotal))))) {
         return true;
       }
     }
     return sumsAtTotals.contains(sum().subtract(amount));
+  }
+
+  /** Under a bare "total", one earlier row will do only among other totals. */
+  private boolean sumsRowsNamedBy(Seen total, boolean outright) {
+    int fewest = (outright || (!skipped.isEmpty() && atTotal.equals(all))) ? 1 : 2;
+    return TotalLabel.namesIn(total.key()).stream()
+        .map(name -> byName.getOrDefault(name, NONE))
+        .anyMatch(named -> named.rows() >= fewest && named.sum().equals(total.amount()));
   }
 
   private void explainHeadings() {

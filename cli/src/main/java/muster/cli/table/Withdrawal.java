@@ -51,18 +51,23 @@ final class Withdrawal {
     byte[] blob = DoubleCounts.undoBlob(successor.id());
     long before = out.count();
     Restatements restatements = new Restatements();
-    history.visit((record, id, _) -> {
-      RowId row = RowId.of(record);
-      boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
-      if (row != null && own && record.op() == Op.ADD) {
-        oppose(record, row.index(), id, blob, out);
-      } else if (restatements.isOrRestates(record, own)) {
-        superseded.add(id);
-        if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
-          addNotice(blob, out);
-        }
-      }
-    });
+    OwnHistory.Reach reach =
+        history.visit((record, id, _) -> {
+          RowId row = RowId.of(record);
+          boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
+          if (row != null && own && record.op() == Op.ADD) {
+            oppose(record, row.index(), id, blob, out);
+          } else if (restatements.isOrRestates(record, own)) {
+            superseded.add(id);
+            if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
+              addNotice(blob, out);
+            }
+          }
+        });
+    if (entry.rows() > 0 && reach.from() > entry.from()) {
+      // A running unit has trimmed the outbox since it was last read.
+      throw OwnHistory.hubNeeded("all of import " + entry.id());
+    }
     if (!superseded.isEmpty()
         || (out.count() == before && entry.rows() > 0 && !trace.isWithdrawn())) {
       addNotice(blob, out);

@@ -68,6 +68,10 @@ class CheckedRowsTest {
           k,n~N,30~N total,30~Grand total,30 | add --totals skip | N=30
           k,n~Total,6~N total,3~A,1~B,2~S total,3~C,3 | add --totals skip | A=1 B=2 C=3
           k,i,n~W,x,9~N,x,1~N,y,2~N,Total,3 | add --key i --totals skip | W/x=9 N/x=1 N/y=2
+          k,n~A,"closed~landslide, km 4"   | set | A="closed\\nlandslide, km 4"
+          r,k,n~N,a,4~N,b,2~S,a,1~S,b,7~Total,a,5~Total,b,9 | add --totals skip | a=4 b=2 a=1 b=7
+          k,i,n~N,a,4~S,a,1~N,b,2~Total,a,5~Total,b,2 | add --key i --totals skip | N/a=4 S/a=1 N/b=2
+          k,n~A,1~B,2~West Total,3~Ilam,4~East Total,4 | add --totals skip | A=1 B=2 Ilam=4
           k,i,n~A,,100~B,total loss,100    | add | A=100 B=100
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {

@@ -88,6 +88,14 @@ class ImportHistoryTest {
   }
 
   @Test
+  void sheetsThatWereCopiedTogetherCountInTheOrderOfTheirImports() throws IOException {
+    for (String state : List.of("closed", "open", "closed")) {
+      set(saved(sheet("R1," + state), Instant.ofEpochSecond(1_700_000_000))).exitedWith(0);
+    }
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
   void aFileThatIsDatedAheadIsNoNewReportWhenItIsRunAgain() throws IOException {
     Path file = saved(sheet("R1,open"), Instant.now().plus(Duration.ofHours(5)));
     set(file).exitedWith(0);
@@ -138,6 +146,32 @@ class ImportHistoryTest {
     add(second, "--hub", cluster.folder.hub(0)).exitedWith(0);
     add(sheet("rice,5")).exitedWith(0);
     assertThat(values()).isEqualTo(Map.of("water", "120", "rice", "5"));
+  }
+
+  @Test
+  void theHubOfAnotherClusterIsRefused(@TempDir Path elsewhere) throws IOException {
+    Path file = sheet("water,100");
+    add(file).exitedWith(0);
+    try (RunningCluster other = new RunningCluster(elsewhere)) {
+      assertThat(add(file, "--undo", "--hub", other.folder.hub(0)).exitedWith(2).err())
+          .contains("another cluster");
+    }
+  }
+
+  @Test
+  void anImportThatWasTrimmedIsNotSentAgainAndIsUndoneOnlyWithAHub() throws IOException {
+    Path file = sheet("water,100");
+    add(file).exitedWith(0);
+    String photo =
+        "{'kind':'photo','key':'k','op':'log','value':1,'blob':'%s'}"
+            .formatted("A".repeat(1_000_000));
+    cluster.save(index, photo, photo, photo, photo, photo, photo);
+    Files.delete(unit.resolve("data/outbox-" + "0".repeat(18)));
+
+    assertThat(add(file).exitedWith(0).json().path("changed").asBoolean(true)).isFalse();
+    assertThat(add(file, "--undo").exitedWith(2).err()).contains("--hub");
+    add(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "0"));
   }
 
   @Test
