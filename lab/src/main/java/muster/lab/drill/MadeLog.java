@@ -32,6 +32,10 @@ record MadeLog(String unitName, Run run) {
       byte[] value = Integer.toString(records.size()).getBytes(UTF_8);
       records.add(FieldRecord.of("drill", "k", Op.LOG, made, "", List.of(), value, blob));
     }
+    return of(plan, unit, records);
+  }
+
+  static MadeLog of(ClusterPlan plan, int unit, List<FieldRecord> records) {
     Roster roster = Roster.of(plan.signedRoster().records());
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     Entry entry = Entry.of(roster.units().get(unit).id(), peaks);

@@ -10,6 +10,7 @@ import muster.lab.drill.SamplingRig.RigHub;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
+import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
@@ -69,6 +70,32 @@ class SampleTimeTest {
 
     assertThat(rig.runUntil(() -> asker.holds(log))).isGreaterThan(4_000);
     assertThat(asked).noneMatch(SampleMessage.Locate.class::isInstance);
+  }
+
+  @Test
+  void norDoesACatchUpBehindWhichEachAnswerWaitsFortySeconds() {
+    MadeLog log = rig.preload(0, LOG_BYTES, hubs);
+    MadeLog backlog = rig.preload(1, 4 * Stripe.FULL_BYTES, hubs.subList(1, 12));
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.pullDelayMillis = 2_500;
+    rig.runUntil(() -> hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
+    rig.sampleDelayMillis = 20_000;
+
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(AVAILABLE);
+    assertThat(asker.holds(backlog)).isFalse();
+  }
+
+  @Test
+  void aStripeIsRebuiltFromColumnsThatComeAtSixKilobytesASecondEach() {
+    MadeLog log = rig.preload(0, Stripe.FULL_BYTES / 2, hubs.subList(1, 12));
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    hubs.forEach(hub -> hub.outgoing = told -> told instanceof Pulled ? null : told);
+    rig.millisPerKilobyteOfCells = 160;
+
+    rig.runUntil(() -> asker.holds(log));
+    rig.run(2_000);
+
+    assertThat(asker.sampler().status().rebuiltStripes()).isPositive();
   }
 
   @Test

@@ -60,6 +60,9 @@ final class SamplingRig {
   /** How long each message about a stripe takes. */
   long sampleDelayMillis;
 
+  /** How long a kilobyte of cells takes, on top of that. */
+  long millisPerKilobyteOfCells;
+
   /** How long each answer to a pull takes. */
   long pullDelayMillis;
 
@@ -217,7 +220,7 @@ final class SamplingRig {
         byte[] frame = Wire.encode(told);
         long delayMillis =
             told instanceof SampleMessage
-                ? sampleDelayMillis
+                ? sampleDelayMillis + frame.length / 1000 * millisPerKilobyteOfCells
                 : told instanceof Pulled ? pullDelayMillis : 0;
         (delayMillis > 0
                 ? delayed.computeIfAbsent(millis + delayMillis, _ -> new ArrayList<>())

@@ -7,11 +7,13 @@ import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import muster.io.disk.DiskFile;
 import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.roster.RosterChange;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
@@ -235,6 +237,27 @@ class SamplingTest {
     assertThat(rig.sample(hubs.getFirst(), log).tally().passed()).isLessThan(12);
     rig.run(1_000);
     assertThat(hubs).anyMatch(hub -> hub.suspects().getOrDefault(0, "").contains("wrong coding"));
+  }
+
+  @Test
+  void aStripeOfAFewLargeRecordsIsDrawnAsOftenAsOneOfManySmallOnes() {
+    List<FieldRecord> records = new ArrayList<>();
+    for (int n = 0; n < 5; n++) {
+      records.add(
+          FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[900_000]));
+    }
+    records.addAll(MadeLog.of(rig.plan, 0, 1_000_000).run().records());
+    MadeLog log = MadeLog.of(rig.plan, 0, records);
+    hubs.forEach(hub -> log.writeTo(hub.store));
+    start(hubs);
+    rig.runUntil(() -> hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
+
+    int large = 0;
+    for (int draw = 0; draw < 40; draw++) {
+      large += rig.sample(hubs.getFirst(), log).from() == 0 ? 1 : 0;
+    }
+
+    assertThat(large).isBetween(8, 32);
   }
 
   @Test

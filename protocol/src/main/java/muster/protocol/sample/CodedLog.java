@@ -1,5 +1,6 @@
 package muster.protocol.sample;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
@@ -64,6 +65,14 @@ final class CodedLog {
 
   int codedStripes() {
     return fullStripes + (tailTo > boundary ? 1 : 0);
+  }
+
+  /** A position before {@link #codedTo}, each stripe being as likely however few its records. */
+  long anyCodedStripe(RandomGenerator random) {
+    List<Long> starts = columnStore.starts(unit).stream().filter(from -> from < codedTo()).toList();
+    return starts.isEmpty()
+        ? random.nextLong(codedTo())
+        : starts.get(random.nextInt(starts.size()));
   }
 
   /** How many stripes a log of this size has; those that are not yet coded are estimated. */

@@ -13,6 +13,7 @@ import java.util.function.LongFunction;
 import muster.proof.crypto.Hash;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Certificate;
+import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.SampleMessage.Ask;
 import muster.protocol.wire.SampleMessage.Cells;
@@ -39,7 +40,11 @@ final class PendingRequests {
   /** A frame's length and a TLS record's header and tag. */
   private static final int FRAMING_BYTES = 26;
 
-  private record Open(int hub, long dueMillis, Consumer<@Nullable Message> then) {}
+  /** A hub may trickle records on purpose, so an answer behind them is not awaited for ever. */
+  private static final int MAX_PATIENCE_FACTOR = 4;
+
+  private record Open(
+      int hub, long sentMillis, long patienceMillis, Consumer<@Nullable Message> then) {}
 
   private record Timer(long dueMillis, Runnable task) {}
 
@@ -52,6 +57,8 @@ final class PendingRequests {
   private long lastId;
   private long bytes;
   private long lapses;
+  private long pulledRecords;
+  private long pulledAtMillis = Long.MIN_VALUE / 2;
 
   PendingRequests(SampleContext sampleContext, Host host) {
     this.sampleContext = sampleContext;
@@ -98,9 +105,8 @@ final class PendingRequests {
       long patienceMillis,
       LongFunction<Message> request,
       Consumer<@Nullable Message> then) {
-    long dueMillis =
-        sampleContext.millis() + patienceMillis + 4 * sampleContext.roundTripMillis(hub);
-    open.put(++lastId, new Open(hub, dueMillis, then));
+    long allowedMillis = patienceMillis + 4 * sampleContext.roundTripMillis(hub);
+    open.put(++lastId, new Open(hub, sampleContext.millis(), allowedMillis, then));
     send(hub, request.apply(lastId));
     return lastId;
   }
@@ -197,13 +203,25 @@ final class PendingRequests {
 
   /** Ends the calls whose time is up, or whose link is down. */
   void expire() {
+    SyncStatus sync = sampleContext.view().sync();
+    if (sync.pulledRecords() != pulledRecords || sync.crawling()) {
+      pulledRecords = sync.pulledRecords();
+      pulledAtMillis = sampleContext.millis();
+    }
     List<Long> over =
         open.entrySet().stream()
-            .filter(e ->
-                sampleContext.millis() >= e.getValue().dueMillis()
-                    || !sampleContext.reaches(e.getValue().hub()))
+            .filter(e -> isOverdue(e.getValue()) || !sampleContext.reaches(e.getValue().hub()))
             .map(Map.Entry::getKey)
             .toList();
     over.forEach(this::giveUp);
+  }
+
+  /** Answers queue behind a catch-up, so their time does not run while its records arrive. */
+  private boolean isOverdue(Open call) {
+    long waitedMillis = sampleContext.millis() - call.sentMillis();
+    return waitedMillis >= call.patienceMillis()
+        && (waitedMillis >= MAX_PATIENCE_FACTOR * call.patienceMillis()
+            || sampleContext.millis() - pulledAtMillis >= call.patienceMillis()
+            || !sampleContext.isBehind(call.hub()));
   }
 }

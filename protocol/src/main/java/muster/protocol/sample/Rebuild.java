@@ -33,6 +33,9 @@ final class Rebuild {
   /** A keeper that is silent for this long gives way to the next. */
   private static final long PATIENCE_MILLIS = 10_000;
 
+  /** Of all columns together: what 128 kbit/s carries in that time. */
+  private static final int MAX_BYTES_IN_FLIGHT = 128 << 10;
+
   private final SampleContext sampleContext;
   private final PendingRequests calls;
   private final Certificate certificate;
@@ -101,7 +104,9 @@ final class Rebuild {
 
   /** Goes on into the second half of the column for as many cells as the first has lacked. */
   private void fetch(int hub, int column, int from, Map<Integer, Cell> got, boolean fromKeeper) {
-    int to = Math.min(stripe.cells(), from + Math.min(Ask.MAX_CELLS, stripe.rows() - got.size()));
+    int most =
+        Math.clamp(MAX_BYTES_IN_FLIGHT / stripe.needed() / stripe.cellBytes(), 1, Ask.MAX_CELLS);
+    int to = Math.min(stripe.cells(), from + Math.min(most, stripe.rows() - got.size()));
     List<Integer> wanted = IntStream.range(from, to).boxed().toList();
     calls.ask(
         hub,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
@@ -117,6 +118,13 @@ final class SampleContext {
                     && listed.sizeAt(UnitId.ordinal(unit)) == 0)
             .count()
         >= quorum.witnesses();
+  }
+
+  /** Whether a hub lists records that this one lacks. */
+  boolean isBehind(int hub) {
+    ReceivedInventory listed = inventory(hub, 0);
+    return listed != null
+        && IntStream.range(0, held().count()).anyMatch(n -> listed.sizeAt(n) > held().sizeAt(n));
   }
 
   boolean isSuspect(int hub) {

@@ -130,10 +130,8 @@ public final class Survey {
         left -= weights[ordinal];
       }
       CodedLog log = logs.get(ordinal);
-      long position = sampleContext.random().nextLong(extents[ordinal]);
-      if (position >= log.codedTo()) {
-        position = firstUncoded(log);
-      }
+      boolean coded = sampleContext.random().nextLong(weights[ordinal]) < log.codedStripes();
+      long position = coded ? log.anyCodedStripe(sampleContext.random()) : firstUncoded(log);
       if (position < extents[ordinal] && isNew(log.unit, position)) {
         return new Target(log.unit, position, extents[ordinal], position >= log.size(), true);
       }
