@@ -21,3 +21,6 @@ whose they are, so the hub's log does not mend it.
 4. Import the file with `--undo`, and then with `--undo --hub`. A fresh query gives `closed`.
 
 The control runs `muster flush` before step 2.
+
+**Where it stands.** Not tried. With no hub, a unit cannot know of its other branch. With one, `ImportTrace` should count only
+superseded ids that are the rows' own. `ImportHistoryTest.anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches` is expected to fail.

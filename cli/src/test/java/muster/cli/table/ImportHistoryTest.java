@@ -175,6 +175,25 @@ class ImportHistoryTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/undo-on-forked-unit-does-nothing.md")
+  void anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches() throws IOException {
+    report(index, "R2", "open", "");
+    Path backup = copy(unit);
+    Path file = sheet("R1,closed");
+    set(file).exitedWith(0);
+    replace(unit, backup);
+    Path other = sheet("water,1");
+    withNoHub(() -> {
+      add(other);
+      set(file);
+    });
+    muster("flush", unit, "--wait", "60s");
+
+    set(file, "--undo").exitedWith(0);
+    assertThat(values()).doesNotContainKey("R1");
+  }
+
+  @Test
   void anUndoPrefersTheImportOfItsRowsToAnEarlierReleasesOfItsFile() throws IOException {
     Path file = saved(sheet("water,100"), Instant.EPOCH);
     markAsVersion1(idOf(add(file)));
@@ -429,11 +448,15 @@ class ImportHistoryTest {
   private void lostWithOutbox(Runnable importing) throws IOException {
     muster("flush", unit, "--wait", "60s").exitedWith(0);
     Path outbox = copy(unit.resolve("data"));
+    withNoHub(importing);
+    replace(unit.resolve("data"), outbox);
+  }
+
+  private void withNoHub(Runnable importing) throws IOException {
     cluster.close();
     offline = true;
     importing.run();
     offline = false;
-    replace(unit.resolve("data"), outbox);
     for (int i = 0; i < 3; i++) {
       cluster.start(i, reads -> reads);
     }
