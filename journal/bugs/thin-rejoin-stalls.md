@@ -24,3 +24,9 @@ The script exits with 0.
 
 **Cost.** A donor that trickles delays its range by 15 s or more, and not by 0.3 s. A rebuild that is really
 needed waits for a slow catch-up to end, or for 30 minutes.
+
+**A second fix.** The script passed once with all of the above, and then failed again, with 4.8 MB spent on
+stripes. That run was not traced. Two holes were found by reading. Small answers that came within 0.3 s did not
+count as crawling, so now any catch-up under 400 kB a second does. And a neighbour whose inventory had not come
+counted as lacking the records. With both mended, six runs of six passed; before, about half had. Which of the
+two mattered is not known, and neither has a test of its own.

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
 class DamagedLinksTest {
@@ -172,6 +173,20 @@ class DamagedLinksTest {
             """);
 
     assertThat(run.reportToProofMs().p99()).isLessThan(20_000);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/far-lossy-links-save-slowly.md")
+  void hubsThatAreAllFarApartOnLossyLinksKeepUp() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"rate": [[0, 10]], "duration_s": 100,
+             "links": [{"on": "h*", "delay_ms": 2000, "up_mbit": 2, "down_mbit": 2, "loss_pct": 2}]}
+            """);
+
+    assertThat(run.records().saved()).isEqualTo(run.records().made());
   }
 
   private static void assertSavesEveryFewSeconds(RunReport run) {

@@ -61,6 +61,9 @@ public final class Puller {
   /** Less than this is no flow, but what a meter remembers of one. */
   private static final double LEAST_BYTES_PER_SECOND = 200;
 
+  /** At less, one check of a stripe would take the link for seconds. */
+  private static final double THIN_BYTES_PER_SECOND = 400e3;
+
   private static final long MAX_TURN_MILLIS = 120_000;
 
   /** Longer than a hub leaves between its requests for one receipt. */
@@ -158,6 +161,7 @@ public final class Puller {
       PathState path = monitor.pathTo(source.peer);
       source.follow(path == null ? 0 : path.answerBytes(), turn.millis());
     }
+    crawledAtMillis = isThinFlow() ? turn.millis() : crawledAtMillis;
     if (monitor.takesPushes() && !tookPushes) {
       window.giveWay();
     } else if (tookPushes && !monitor.takesPushes()) {
@@ -424,6 +428,15 @@ public final class Puller {
         && turn.millis() - source.flowedAtMillis()
             < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
         && source.answeredId < asked.pull().id();
+  }
+
+  /** Whether a catch-up is under way at a low rate, however soon its small answers come. */
+  private boolean isThinFlow() {
+    double perSecond =
+        sources.values().stream().mapToDouble(source -> source.bytesPerSecond(turn.millis())).sum();
+    return perSecond > LEAST_BYTES_PER_SECOND
+        && perSecond < THIN_BYTES_PER_SECOND
+        && open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
   }
 
   private void close(Asked asked) {

@@ -126,10 +126,14 @@ final class GapMonitor {
     long stalledMillis = sampleContext.millis() - Math.max(watch.sinceMillis(), pulledAtMillis);
     return sampleContext.view().writable()
         && (stalledMillis >= (isCrawling() ? CRAWLING_STALL_MILLIS : STALL_MILLIS)
-            || sampleContext.neighbours().stream()
-                .allMatch(hub ->
-                    sampleContext.isSuspect(hub)
-                        || !sampleContext.lists(hub, gap.unit(), gap.position())));
+            || sampleContext.neighbours().stream().allMatch(hub -> isKnownToLack(hub, gap)));
+  }
+
+  /** A neighbour whose inventory has yet to come may well have the records. */
+  private boolean isKnownToLack(int hub, Target gap) {
+    return sampleContext.isSuspect(hub)
+        || (sampleContext.inventory(hub, 0) != null
+            && !sampleContext.lists(hub, gap.unit(), gap.position()));
   }
 
   private boolean isCrawling() {
