@@ -127,7 +127,15 @@ class DispatchModelTest {
     Path sheet =
         Files.writeString(temp.resolve(amount + ".csv"), "item,amount\nwater," + amount + "\n");
     List<Object> flags =
-        List.of(sheet, "--kind=supply", "--key=item", "--op=add", "--value=amount", "--wait=60s");
+        List.of(
+            sheet,
+            "--kind=supply",
+            "--key=item",
+            "--op=add",
+            "--value=amount",
+            "--hub",
+            hub(),
+            "--wait=60s");
     for (int each : List.of(unit, other)) {
       run(each, "import", flags).exitedWith(0);
     }
