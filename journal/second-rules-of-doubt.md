@@ -1,6 +1,6 @@
 # The second rules of doubt
 
-Thirteen bugs of the independent test lay in what a Doubts query lists. An answer is signed and audited, so the
+Fourteen bugs of the independent test lay in what a Doubts query lists. An answer is signed and audited, so the
 rules could not be changed in place. Queries of type `06` have the new rules, and type `04` keeps those of 0.2
 for auditors. Decisions of version 3 demand type `06`, so a hub cannot answer by the easier rules. Hubs answer
 only `06`, and rebuild their index once (version 5). A `decide` of 0.2 cannot read that type, so it says no-go
@@ -22,7 +22,7 @@ there. They are one function, `DoubleCounts`, which the definition and the index
 | Pair every superseded import that has no undo | A sum that someone had put right by hand, with an opposite amount, would come back into doubt |
 
 A wrong guess: a correction of 0 was at first exempt from the rule on undos, since it adds nothing. Working out
-the model for `DispatchModelTest` showed the hole. If an undo and a third import cancel out, the correction is 0,
+a model of the true stock showed the hole. If an undo and a third import cancel out, the correction is 0,
 and undoing the third import then loses the delivery. The exemption now holds only for undos of 0.1.
 
 ## Hidden reports

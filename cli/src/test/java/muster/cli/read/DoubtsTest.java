@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
 class DoubtsTest {
@@ -56,6 +57,25 @@ class DoubtsTest {
   void aSumThatIsOverdrawn() throws IOException {
     cluster.save(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
     requireDoubtUntilResolved("stock", "fuel", "<=10", "is below zero", "10");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/late-waybill-ages-sum.md")
+  void aLateWaybillDoesNotAgeASum() throws IOException {
+    cluster.save(
+        0,
+        "{'kind':'stock','key':'salt','op':'add','value':500}",
+        "{'kind':'stock','key':'salt','op':'add','value':40,'time':'2020-01-02'}");
+    muster(
+            "decide",
+            cluster.folder.unit(3),
+            "--hub",
+            cluster.folder.hub(0),
+            "--ref=T",
+            "--fresh=60s",
+            "--wait=60s",
+            "--require=stock:salt:@age<=6h")
+        .exitedWith(0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
@@ -85,6 +86,29 @@ class DoubtRulesTest {
 
     expect(NONE, "-100 -99", one, other);
     expect(NONE, NONE, log(one, correction(3, 99, lastId(one), lastId(other))), other);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/opposite-resolves-of-look-alike-sums.md")
+  void lookAlikeSumsThatAreResolvedInOppositeDirectionsAreInDoubt() {
+    String one = "resolve:" + "1".repeat(16);
+    String other = "resolve:" + "2".repeat(16);
+    TestLog toCapital =
+        log(
+            U0,
+            record("A", Op.ADD, "100", 7, ""),
+            record("A", Op.ADD, "0", 8, one + ":0"),
+            record("a", Op.ADD, "-50", 8, one + ":1"));
+    TestLog toSmall =
+        log(
+            U1,
+            record("a", Op.ADD, "50", 7, ""),
+            record("a", Op.ADD, "50", 8, other + ":0"),
+            record("A", Op.ADD, "-100", 8, other + ":1"));
+
+    assertThat(doubts(DoubtRules.SECOND, toCapital, toSmall))
+        .as("more than the sum of zero under A")
+        .isNotEqualTo("0");
   }
 
   @Test
