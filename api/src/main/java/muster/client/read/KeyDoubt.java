@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import muster.io.json.CanonicalJson;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Batch;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.Content;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
@@ -136,11 +136,11 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     if (report.status() == Report.Status.REPEAT) {
       return Cause.REUSED_ID;
     }
-    Batch batch = Batch.of(report.series().op(), report.requestId());
+    BatchName batch = BatchName.of(report.series().op(), report.requestId());
     if (batch == null) {
       return Cause.HIDDEN_REPORT;
     }
-    return batch.role() == Batch.Role.IMPORT ? Cause.IMPORTED_TWICE : Cause.CORRECTED_TWICE;
+    return batch.role() == BatchName.Role.IMPORT ? Cause.IMPORTED_TWICE : Cause.CORRECTED_TWICE;
   }
 
   private static KeyDoubt on(Report report, Names names) {

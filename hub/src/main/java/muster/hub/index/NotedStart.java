@@ -6,7 +6,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Batch;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 
 /**
@@ -15,7 +15,7 @@ import muster.proof.merge.BatchStart;
  * @param repeat whether its request id came earlier on its own branch
  */
 record NotedStart(int strand, BatchStart start, boolean repeat) {
-  private static final List<Batch.Role> ROLES = List.of(Batch.Role.values());
+  private static final List<BatchName.Role> ROLES = List.of(BatchName.Role.values());
 
   Spot spot() {
     return new Spot(strand, start.position());
@@ -42,7 +42,7 @@ record NotedStart(int strand, BatchStart start, boolean repeat) {
         new BatchStart(
             in.i64(),
             in.varint(),
-            new Batch(ROLES.get(in.u8()), in.text(bytes.length)),
+            new BatchName(ROLES.get(in.u8()), in.text(bytes.length)),
             in.text(bytes.length),
             Hash.read(in),
             in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read)),

@@ -7,14 +7,14 @@ import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Batch;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes, for {@link SumDoubts}, where each {@link Batch} starts in a series on a strand, and marks
- * the series in which that may come to a doubt.
+ * Notes, for {@link SumDoubts}, where each {@link BatchName} starts in a series on a strand, and
+ * marks the series in which that may come to a doubt.
  */
 final class SharedBatches {
   private final BufferedStore store;
@@ -31,7 +31,7 @@ final class SharedBatches {
   }
 
   void note(FieldRecord record, byte[] series, long position, boolean repeat) {
-    Batch batch = Batch.of(record.op(), record.requestId());
+    BatchName batch = BatchName.of(record.op(), record.requestId());
     if (batch == null) {
       return;
     }

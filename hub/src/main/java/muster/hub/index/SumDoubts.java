@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
-import muster.proof.merge.Batch;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.DoubleCounts;
 
 /** The counted starts of batches in one sum, and the doubts that follow from them. */
 final class SumDoubts {
-  private record UnitBatch(long unit, Batch batch) {}
+  private record UnitBatch(long unit, BatchName batch) {}
 
   private final QuerySource source;
   private final Map<BatchStart, Spot> starts = new HashMap<>();
@@ -42,7 +42,7 @@ final class SumDoubts {
   }
 
   boolean hasTake() {
-    return starts.keySet().stream().anyMatch(start -> start.batch().role() == Batch.Role.TAKE);
+    return starts.keySet().stream().anyMatch(start -> start.batch().role() == BatchName.Role.TAKE);
   }
 
   /** Some may be superseded. */

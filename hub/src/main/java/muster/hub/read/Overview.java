@@ -25,7 +25,7 @@ import muster.hub.index.QueryIndex;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Batch;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
@@ -143,7 +143,7 @@ public final class Overview {
     return reports.stream()
         .filter(report ->
             report.status() == Report.Status.REPEAT
-                || Batch.of(report.series().op(), report.requestId()) != null)
+                || BatchName.of(report.series().op(), report.requestId()) != null)
         .map(report -> report.series().kind())
         .distinct()
         .map(kind ->

@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The sole use of a node's folder. The system releases it when its process ends. */
 public final class FolderLock implements Closeable {
-  /** Off Linux, closing any channel to a file may drop the lock, so a second is never opened. */
+  /** The native call is written for these platforms alone. */
+  private static final boolean HAS_HANDLE_LOCKS =
+      System.getProperty("os.name").equals("Linux")
+          && Set.of("amd64", "aarch64").contains(System.getProperty("os.arch"));
+
+  /** Elsewhere, closing any channel to a file may drop the lock, so a second is never opened. */
   private static final Set<Path> HELD_HERE = ConcurrentHashMap.newKeySet();
 
   private final Path file;
@@ -44,7 +49,7 @@ public final class FolderLock implements Closeable {
 
   private boolean take() throws IOException {
     FileChannel channel = FileChannel.open(file, CREATE, WRITE);
-    if (!System.getProperty("os.name").equals("Linux")) {
+    if (!HAS_HANDLE_LOCKS) {
       handle = channel;
       return channel.tryLock() != null;
     }

@@ -12,11 +12,11 @@ import muster.proof.log.RecordId;
 public record BatchStart(
     long unit,
     long position,
-    Batch batch,
+    BatchName batch,
     String amount,
     Hash blobHash,
     List<RecordId> supersedes) {
-  public static BatchStart of(Batch batch, Report report) {
+  public static BatchStart of(BatchName batch, Report report) {
     RecordId id = report.id();
     Content content = report.content();
     return new BatchStart(
@@ -30,6 +30,6 @@ public record BatchStart(
 
   /** Whether this is an undo of Muster 0.1, which names neither its rows nor their successor. */
   public boolean isBareUndo() {
-    return batch.role() == Batch.Role.UNDO && blobHash.equals(Hash.ZERO);
+    return batch.role() == BatchName.Role.UNDO && blobHash.equals(Hash.ZERO);
   }
 }

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Batch.Role;
+import muster.proof.merge.BatchName.Role;
 
 /** Finds the batches of one sum that may add, or take back, the same thing as another. */
 public final class DoubleCounts {

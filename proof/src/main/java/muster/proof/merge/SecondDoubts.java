@@ -15,7 +15,7 @@ import muster.proof.merge.Report.Status;
 final class SecondDoubts implements DoubtedRecords {
   private record BranchOf(long unit, int index) {}
 
-  private record UnitBatch(long unit, Batch batch) {}
+  private record UnitBatch(long unit, BatchName batch) {}
 
   private final Keys keys;
 
@@ -41,7 +41,7 @@ final class SecondDoubts implements DoubtedRecords {
     if (own ? clashes : (counted && series.op() == Op.LOG)) {
       listed.add(report);
     }
-    Batch batch = Batch.of(series.op(), report.requestId());
+    BatchName batch = BatchName.of(series.op(), report.requestId());
     if (own && batch != null && report.status() != Status.EXCLUDED) {
       firstOfBatch
           .computeIfAbsent(series, _ -> new HashMap<>())
@@ -93,7 +93,7 @@ final class SecondDoubts implements DoubtedRecords {
         .filter(sum -> sum.total().compareTo(BigInteger.ZERO) < 0)
         .filter(sum ->
             countedStarts(sum.series()).keySet().stream()
-                .anyMatch(start -> start.batch().role() == Batch.Role.TAKE))
+                .anyMatch(start -> start.batch().role() == BatchName.Role.TAKE))
         .toList();
   }
 

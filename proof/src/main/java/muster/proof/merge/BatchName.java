@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the id of the import or the correction; all takes of a unit are one batch, with none
  */
-public record Batch(Role role, String name) {
+public record BatchName(Role role, String name) {
   private static final Pattern FORM =
       Pattern.compile("(import|resolve):([0-9a-f]{16,}+):(undo:)?+[0-9]++");
 
@@ -24,19 +24,20 @@ public record Batch(Role role, String name) {
   }
 
   /** Null if the record is in none. */
-  public static @Nullable Batch of(Op op, String requestId) {
+  public static @Nullable BatchName of(Op op, String requestId) {
     if (op != Op.ADD || requestId.isEmpty()) {
       return null;
     }
     if (requestId.startsWith("take:")) {
-      return new Batch(Role.TAKE, "");
+      return new BatchName(Role.TAKE, "");
     }
     Matcher form = FORM.matcher(requestId);
     if (!form.matches()) {
       return null;
     }
     Role ofImport = form.group(3) == null ? Role.IMPORT : Role.UNDO;
-    return new Batch(form.group(1).equals("import") ? ofImport : Role.CORRECTION, form.group(2));
+    return new BatchName(
+        form.group(1).equals("import") ? ofImport : Role.CORRECTION, form.group(2));
   }
 
   /** The part of the name that is the same for the same records at any unit. Not for takes. */
