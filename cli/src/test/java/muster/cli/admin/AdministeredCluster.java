@@ -78,6 +78,10 @@ final class AdministeredCluster implements AutoCloseable {
     return this;
   }
 
+  int runningHubs() {
+    return running.size();
+  }
+
   String onlyHub() {
     return running.keySet().iterator().next();
   }

@@ -455,13 +455,14 @@ class ExportIngestTest {
     site.start(hub);
   }
 
+  /** A hub that runs alone is provisional, and must say so by its exit code. */
   private Path export(String hub, String name, Object... more) {
     Path file = root.resolve(name);
     Ran ran =
         muster(
             Stream.concat(Stream.of("export", site.dir(hub), "-o", file), Stream.of(more))
                 .toArray());
-    ran.exitedWith(ran.out().contains("copy is provisional") ? 3 : 0);
+    ran.exitedWith((hub.startsWith("h") && site.runningHubs() == 1) ? 3 : 0);
     return file;
   }
 
