@@ -207,6 +207,78 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#search-label', 'IN DOUBT');
   });
 
+  test('a sum stays exact in a browser that cannot keep the source of a number', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.evaluate(() => {
+      const { parse } = JSON;
+      JSON.parse = (text, revive) => parse(text, revive && ((name, value) => revive(name, value)));
+      delete JSON.rawJSON;
+    });
+    await page.fill('#kind', 'supply');
+    await page.press('#kind', 'Enter');
+    await shows(page, '#results', 'water');
+    assert.match(await textOf(page, '#results'), /9007199254740993/);
+  });
+
+  test('a peer that was never heard is not shown as up to date', async (t) => {
+    const page = await open(t, {});
+    await alter(page, 'status', ({ peers }) => Object.assign(peers[0], { reach: 'none', heard_ms: undefined, lag_records: 0 }));
+    await shows(page, '#peers tr', /unreachableneverunknown/);
+  });
+
+  test('a log is newest first also past the year 9999', async (t) => {
+    const times = { b: '2027-01-01T00:00:00Z', d: '+14000-01-01T00:00:00Z', a: '2026-06-01T00:00:00Z', c: '+11000-06-01T00:00:00Z' };
+    await cluster.save('u1', ...Object.keys(times).map((value) => ({ kind: 'far', key: 'k', op: 'log', value })));
+    const page = await search(t, { kind: 'far' });
+    await alter(page, 'query', ({ results }) => results[0].value.forEach((entry) => (entry.time = times[entry.value])));
+    await shows(page, '#results', '+14000');
+    assert.deepEqual(await page.locator('.report > bdi').allTextContents(), ['d', 'c', 'b', 'a']);
+  });
+
+  test('a very long array opens part by part', async (t) => {
+    await cluster.save('u1', set('survey', 'k', numbered(200_000, () => 1)));
+    const page = await search(t, { kind: 'survey' });
+    await page.getByText('199,988 items more').click();
+    await shows(page, '#results summary', '197,988 items more');
+  });
+
+  test('the folds of a log stay open as it grows', async (t) => {
+    const entry = (value) => ({ kind: 'diary', key: 'k', op: 'log', value });
+    await cluster.save('u1', ...numbered(25, (index) => entry(`day ${index}`)), entry(`${'long '.repeat(100)}END`));
+    const page = await search(t, { kind: 'diary' });
+    await page.getByText('6 older').click();
+    await page.getByText('All 503 characters').click();
+    await cluster.save('u1', entry('latest'));
+    await shows(page, '#results', 'latest');
+    assert.match(await page.locator('#results').innerText(), /END[^]*7 older[^]*day 0/);
+  });
+
+  test('a new search drops the request of the one before', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.evaluate(() => {
+      AbortSignal.timeout = () => new AbortController().signal;
+    });
+    await new Promise((held) => page.route('**/v1/query?*', held));
+    await Promise.all([page.waitForEvent('requestfailed'), page.press('#kind', 'Enter')]);
+  });
+
+  test('a page that was signed out stays so when the hub is out of reach', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.evaluate(() => sessionStorage.setItem('token', 'wrong'));
+    await shows(page, '#sign-in-why', 'Ask whoever runs this hub');
+    await page.route('**/v1/**', (route) => route.abort());
+    await shows(page, '#sign-in-why', 'not answering');
+    assert.equal(await page.locator('main').isVisible(), false);
+  });
+
+  test('a proof that the page calls provisional is so to verify', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.route('**/v1/prove?fresh_ms=*', (route) => route.continue({ url: route.request().url().replace(/=\d+$/, '=0') }));
+    await page.click('#download');
+    const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download-anyway')]);
+    await assert.rejects(muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), { code: 3 });
+  });
+
   test('a link works after signing in, and a wrong token is explained', async (t) => {
     const page = await cluster.open(t, { kind: 'bridge', key: 'B1' });
     await page.fill('#token', 'wrong');

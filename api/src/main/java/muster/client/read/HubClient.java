@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -53,7 +54,16 @@ public final class HubClient {
   public Reading query(Question question, ReadOptions options) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
-    return read("/v1/query", parameters, options);
+    try {
+      return read("/v1/query", parameters, options);
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
+        throw e;
+      }
+      // Only now, since a hub that does not ask for this parameter may not know it.
+      parameters.put("abridged", true);
+      return read("/v1/query", parameters, options);
+    }
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
-import muster.client.read.Reading;
 import org.jspecify.annotations.Nullable;
 
 /** Prints an answer page by page, so that one of any length takes little memory. */
@@ -28,12 +27,12 @@ interface AnswerPrinter {
   /** The values, then the label. */
   final class AsText implements AnswerPrinter {
     private final ResultText text = new ResultText(Instant.now());
-    private final Reading first;
+    private final AnswerLabel label;
     private final Output output;
     private boolean printed;
 
-    AsText(Reading first, Output output) {
-      this.first = first;
+    AsText(AnswerLabel label, Output output) {
+      this.label = label;
       this.output = output;
     }
 
@@ -45,22 +44,25 @@ interface AnswerPrinter {
 
     @Override
     public void finish() {
-      if (!printed && first.evidence() != null) {
+      if (!printed && label.reading().evidence() != null) {
         output.line("No records.");
       }
-      ReadingText.lines(first).forEach(output::line);
+      ReadingText.lines(label.reading()).forEach(output::line);
     }
   }
 
   /** One object. A {@code log} value that runs over several pages becomes one result again. */
   final class AsJson implements AnswerPrinter {
     private final JsonGenerator json;
+    private final AnswerLabel label;
     private @Nullable List<JsonNode> openLog;
 
-    AsJson(Reading first, Output output) throws IOException {
+    AsJson(AnswerLabel label, Output output) throws IOException {
       json = jsonTo(output);
       json.writeStartObject();
-      for (Map.Entry<String, JsonNode> field : ReadingText.json(first).properties()) {
+      this.label = label;
+      for (Map.Entry<String, JsonNode> field :
+          ReadingText.json(label.reading().withDoubts(List.of())).properties()) {
         json.writeObjectField(field.getKey(), field.getValue());
       }
       json.writeArrayFieldStart("results");
@@ -94,6 +96,9 @@ interface AnswerPrinter {
     public void finish() throws IOException {
       closeLog();
       json.writeEndArray();
+      if (label.reading().doubts() != null) {
+        json.writeObjectField("doubts", label.reading().doubts());
+      }
       json.writeEndObject();
       json.writeRaw('\n');
       json.flush();

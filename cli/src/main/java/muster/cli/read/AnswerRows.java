@@ -30,36 +30,41 @@ final class AnswerRows {
           "blob");
   static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
 
-  private final ObjectNode label = ApiJson.MAPPER.createObjectNode();
+  private final ObjectNode common = ApiJson.MAPPER.createObjectNode();
+  private final AnswerLabel label;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
-  AnswerRows(Reading first, Instant asked) {
-    label.put("status", first.status()).put("hub", first.hub()).put("root", first.root());
+  AnswerRows(AnswerLabel label, Instant asked) {
+    this.label = label;
+    Reading first = label.reading();
+    common.put("status", first.status()).put("hub", first.hub()).put("root", first.root());
     if (first.complete() && first.ageMillis() != null) {
-      label.put(
+      common.put(
           "as_of", asked.minusMillis(first.ageMillis()).truncatedTo(ChronoUnit.SECONDS).toString());
-    }
-    List<String> warnings = ReadingText.warnings(first);
-    if (!warnings.isEmpty()) {
-      label.put("warning", String.join(" ", warnings));
     }
   }
 
   /** A row with the label and nothing else. */
   ObjectNode label() {
-    return label.deepCopy();
+    return labelWith(ReadingText.warnings(label.reading()));
+  }
+
+  private ObjectNode labelWith(List<String> warnings) {
+    ObjectNode row = common.deepCopy();
+    return warnings.isEmpty() ? row : row.put("warning", String.join(" ", warnings));
   }
 
   /** One row for a sum or a settled value, and one for each record or contesting candidate. */
   List<ObjectNode> of(JsonNode result) {
     List<ObjectNode> rows = new ArrayList<>();
+    ObjectNode own = labelWith(label.warningsOn(result.path("key").asText()));
     for (JsonNode report : reportsIn(result)) {
       ObjectNode row = ApiJson.MAPPER.createObjectNode();
       copy(SERIES, result, row);
       copy(List.of(VALUE), report, row);
       copy(List.of("contested"), result, row);
       copy(REPORT, report, row);
-      rows.add(row.setAll(label));
+      rows.add(row.setAll(own));
     }
     return rows;
   }

@@ -1,10 +1,13 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
 import muster.cli.Output;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
@@ -22,6 +25,7 @@ final class ChangeFollower {
 
   private final Path hub;
   private final ChangeFilter filter;
+  private final Predicate<JsonNode> shown;
   private final FollowOptions following;
   private final Output output;
   private @Nullable FeedCursor cursor;
@@ -29,7 +33,11 @@ final class ChangeFollower {
   /** Empty while the hub is out of reach. */
   private String shownStatus = "";
 
-  ChangeFollower(Path hub, ChangeFilter filter, FollowOptions following, Output output) {
+  private boolean toldToReadAgain;
+
+  /** {@code from} is the first position to print of any log. */
+  ChangeFollower(Path hub, ChangeFilter filter, long from, FollowOptions following, Output output) {
+    this.shown = record -> record.path("seq").asLong() >= from;
     this.hub = hub;
     this.filter = filter;
     this.following = following;
@@ -82,23 +90,29 @@ final class ChangeFollower {
   /** The cursor moves only once the page has been written. Returns false if it could not be. */
   private boolean print(Changes page) throws IOException {
     Reading reading = page.reading();
+    List<JsonNode> records = reading.results().stream().filter(shown).toList();
+    // A cursor that is stuck is told so on every page.
+    boolean readAgain = page.rosterChanged() && !(toldToReadAgain && page.cursor().equals(cursor));
+    toldToReadAgain = page.rosterChanged();
     boolean relabelled = !page.more() && !reading.status().equals(shownStatus);
     if (!output.json()) {
       ResultText text = new ResultText(Instant.now());
-      reading.results().forEach(record -> text.lines(record).forEach(output::line));
-      if (page.rosterChanged()) {
+      records.forEach(record -> text.lines(record).forEach(output::line));
+      if (readAgain) {
         output.line(
             "The roster has changed, or records were withdrawn. Some that were shown may no longer count.");
       }
       if (relabelled) {
         ReadingText.lines(reading).forEach(output::line);
+      } else {
+        ReadingText.doubts(reading).forEach(output::line);
       }
-    } else if (relabelled || page.rosterChanged() || !reading.results().isEmpty()) {
+    } else if (relabelled || readAgain || !records.isEmpty()) {
       ObjectNode line =
           ReadingText.json(reading)
               .put("more", page.more())
               .put("roster_changed", page.rosterChanged());
-      line.putArray("results").addAll(reading.results());
+      line.putArray("results").addAll(records);
       output.printJson(line);
     }
     shownStatus = relabelled ? reading.status() : shownStatus;

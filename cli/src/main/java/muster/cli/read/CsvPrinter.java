@@ -24,7 +24,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
-import muster.client.read.Reading;
 
 /**
  * An answer as CSV, with a column for each field of its values. The header is known only after the
@@ -47,14 +46,14 @@ final class CsvPrinter implements AnswerPrinter {
   private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\t\\r\\n]]");
 
   private final SortedSet<String> fields = new TreeSet<>();
-  private final Reading first;
+  private final AnswerLabel label;
   private final AnswerRows rows;
   private final Output output;
   private final FileChannel spool;
   private final SequenceWriter spooled;
 
-  CsvPrinter(Reading first, AnswerRows rows, Output output) throws IOException {
-    this.first = first;
+  CsvPrinter(AnswerLabel label, AnswerRows rows, Output output) throws IOException {
+    this.label = label;
     this.rows = rows;
     this.output = output;
     spool =
@@ -94,7 +93,7 @@ final class CsvPrinter implements AnswerPrinter {
   @Override
   public void finish() throws IOException {
     spooled.flush();
-    if (spool.size() == 0 && !ReadingText.warnings(first).isEmpty()) {
+    if (spool.size() == 0 && !ReadingText.warnings(label.reading()).isEmpty()) {
       // An empty table would read as "there are none".
       spooled.write(rows.label()).flush();
     }
@@ -118,7 +117,7 @@ final class CsvPrinter implements AnswerPrinter {
       }
     }
     csv.flush();
-    ReadingText.lines(first).forEach(output::progress);
+    ReadingText.lines(label.reading()).forEach(output::progress);
   }
 
   private static String cell(JsonNode value) {

@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
-import muster.client.read.Reading;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -13,7 +12,7 @@ import picocli.CommandLine.Option;
 final class FormatOptions {
   /** Starts printing once the first page has come. */
   interface Start {
-    AnswerPrinter with(Reading first) throws IOException;
+    AnswerPrinter with(AnswerLabel label) throws IOException;
   }
 
   @Option(
@@ -47,11 +46,11 @@ final class FormatOptions {
             : GeometryFinder.ofFields(latitude, longitude);
     Instant asked = Instant.now();
     return switch (chosen) {
-      case "text" -> first -> new AnswerPrinter.AsText(first, output);
-      case "json" -> first -> new AnswerPrinter.AsJson(first, output);
-      case "csv" -> first -> new CsvPrinter(first, new AnswerRows(first, asked), output);
+      case "text" -> label -> new AnswerPrinter.AsText(label, output);
+      case "json" -> label -> new AnswerPrinter.AsJson(label, output);
+      case "csv" -> label -> new CsvPrinter(label, new AnswerRows(label, asked), output);
       case "geojson" ->
-          first -> new GeoJsonPrinter(first, new AnswerRows(first, asked), geometries, output);
+          label -> new GeoJsonPrinter(label, new AnswerRows(label, asked), geometries, output);
       default ->
           throw CommandFailure.badInput(
               "There is no format " + chosen + ".", "Choose text, json, csv or geojson.");

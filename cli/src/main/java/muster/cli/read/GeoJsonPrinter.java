@@ -5,12 +5,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import muster.cli.Output;
-import muster.client.read.Reading;
 import muster.client.read.Words;
 
 /** An answer as an RFC 7946 feature collection. A row with no place keeps a null geometry. */
 final class GeoJsonPrinter implements AnswerPrinter {
-  private final Reading first;
+  private final AnswerLabel label;
   private final AnswerRows rows;
   private final GeometryFinder geometries;
   private final Output output;
@@ -18,16 +17,15 @@ final class GeoJsonPrinter implements AnswerPrinter {
   private long unplaced;
   private long ambiguous;
 
-  GeoJsonPrinter(Reading first, AnswerRows rows, GeometryFinder geometries, Output output)
+  GeoJsonPrinter(AnswerLabel label, AnswerRows rows, GeometryFinder geometries, Output output)
       throws IOException {
-    this.first = first;
+    this.label = label;
     this.rows = rows;
     this.geometries = geometries;
     this.output = output;
     json = AnswerPrinter.jsonTo(output);
     json.writeStartObject();
     json.writeStringField("type", "FeatureCollection");
-    json.writeObjectField("label", ReadingText.json(first));
     json.writeArrayFieldStart("features");
   }
 
@@ -58,6 +56,7 @@ final class GeoJsonPrinter implements AnswerPrinter {
   @Override
   public void finish() throws IOException {
     json.writeEndArray();
+    json.writeObjectField("label", ReadingText.json(label.reading()));
     json.writeEndObject();
     json.writeRaw('\n');
     json.flush();
@@ -71,6 +70,6 @@ final class GeoJsonPrinter implements AnswerPrinter {
           "warning: Other fields would give another place for %s. Name the right ones with --lat and --lon."
               .formatted(Words.count(ambiguous, "row")));
     }
-    ReadingText.lines(first).forEach(output::progress);
+    ReadingText.lines(label.reading()).forEach(output::progress);
   }
 }

@@ -97,7 +97,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
       start = FollowOptions.cursorAt(Evidence.toFile(List.of(signed)));
     }
-    return new ChangeFollower(hub, filter, following, output).run(start, options);
+    return new ChangeFollower(hub, filter, subject.from(), following, output).run(start, options);
   }
 
   /** Prints the whole answer, and returns the page whose label it has. */
@@ -106,13 +106,15 @@ public final class QueryCommand implements Callable<Integer> {
     if (!subject.contestedOfEveryKind()) {
       Question question = question(subject.subject(file != null));
       Reading first = client.query(question, options);
-      AnswerPrinter printer = printing.with(first);
-      print(client, question, first, printer);
+      AnswerLabel label = new AnswerLabel(first);
+      AnswerPrinter printer = printing.with(label);
+      print(client, question, first, label, printer);
       printer.finish();
       return first;
     }
     Reading first = client.prove(currency.toReadOptions());
-    AnswerPrinter printer = printing.with(first);
+    AnswerLabel label = new AnswerLabel(first);
+    AnswerPrinter printer = printing.with(label);
     if (first.evidence() != null) {
       keepEvidence(first, first);
       ReadOptions cited = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
@@ -120,7 +122,7 @@ public final class QueryCommand implements Callable<Integer> {
       ReadOptions same = options.at() == null ? cited : ReadOptions.RECENT.at(options.at());
       for (String kind : KindsCommand.all(client, client.kinds(null, cited))) {
         Question question = question(new Question.ContestedKeys(kind, ""));
-        print(client, question, client.query(question, same), printer);
+        print(client, question, client.query(question, same), label, printer);
       }
     }
     printer.finish();
@@ -133,12 +135,14 @@ public final class QueryCommand implements Callable<Integer> {
     return new Question(about, Page.MAX_LIMIT, withBlobs, true, null);
   }
 
-  private void print(HubClient client, Question question, Reading first, AnswerPrinter printer)
+  private void print(
+      HubClient client, Question question, Reading first, AnswerLabel label, AnswerPrinter printer)
       throws IOException {
     UnitListing listing =
         !subject.listsUnit() || first.evidence() == null ? null : new UnitListing(first.evidence());
     for (Reading page = first; ; ) {
       keepEvidence(first, page);
+      label.add(page);
       if (listing != null) {
         listing.add(Objects.requireNonNull(page.evidence()));
       }

@@ -54,11 +54,17 @@ final class ReadingText {
     if (reading.declaredLoss() != null) {
       warnings.add(reading.declaredLoss());
     }
-    if (reading.doubts() != null) {
-      reading.doubts().forEach(doubt -> warnings.add("IN DOUBT: " + doubt.text()));
-      warnings.add("Nothing in doubt is a go. Say what is true with `muster resolve`.");
-    }
+    warnings.addAll(doubts(reading));
     return warnings;
+  }
+
+  static List<String> doubts(Reading reading) {
+    List<String> lines = new ArrayList<>();
+    if (reading.doubts() != null) {
+      reading.doubts().forEach(doubt -> lines.add("IN DOUBT: " + doubt.text()));
+      lines.add("Nothing in doubt is a go. Say what is true with `muster resolve`.");
+    }
+    return lines;
   }
 
   /** Every field but the results, with the proof's hash in place of the bulky evidence. */

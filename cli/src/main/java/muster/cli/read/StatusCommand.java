@@ -124,7 +124,7 @@ public final class StatusCommand implements Callable<Integer> {
           peer.name(),
           peer.reach(),
           Words.ago(peer.heardMillis()),
-          peer.lagRecords(),
+          peer.heardMillis() == null ? "unknown" : peer.lagRecords(),
           Objects.requireNonNullElse(peer.version(), "-"),
           note);
     }

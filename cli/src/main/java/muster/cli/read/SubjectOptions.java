@@ -46,6 +46,10 @@ final class SubjectOptions {
     return kind;
   }
 
+  long from() {
+    return Objects.requireNonNullElse(from, 0L);
+  }
+
   boolean listsUnit() {
     return unit != null;
   }
@@ -113,7 +117,7 @@ final class SubjectOptions {
       return new Question.Keyed(kind, text, key != null, history);
     }
     if (unit != null && kind == null && key == null && prefix == null && !history) {
-      return new Question.UnitFrom(unit, Objects.requireNonNullElse(from, 0L));
+      return new Question.UnitFrom(unit, from());
     }
     throw CommandFailure.badInput(
         "These options do not make one query.",

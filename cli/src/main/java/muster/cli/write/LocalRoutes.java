@@ -107,13 +107,14 @@ final class LocalRoutes {
 
   private static final int CHUNK_CHARS = 64 << 10;
   private static final String BYTES = "application/octet-stream";
+  private static final String BEARER = "Bearer ";
   private static final String JSON = "application/json";
 
   private final Path folder;
   private final UnitHandle.Local handle;
   private final DispatchRoutes dispatch;
   private final NearMisses nearMisses;
-  private final byte[] authorization;
+  private final byte[] token;
   private final Consumer<String> log;
 
   LocalRoutes(
@@ -127,7 +128,7 @@ final class LocalRoutes {
     this.nearMisses = NearMisses.after(unit);
     this.handle = handle;
     this.dispatch = dispatch;
-    this.authorization = ("Bearer " + token).getBytes(UTF_8);
+    this.token = token.getBytes(UTF_8);
     this.log = log;
   }
 
@@ -167,7 +168,8 @@ final class LocalRoutes {
 
   boolean hasToken(HttpRequest request) {
     String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-    return MessageDigest.isEqual(authorization, offered.getBytes(UTF_8));
+    return offered.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        && MessageDigest.isEqual(token, offered.substring(BEARER.length()).strip().getBytes(UTF_8));
   }
 
   private void route(HttpRequest request, LocalConnection app) throws IOException {

@@ -168,4 +168,65 @@ class FollowerTruthTest {
   private HubClient hub(String name) throws IOException {
     return HubClient.open(site.dir(name));
   }
+
+  @Test
+  void aFollowerOfOneUnitIsToldWhenAnotherSupersedesItsRecord() throws IOException {
+    var ofUnit = new ChangeFilter(null, null, null, "u0", 0, false);
+    String id =
+        hub("h0")
+            .query(Question.ofUnit("u0", 0), FRESH)
+            .results()
+            .getFirst()
+            .path("record_id")
+            .asText();
+    FeedCursor cursor = hub("h0").changes(ofUnit, null, FRESH).cursor();
+
+    site.append(
+            "u1",
+            "60s",
+            "{'kind':'note','key':'k','op':'log','value':1,'supersedes':['" + id + "']}")
+        .exitedWith(0);
+
+    assertThat(hub("h0").changes(ofUnit, cursor, FRESH).rosterChanged()).isTrue();
+  }
+
+  @Test
+  void aCursorThatIsPastARecordWhichWasNeverSavedIsToldToReadAgain() throws Exception {
+    site.copy("u0", "restored");
+    site.stop("h1", "h2");
+    site.add("u0", "0s", 2).exitedWith(3);
+    try (Unit _ = Unit.open(site.dir("u0"))) {
+      eventually(
+          () -> hub("h0").query(Question.ofKey("supply", "water"), ReadOptions.RECENT),
+          read -> read.results().stream().anyMatch(sum -> sum.path("value").asInt() == 3));
+    }
+    FeedCursor cursor = hub("h0").changes(SUPPLY, null, ReadOptions.RECENT).cursor();
+    site.stop("h0");
+    site.start("h1", "h2").add("restored", "60s", 7).exitedWith(0);
+
+    assertThat(page("h1", cursor).rosterChanged()).as("while it may still come").isFalse();
+    assertThat(eventually(() -> page("h1", cursor), Changes::rosterChanged).reading().provisional())
+        .isTrue();
+  }
+
+  @Test
+  void changesOfAUnitStartAtThePositionThatWasAskedFor() throws IOException {
+    Path proof = root.resolve("proof");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    site.add("u0", "60s", 1, 1, 1).exitedWith(0);
+
+    var page =
+        muster(
+                "query",
+                site.dir("h0"),
+                "--unit=u0",
+                "--from=2",
+                "--since",
+                proof,
+                "--fresh=60s",
+                "--json")
+            .json();
+
+    assertThat(page.path("results").findValuesAsText("seq")).containsExactly("2", "3");
+  }
 }

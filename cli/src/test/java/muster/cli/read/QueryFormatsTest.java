@@ -198,4 +198,23 @@ class QueryFormatsTest {
     assertThat(found == null ? null : found.path("coordinates").toString()).isEqualTo(place);
     assertThat(GeometryFinder.USUAL.isAmbiguous(value)).isEqualTo(ambiguous);
   }
+
+  @Test
+  void aRowHasOnlyItsOwnDoubtsAlsoOnALaterPage() throws IOException {
+    Stream<String> plain = IntStream.range(0, 10_000).mapToObj(i -> set("depot", "A" + i, "1"));
+    cluster.save(
+        1,
+        Stream.concat(
+                plain,
+                Stream.of(set("depot", "Z", "1"), set("depot", "z", "2"), set("depot", "zz", "3")))
+            .toArray(String[]::new));
+    cluster.awaitCurrent(0);
+
+    List<String> warnings =
+        csv(0, "--kind=depot").stream().skip(10_000).map(row -> row.getField("warning")).toList();
+
+    assertThat(warnings.subList(0, 2)).allMatch(warning -> warning.startsWith("IN DOUBT"));
+    assertThat(warnings.getLast()).isEqualTo("Other keys are in doubt.");
+    assertThat(muster("query", hub, "--kind=depot", "--json").json().path("doubts")).hasSize(1);
+  }
 }

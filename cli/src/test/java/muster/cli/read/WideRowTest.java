@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
 import java.nio.file.Path;
+import muster.client.read.ApiAccess;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import org.junit.jupiter.api.Test;
@@ -39,6 +44,12 @@ class WideRowTest {
           .hasSize(WRITERS)
           .filteredOn(c -> c.has("value"))
           .hasSize(2);
+
+      ApiAccess access = ApiAccess.read(hub);
+      URLConnection unaware =
+          URI.create(access.url() + "/v1/query?kind=map").toURL().openConnection(Proxy.NO_PROXY);
+      unaware.setRequestProperty("Authorization", "Bearer " + access.token());
+      assertThat(((HttpURLConnection) unaware).getResponseCode()).isEqualTo(406);
 
       Path proof = temp.resolve("proof");
       JsonNode printed =

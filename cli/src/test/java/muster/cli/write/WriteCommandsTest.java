@@ -165,6 +165,14 @@ class WriteCommandsTest {
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
       assertThat(post(access, "", "wrong", ONE).statusCode()).isEqualTo(401);
+      HttpRequest lowerCase =
+          HttpRequest.newBuilder(URI.create(access.url() + "/v1/status"))
+              .header("Authorization", "bearer " + access.token())
+              .build();
+      try (HttpClient app = HttpClient.newHttpClient()) {
+        assertThat(app.send(lowerCase, HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(200);
+      }
       assertThat(post(access, "?wiat=1s", access.token(), ONE).statusCode()).isEqualTo(400);
       assertThat(post(access, "", access.token(), ONE + "{").body()).contains("line 2");
       HttpResponse<String> saved = post(access, "?wait=60s", access.token(), ONE);

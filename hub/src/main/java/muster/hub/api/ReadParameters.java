@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts candidate unit from last limit blobs"
-          + " contested canonical_only cursor include_proof";
+          + " contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");

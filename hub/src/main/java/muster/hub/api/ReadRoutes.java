@@ -3,6 +3,7 @@ package muster.hub.api;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Queries, proofs, status and monitoring. */
@@ -63,11 +65,23 @@ final class ReadRoutes {
       throws ApiException, InterruptedException {
     Format format = format(request);
     ReadOptions options = ReadParameters.options(request, at);
-    return reply(
+    boolean takesAbridged = request.flag("abridged");
+    Reading reading =
         reads.query(
             ReadParameters.question(request),
-            format == Format.FILE ? options.withProof() : options),
-        format);
+            format == Format.FILE ? options.withProof() : options);
+    if (!takesAbridged && isAbridged(reading)) {
+      throw new ApiException(
+          HttpURLConnection.HTTP_NOT_ACCEPTABLE,
+          "A key here has over 4 MiB of reports, so some must be left out. Upgrade muster; or ask with abridged=true, and fetch each that is marked omitted with candidate=RECORD_ID.");
+    }
+    return reply(reading, format);
+  }
+
+  /** A reader that does not expect omitted candidates would show them as blank reports. */
+  private static boolean isAbridged(Reading reading) {
+    byte[] query = reading.evidence() == null ? null : reading.evidence().query();
+    return query != null && Query.decode(query).page().abridged();
   }
 
   private Reply prove(Request request, @Nullable Frontier at)

@@ -1,16 +1,21 @@
 package muster.hub.api;
 
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.ReferenceCountUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a request away by its head alone, so that a stranger's body is never held in memory. */
 final class RequestFilter extends ChannelInboundHandlerAdapter {
+  private static final int TOO_LARGE = 413;
+  private static final int LINGER_SECONDS = 2;
+
   private final Router router;
   private final boolean crowded;
   private boolean refused;
@@ -27,7 +32,13 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       Reply.Whole refusal = refusal(request);
       if (refusal != null) {
         refused = true;
-        Responses.send(context, refusal, false).addListener(ChannelFutureListener.CLOSE);
+        ChannelFuture sent = Responses.send(context, refusal, false);
+        if (refusal.status() == TOO_LARGE) {
+          // Closing with input unread resets the connection, and the sender would never see why.
+          context.pipeline().addFirst(new ReadTimeoutHandler(LINGER_SECONDS));
+        } else {
+          sent.addListener(ChannelFutureListener.CLOSE);
+        }
       }
     }
     if (refused) {
@@ -56,7 +67,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     }
     if (length > ApiServer.MAX_BODY_BYTES) {
       return Reply.error(
-          413, "A request's body is at most " + ApiServer.MAX_BODY_BYTES + " bytes.");
+          TOO_LARGE, "A request's body is at most " + ApiServer.MAX_BODY_BYTES + " bytes.");
     }
     return null;
   }

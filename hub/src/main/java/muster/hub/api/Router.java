@@ -72,7 +72,10 @@ final class Router {
               grant.kinds(),
               again -> admit(grantOf(authorization), route, again));
       admit(grant, route, request);
-      return route.handler().handle(request);
+      Reply reply = route.handler().handle(request);
+      return reply instanceof Reply.Streamed(Reply.Writer writer)
+          ? new Reply.Streamed(out -> writer.writeTo(new WhileAllowed(out, request)))
+          : reply;
     } catch (ApiException e) {
       return Reply.error(e.httpStatus(), String.valueOf(e.getMessage()));
     } catch (InterruptedException e) {

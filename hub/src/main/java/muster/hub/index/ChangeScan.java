@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds one page of the records that a frontier has beyond a cursor, by reading only those.
  *
- * <p>A hub that lacks a prefix of the cursor cannot tell where its own branch parts from it. It
- * holds that log back until the prefix arrives, since a guess could repeat records or skip them.
+ * <p>A frontier that lacks a prefix of the cursor cannot tell where its own branch parts from it.
+ * It holds that log back until the prefix arrives, since a guess could repeat records or skip them.
  */
 public final class ChangeScan {
   /**
@@ -59,6 +59,7 @@ public final class ChangeScan {
   private final FeedCursor cursor;
   private final List<List<Prefix>> logs;
   private final Predicate<FieldRecord> wanted;
+  private final LongPredicate wantedUnits;
   private final int limit;
   private final List<HeldRecord> records = new ArrayList<>();
   private final Map<Long, Long> heldBack = new LinkedHashMap<>();
@@ -68,7 +69,13 @@ public final class ChangeScan {
   private boolean more;
   private boolean readAgain;
 
-  public ChangeScan(Holdings held, FeedCursor cursor, Predicate<FieldRecord> wanted, int limit) {
+  public ChangeScan(
+      Holdings held,
+      FeedCursor cursor,
+      Predicate<FieldRecord> wanted,
+      LongPredicate wantedUnits,
+      int limit) {
+    this.wantedUnits = wantedUnits;
     this.held = held;
     this.cursor = cursor;
     this.logs = new ArrayList<>(cursor.logs());
@@ -76,40 +83,40 @@ public final class ChangeScan {
     this.limit = limit;
   }
 
-  /**
-   * The holdings must include the frontier. The logs of other units are passed without being read.
-   */
-  public Found upTo(Frontier frontier, Roster roster, LongPredicate wantedUnits) {
-    int units = roster.units().size();
-    while (logs.size() <= units) {
+  /** The holdings must include the frontier. */
+  public Found upTo(Frontier frontier, Roster roster) {
+    List<UnitInfo> units = roster.units();
+    while (logs.size() <= units.size()) {
       logs.add(List.of());
     }
     boolean atStart = logs.getFirst().isEmpty();
-    List<Entry> rosters = frontier.entriesOf(UnitId.ROSTER);
-    long passedRoster = logs.getFirst().stream().mapToLong(Prefix::size).max().orElse(0);
-    if (rosters.stream().mapToLong(Entry::size).max().orElse(passedRoster) < passedRoster) {
-      heldBack.put(UnitId.ROSTER, passedRoster);
-    } else {
-      readAgain = advance(0, rosters, false) && !atStart;
-    }
+    readAgain = advance(0, frontier.entriesOf(UnitId.ROSTER), false) && !atStart;
     if (!heldBack.isEmpty()) {
       // The follower knows of a roster that may exclude what this one would list as counted.
       return new Found(records, cursor, false, false, heldBack);
     }
+    skipOthersUntilSomeIsListed(frontier, units);
     int ordinal = cursor.nextOrdinal();
-    for (int visited = 0; visited < units && !more; visited++, ordinal++) {
-      ordinal = ordinal < 1 || ordinal > units ? 1 : ordinal;
-      UnitInfo info = roster.units().get(ordinal - 1);
-      long unit = info.id();
-      more = full() && isAhead(ordinal, frontier.entriesOf(unit));
+    for (int visited = 0; visited < units.size() && !more; visited++, ordinal++) {
+      ordinal = ordinal < 1 || ordinal > units.size() ? 1 : ordinal;
+      UnitInfo unit = units.get(ordinal - 1);
+      List<Entry> entries = frontier.entriesOf(unit.id());
+      more = full() && !isAt(ordinal, entries);
       if (more) {
         break;
       }
-      boolean passedSome = !logs.get(ordinal).isEmpty();
-      boolean moved = advance(ordinal, frontier.entriesOf(unit), wantedUnits.test(unit));
-      // What a cut-off excludes depends on which of the unit's branches have come.
-      readAgain |= moved && passedSome && info.revoked() && !atStart;
+      int branches = logs.get(ordinal).size();
+      if (advance(ordinal, entries, true)) {
+        // A fork can make an earlier report a candidate again.
+        boolean newBranch = !atStart && logs.get(ordinal).size() > Math.max(1, branches);
+        // What a cut-off excludes depends on which of the unit's branches have come.
+        boolean cutOffMayTell = unit.revoked() && branches > 0;
+        // What was listed is marked by records that the cursor has yet to pass, and may never.
+        boolean markedAhead = more && (unit.revoked() || entries.size() > 1);
+        readAgain |= newBranch || cutOffMayTell || markedAhead;
+      }
     }
+
     return new Found(
         records,
         new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs),
@@ -118,8 +125,22 @@ public final class ChangeScan {
         heldBack);
   }
 
-  private boolean isAhead(int ordinal, List<Entry> entries) {
-    return entries.stream().anyMatch(entry -> isNew(ordinal, entry));
+  /** Other units' records matter only in that they may supersede some that were listed. */
+  private void skipOthersUntilSomeIsListed(Frontier frontier, List<UnitInfo> units) {
+    if (units.stream()
+        .noneMatch(unit ->
+            wantedUnits.test(unit.id()) && !logs.get(UnitId.ordinal(unit.id())).isEmpty())) {
+      units.stream()
+          .map(UnitInfo::id)
+          .filter(id -> !wantedUnits.test(id))
+          .forEach(id -> advance(UnitId.ordinal(id), frontier.entriesOf(id), false));
+    }
+  }
+
+  /** Whether the cursor has passed exactly these entries. */
+  private boolean isAt(int ordinal, List<Entry> entries) {
+    return logs.get(ordinal).size() == entries.stream().filter(entry -> entry.size() > 0).count()
+        && entries.stream().noneMatch(entry -> isNew(ordinal, entry));
   }
 
   private boolean isNew(int ordinal, Entry entry) {
@@ -128,15 +149,14 @@ public final class ChangeScan {
 
   /** Returns whether the cursor moved in this log. */
   private boolean advance(int ordinal, List<Entry> entries, boolean read) {
-    if (!isAhead(ordinal, entries)) {
+    if (isAt(ordinal, entries)) {
       return false;
     }
-    long unit = entries.getFirst().unit();
-    List<Passed> passed = find(logs.get(ordinal), held.branches(unit));
+    List<Passed> passed = find(logs.get(ordinal), entries);
     if (passed == null) {
-      if (read || ordinal == 0) {
-        heldBack.put(unit, logs.get(ordinal).stream().mapToLong(Prefix::size).max().orElseThrow());
-      }
+      heldBack.put(
+          entries.getFirst().unit(),
+          logs.get(ordinal).stream().mapToLong(Prefix::size).max().orElseThrow());
       return false;
     }
     boolean moved = false;
@@ -149,11 +169,16 @@ public final class ChangeScan {
     return moved;
   }
 
-  private boolean advanceTo(Entry entry, List<Passed> passed, boolean read) {
+  private Branch branchWith(Entry entry) {
     Branch branch = held.branchWith(entry);
     if (branch == null) {
       throw new DamagedException("the hub no longer holds " + entry);
     }
+    return branch;
+  }
+
+  private boolean advanceTo(Entry entry, List<Passed> passed, boolean read) {
+    Branch branch = branchWith(entry);
     long from = 0;
     for (Passed other : passed) {
       from =
@@ -185,7 +210,7 @@ public final class ChangeScan {
       FieldRecord record = batch.next();
       readRecords++;
       readBytes += record.encodedSize();
-      if (wanted.test(record)) {
+      if (wantedUnits.test(branch.unit()) && wanted.test(record)) {
         records.add(
             new HeldRecord(
                 new RecordId(branch.unit(), position, branch.rootAt(position + 1)), record));
@@ -200,12 +225,22 @@ public final class ChangeScan {
     return position;
   }
 
-  /** A record that the hub has yet to get will be listed as superseded when it comes. */
+  /**
+   * A record that this hub lacks may have been listed by another, if the cursor is past its place.
+   */
   private boolean isWanted(RecordId id) {
+    if (!wantedUnits.test(id.unit())) {
+      return false;
+    }
     Branch branch = held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
+    if (branch == null) {
+      int ordinal = held.ordinalOf(id.unit());
+      return ordinal > 0
+          && ordinal < logs.size()
+          && logs.get(ordinal).stream().anyMatch(prefix -> prefix.size() > id.position());
+    }
     readRecords++;
-    return branch != null
-        && wanted.test(branch.read(id.position(), id.position() + 1, 1).getFirst());
+    return wanted.test(branch.read(id.position(), id.position() + 1, 1).getFirst());
   }
 
   private boolean full() {
@@ -216,19 +251,22 @@ public final class ChangeScan {
   }
 
   /**
-   * Null unless the hub has them all. None is a prefix of another, so each needs a branch of its
-   * own.
+   * Null unless the entries include them all. None is a prefix of another, so each needs an entry
+   * of its own.
    */
-  private static @Nullable List<Passed> find(List<Prefix> prefixes, List<Branch> branches) {
-    List<Branch> unused = new ArrayList<>(branches);
+  private @Nullable List<Passed> find(List<Prefix> prefixes, List<Entry> entries) {
+    List<Entry> unused = new ArrayList<>(entries);
     List<Passed> passed = new ArrayList<>();
     for (Prefix prefix : prefixes) {
-      Optional<Branch> found = unused.stream().filter(branch -> isOn(prefix, branch)).findFirst();
+      Optional<Entry> found =
+          unused.stream()
+              .filter(entry -> prefix.size() <= entry.size() && isOn(prefix, branchWith(entry)))
+              .findFirst();
       if (found.isEmpty()) {
         return null;
       }
       unused.remove(found.get());
-      passed.add(new Passed(found.get(), prefix));
+      passed.add(new Passed(branchWith(found.get()), prefix));
     }
     return passed;
   }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
@@ -22,6 +24,7 @@ import muster.client.read.ResultJson;
 import muster.client.read.Words;
 import muster.hub.index.ChangeScan;
 import muster.hub.index.QueryIndex;
+import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -52,12 +55,26 @@ public final class Overview {
 
   private static final int KINDS_ON_A_PAGE = 1_000;
 
+  /** A record that one hub has listed is as a rule at the others well within this. */
+  private static final Duration TIME_TO_SAVE = Duration.ofSeconds(3);
+
+  /** By the unit and size of a log that was held back. */
+  private final BoundedCache<Map.Entry<Long, Long>, Moment> firstMissed =
+      new BoundedCache<>(1 << 14);
+
+  private final Supplier<Moment> clock;
   private final ReadService service;
   private final ProofPicker picker;
   private final Answerer answerer;
   private final QueryIndex index;
 
-  Overview(ReadService service, ProofPicker picker, Answerer answerer, QueryIndex index) {
+  Overview(
+      ReadService service,
+      ProofPicker picker,
+      Answerer answerer,
+      QueryIndex index,
+      Supplier<Moment> clock) {
+    this.clock = clock;
     this.service = service;
     this.picker = picker;
     this.answerer = answerer;
@@ -120,8 +137,9 @@ public final class Overview {
                 service.state().view().holdings(),
                 cursor,
                 record -> filter.matches(record) && kinds.test(record.kind()),
+                unit -> onlyUnit == null || unit == onlyUnit,
                 filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-            .upTo(frontier, roster, unit -> onlyUnit == null || unit == onlyUnit);
+            .upTo(frontier, roster);
     ResultJson json = new ResultJson(roster, true);
     List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
     List<JsonNode> results =
@@ -133,7 +151,21 @@ public final class Overview {
             .withPage(results, found.next().text())
             .withDoubts(doubtsOn(reports, filter, basis)),
         found.more(),
-        found.readAgain());
+        found.readAgain() || wasNeverSaved(found.heldBack(), basis.proof().claim().asOf()));
+  }
+
+  /**
+   * Whether the cursor is past records that this frontier lacks, though it has all that was saved
+   * well after this hub first missed them. They may never come, and the follower has counted them.
+   */
+  private boolean wasNeverSaved(Map<Long, Long> heldBack, @Nullable Moment asOf) {
+    boolean unsaved = false;
+    for (Map.Entry<Long, Long> log : heldBack.entrySet()) {
+      Moment missed = firstMissed.get(Map.entry(log.getKey(), log.getValue()), clock);
+      unsaved |=
+          asOf != null && asOf.monotonicNanos() - missed.monotonicNanos() > TIME_TO_SAVE.toNanos();
+    }
+    return unsaved;
   }
 
   /** Only a repeat or an imported amount can bring a doubt that a follower's own sums hide. */
@@ -168,7 +200,7 @@ public final class Overview {
         service.finish(new Basis(basis.proof(), basis.maxAgeMillis(), unmet), null, false);
     List<String> reasons = new ArrayList<>(reading.reasons());
     reasons.add(
-        "The cursor is past records of %s that this hub lacks, so their changes are held back. Wait, or ask another hub; if no hub has them, start again without the cursor."
+        "The cursor is past records of %s that this hub lacks, so their changes are held back. Wait, or ask another hub; if no hub has them, read the whole answer again, without the cursor."
             .formatted(
                 Words.some(
                     new Names(basis.proof().claim().roster())

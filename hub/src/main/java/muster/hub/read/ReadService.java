@@ -38,6 +38,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final ProofPicker picker;
   private final Answerer answerer;
   private final Attester attester;
+  private final Overview overview;
 
   /**
    * Starts the thread that builds proofs.
@@ -61,10 +62,11 @@ public final class ReadService implements Reads, AutoCloseable {
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, challenges);
     this.attester = new Attester(key);
+    this.overview = new Overview(this, picker, answerer, index, clock);
   }
 
   public Overview overview() {
-    return new Overview(this, picker, answerer, index);
+    return overview;
   }
 
   /** Whether a reader waits for a fresh proof. It never blocks. */

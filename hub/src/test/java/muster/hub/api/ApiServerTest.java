@@ -168,6 +168,36 @@ class ApiServerTest {
   }
 
   @Test
+  void anOversizedBodyThatIsSentAnywayStillGetsItsRefusal() throws IOException {
+    String head =
+        "POST /v1/prove HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 30000000\r\n\r\n"
+            .formatted(server.access().token());
+    assertThat(exchange(head + "x".repeat(30_000_000))).startsWith("HTTP/1.1 413");
+  }
+
+  @Test
+  void aLongReplyBreaksOffOnceItsTokenIsRevoked() throws IOException {
+    Tokens tokens = new Tokens(folder);
+    Route export =
+        Route.get(
+            "/export",
+            Role.READ,
+            Set.of(),
+            _ ->
+                new Reply.Streamed(out -> {
+                  tokens.revoke("ana");
+                  out.write(new byte[1 << 20]);
+                  out.write("secret".getBytes(UTF_8));
+                }));
+    server.close();
+    server = ApiServer.start(folder, ApiListener.loopback(0), new StartingHub(), export);
+
+    assertThat(send("GET /export", tokens.add("ana", Role.READ), ""))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain("secret", "\r\n0\r\n\r\n");
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     String headers = " HTTP/1.1\r\nAuthorization: Bearer " + server.access().token() + "\r\n";
     String replies =

@@ -12,7 +12,6 @@ import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -37,10 +36,11 @@ class ChangeScanTest {
       boolean more = true;
       for (int page = 0; page < 30 || more; page++) {
         Cut held = page < 30 ? logs.pick(hubs) : logs.all();
-        Cut at = page < 30 ? logs.below(held) : held;
+        Cut at = page < 30 ? new Cut(logs.below(held).logs(), held.roster()) : held;
         var found =
-            new ChangeScan(logs.holdings(held), cursor, _ -> true, 1 + logs.random.nextInt(20))
-                .upTo(unitsOf(at), at.roster(), _ -> true);
+            new ChangeScan(
+                    logs.holdings(held), cursor, _ -> true, _ -> true, 1 + logs.random.nextInt(20))
+                .upTo(at.frontier(), at.roster());
         found.records().forEach(record -> listed.add(record.id()));
         cursor = FeedCursor.parse(found.next().text());
         heldBack += found.heldBack().size();
@@ -70,8 +70,12 @@ class ChangeScanTest {
     List<FieldRecord> read = new ArrayList<>();
 
     new ChangeScan(
-            logs.holdings(now), FeedCursor.at(Hash.ZERO, before.frontier()), read::add, 1_000)
-        .upTo(unitsOf(now), now.roster(), _ -> true);
+            logs.holdings(now),
+            FeedCursor.at(Hash.ZERO, before.frontier()),
+            read::add,
+            _ -> true,
+            1_000)
+        .upTo(now.frontier(), now.roster());
 
     assertThat(read).hasSize(5);
   }
@@ -81,17 +85,18 @@ class ChangeScanTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = new RandomLogs(seed);
       Index index = logs.index(new MemoryHome());
-      Holdings held = logs.holdings(logs.all());
-      while (index.step(held)) {}
       Cut at = logs.below(logs.all());
+      Holdings held = logs.holdings(new Cut(logs.all().logs(), at.roster()));
+      while (index.step(held)) {}
 
       var found =
           new ChangeScan(
                   held,
                   FeedCursor.start(Hash.ZERO),
                   record -> record.kind().equals("road"),
+                  _ -> true,
                   Page.MAX_LIMIT)
-              .upTo(unitsOf(at), at.roster(), _ -> true);
+              .upTo(at.frontier(), at.roster());
       List<Result> reports =
           index.read(
               at.frontier(),
@@ -122,10 +127,5 @@ class ChangeScanTest {
         at.frontier(),
         at.roster(),
         source -> KindScan.first(source.store(), after, _ -> true, 100));
-  }
-
-  /** These holdings have no log of the roster. */
-  private static Frontier unitsOf(Cut cut) {
-    return Frontier.of(cut.logs().stream().map(RandomLogs.Log::entry).toList());
   }
 }

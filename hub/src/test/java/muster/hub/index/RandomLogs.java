@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -21,6 +22,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.FirstUses;
@@ -167,9 +169,7 @@ final class RandomLogs {
   Cut below(Cut held) {
     Roster roster = ROSTER;
     while (random.nextInt(3) == 0) {
-      Log branch = pick(branches);
-      Entry cutOff = branch.first(random.nextInt(branch.size() + 1)).entry();
-      roster = roster.apply(new RosterChange.Revoke(cutOff).toRecord(0));
+      roster = withRevocation(roster);
     }
     List<Log> logs = new ArrayList<>();
     for (Log log : held.logs()) {
@@ -192,8 +192,9 @@ final class RandomLogs {
   }
 
   Holdings holdings(Cut cut) {
-    List<List<Branch>> logs = new ArrayList<>(List.of(List.of()));
+    List<List<Branch>> logs = new ArrayList<>(List.of(List.of(branchOf(cut.roster()))));
     long[] sizes = new long[UNITS + 1];
+    sizes[0] = cut.roster().size();
     for (int ordinal = 1; ordinal <= UNITS; ordinal++) {
       List<Branch> own = new ArrayList<>();
       for (Log log : cut.logs()) {
@@ -208,6 +209,41 @@ final class RandomLogs {
     List<Integer> forked =
         IntStream.rangeClosed(1, UNITS).filter(i -> logs.get(i).size() > 1).boxed().toList();
     return new Holdings(ROSTER, List.of(ROSTER), false, logs, sizes, forked, 0);
+  }
+
+  private Branch branchOf(Roster roster) {
+    List<Hash> roots =
+        LongStream.rangeClosed(1, roster.size())
+            .mapToObj(size -> roster.at(size).entry().root())
+            .toList();
+    return new ListBranch(UnitId.ROSTER, roster.records(), roots, damaged);
+  }
+
+  /** A roster and each that follows it, as units are revoked at cut-offs on any branch. */
+  List<Roster> revocations(int count) {
+    List<Roster> rosters = new ArrayList<>(List.of(ROSTER));
+    while (rosters.size() <= count) {
+      rosters.add(withRevocation(rosters.getLast()));
+    }
+    return rosters;
+  }
+
+  private Roster withRevocation(Roster roster) {
+    Log branch = pick(branches);
+    Entry cutOff = branch.first(random.nextInt(branch.size() + 1)).entry();
+    return roster.apply(new RosterChange.Revoke(cutOff).toRecord(0));
+  }
+
+  /** The cut with one more record on some branch. */
+  Cut grown(Cut held) {
+    Log branch = pick(branches);
+    int size = 1;
+    while (size < branch.size() && held.includes(new Cut(List.of(branch.first(size)), ROSTER))) {
+      size++;
+    }
+    List<Log> logs = new ArrayList<>(held.logs());
+    logs.add(branch.first(size));
+    return cut(logs, held.roster());
   }
 
   /** An index with epochs and folds small enough for these logs to have many. */

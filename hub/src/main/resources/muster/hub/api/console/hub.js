@@ -37,17 +37,17 @@ export function followLink() {
   return fields;
 }
 
-/** Keeps a value's numbers as they were written, since a sum can pass 2^53. */
-export function exactNumbers(name, value, context) {
-  const rounded = typeof value === "number" && context?.source && String(value) !== context.source;
-  return rounded ? JSON.rawJSON(context.source) : value;
-}
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
-async function get(path, parameters, timeoutMillis, read) {
+/** A number that JavaScript would change, such as a sum past 2^53, becomes the text that was written. */
+export const parseExactly = (json) =>
+  JSON.parse(json.replace(STRING_OR_NUMBER, (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${token}"`)));
+
+async function get(path, parameters, timeoutMillis, read, dropped) {
   try {
     const reply = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
       headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` },
-      signal: AbortSignal.timeout(timeoutMillis),
+      signal: AbortSignal.any([AbortSignal.timeout(timeoutMillis), dropped].filter(Boolean)),
     });
     if (reply.ok) return await read(reply);
     throw new Refusal(reply.status, (await reply.json()).error);
@@ -57,5 +57,5 @@ async function get(path, parameters, timeoutMillis, read) {
 }
 
 export const getJson = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.json());
-export const getText = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.text());
+export const getText = (path, parameters, timeoutMillis, dropped) => get(path, parameters, timeoutMillis, (reply) => reply.text(), dropped);
 export const getFile = (path, parameters, timeoutMillis) => get(path, parameters, timeoutMillis, (reply) => reply.blob());

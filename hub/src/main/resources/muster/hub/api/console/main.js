@@ -44,9 +44,9 @@ async function poll(withUnits) {
     return true;
   } catch (problem) {
     hubFailed(problem);
-    showSignIn(problem.status === 401);
+    byId("sign-in-why").textContent = problem.message;
     if (problem.status === 401) {
-      byId("sign-in-why").textContent = problem.message;
+      showSignIn(true);
       clearSearch();
       link = followLink();
     }

@@ -14,14 +14,20 @@ function save(file, name) {
   URL.revokeObjectURL(link.href);
 }
 
-/** The hub labels a file as it serves it, so the proof's label is asked for before and after. */
+/**
+ * The hub labels a file as it serves it, so the proof's label is asked for before and after. Unless
+ * both are complete, it is asked to sign the file as provisional, by a maximum age that nothing meets.
+ */
 async function prove() {
   const before = await getJson("prove", { fresh_ms: FRESH_MILLIS }, PATIENCE_MILLIS);
   if (!before.evidence) throw new Error(`This hub has no proof to give. ${before.reasons.join(" ")}`);
   const proof = before.evidence.proof_hash;
-  const file = await getFile("prove", { proof, format: "file" }, PATIENCE_MILLIS);
-  const after = await getJson("prove", { proof }, PATIENCE_MILLIS);
-  return { file, complete: before.status === "complete" && after.status === "complete" };
+  if (before.status === "complete") {
+    const file = await getFile("prove", { proof, format: "file" }, PATIENCE_MILLIS);
+    const after = await getJson("prove", { proof }, PATIENCE_MILLIS);
+    if (after.status === "complete") return { file, complete: true };
+  }
+  return { file: await getFile("prove", { proof, format: "file", max_age_ms: 0 }, PATIENCE_MILLIS), complete: false };
 }
 
 byId("download").addEventListener("click", async () => {

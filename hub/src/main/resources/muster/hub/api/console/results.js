@@ -2,7 +2,7 @@
 
 import { keepPainting } from "./clock.js";
 import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
-import { fold, valueView } from "./value.js";
+import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED_REPORTS = 20;
 const MARKS = { repeat: "a repeat, not counted", excluded: "not counted: its unit was revoked" };
@@ -39,20 +39,29 @@ function report(item, lead = "from ") {
   return element("div", marks.length ? "report void" : "report", value, source);
 }
 
-function reports(items) {
-  const newest = items.toReversed().sort((a, b) => Date.parse(b.time) - Date.parse(a.time));
-  const draw = (part) => part.map((item) => report(item));
-  const older = newest.slice(UNFOLDED_REPORTS);
-  const rest = older.length ? [fold(`${count(older.length)} older`, () => draw(older))] : [];
-  return [...draw(newest.slice(0, UNFOLDED_REPORTS)), ...rest];
+/** A unit's clock can give a year that `Date` does not read, so years are compared apart. */
+function timeOrder({ time }) {
+  const [, year, rest] = time.match(/^([+-]?\d+)(.*)$/);
+  return { year: Number(year), millis: Date.parse(`2000${rest}`) };
+}
+
+/** `kept` has the element of each report that was drawn before, and with it the folds of its value. */
+function reports(items, kept, openedFolds) {
+  const newest = items.map((item) => ({ item, ...timeOrder(item) })).reverse().sort((a, b) => b.year - a.year || b.millis - a.millis);
+  const draw = (part) => part.map(({ item }) => {
+    const content = JSON.stringify(item);
+    if (!kept.has(content)) kept.set(content, report(item));
+    return kept.get(content);
+  });
+  return foldAfter(UNFOLDED_REPORTS, newest, draw, (older) => `${count(older)} older`, openedFolds);
 }
 
 /** A series comes as one value, as records, or as a log that is split among pages. */
-function body(results) {
+function body(results, list) {
   const [first] = results;
-  if (first.state) return reports(results);
-  if (first.op === "log") return reports(results.flatMap((result) => result.value));
-  if (first.contested) return [element("p", "bad", element("b", "", "CONTESTED"), ": these reports disagree."), ...reports(first.candidates)];
+  if (first.state) return list(results);
+  if (first.op === "log") return list(results.flatMap((result) => result.value));
+  if (first.contested) return [element("p", "bad", element("b", "", "CONTESTED"), ": these reports disagree."), ...list(first.candidates)];
   if (first.parts?.length > 1) return [report(first, `sum over ${count(first.parts.length)} units; last from `)];
   return [report(first)];
 }
@@ -63,7 +72,10 @@ function draw(results, before) {
   const [{ kind, key }] = results;
   // Not a tab stop: there can be thousands, and the key can be typed.
   const link = Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, key })}`, tabIndex: -1 });
-  return { content, row: element("li", "", element("strong", "", link), element("div", "", ...body(results))) };
+  const opened = before?.row.querySelectorAll("details.rest[open]:not(.report *)").length;
+  const kept = before?.kept ?? new Map();
+  const row = element("li", "", element("strong", "", link), element("div", "", ...body(results, (items) => reports(items, kept, opened))));
+  return { content, row, kept };
 }
 
 /** Returns the number of rows. */

@@ -1,7 +1,7 @@
 // Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
 import { keepPainting, now, repaint, sleep } from "./clock.js";
-import { exactNumbers, getJson, getText } from "./hub.js";
+import { getJson, getText, parseExactly } from "./hub.js";
 import { answerLabel } from "./label.js";
 import { showResults } from "./results.js";
 import { byId, count, say, setText, showLines, some } from "./text.js";
@@ -20,7 +20,10 @@ const REFRESH_MILLIS = 1000;
 /** The search on the page: its question, its last answer, and why the last read failed if it did. */
 let shown = null;
 
-const query = async (parameters) => JSON.parse(await getText("query", parameters, PATIENCE_MILLIS), exactNumbers);
+/** A browser has only a few connections, so a search that is replaced must give up its own. */
+let requests = new AbortController();
+
+const query = async (parameters) => parseExactly(await getText("query", { ...parameters, abridged: true }, PATIENCE_MILLIS, requests.signal));
 
 /** The hub finds all look-alike keys and hidden reports only when it is asked for one whole key. */
 async function readDoubts({ kind, prefix }, pages) {
@@ -95,6 +98,8 @@ keepPainting(() => {
 
 export function clearSearch() {
   shown = null;
+  requests.abort();
+  requests = new AbortController();
   showResults([]);
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }

@@ -53,7 +53,7 @@ function showPeers({ peers, budget, need_upgrade: needUpgrade }) {
       element("td", "", userText(peer.name), " ", element("span", "quiet", userText(peer.region))),
       element("td", tone, state),
       element("td", "", ago(peer.heard_ms)),
-      element("td", "number", count(peer.lag_records)),
+      element("td", "number", peer.heard_ms === undefined ? "unknown" : count(peer.lag_records)),
       element("td", "", peer.version ?? "–"));
   });
   byId("peers").replaceChildren(...rows);

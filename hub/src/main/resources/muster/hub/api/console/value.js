@@ -4,12 +4,22 @@ import { count, element, userText } from "./text.js";
 
 const UNFOLDED_CHARACTERS = 240;
 const UNFOLDED_FIELDS = 12;
+const ITEMS_IN_A_FOLD = 2000;
 
 /** `contents` is called when the fold is first opened, since a value can be a megabyte. */
-export function fold(summary, contents) {
+function fold(summary, contents, open = false) {
   const details = element("details", "", element("summary", "", summary));
-  details.addEventListener("toggle", () => details.append(...contents()), { once: true });
+  if (open) Object.assign(details, { open }).append(...contents());
+  else details.addEventListener("toggle", () => details.append(...contents()), { once: true });
   return details;
+}
+
+/** Draws the first items and folds the rest, of which each fold shows a part. The first `opened` folds start open. */
+export function foldAfter(shown, items, draw, summary, opened = 0) {
+  const rest = items.slice(shown);
+  const next = () => foldAfter(ITEMS_IN_A_FOLD, rest, draw, summary, opened - 1);
+  const folds = rest.length ? [Object.assign(fold(summary(rest.length), next, opened > 0), { className: "rest" })] : [];
+  return [...draw(items.slice(0, shown)), ...folds];
 }
 
 function textView(text) {
@@ -19,7 +29,7 @@ function textView(text) {
   return element("div", "", start, fold(`All ${count(text.length)} characters`, () => [userText(text)]));
 }
 
-const isPlain = (value) => value === null || typeof value !== "object" || JSON.isRawJSON?.(value);
+const isPlain = (value) => value === null || typeof value !== "object";
 
 function fieldsView(value, nested) {
   const entries = Array.isArray(value) ? value.map((item, index) => [`${index + 1}.`, item]) : Object.entries(value);
@@ -30,8 +40,7 @@ function fieldsView(value, nested) {
   const amount = (number) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`;
   if (nested && JSON.stringify(value).length > UNFOLDED_CHARACTERS) return fold(amount(entries.length), () => [fieldsView(value, false)]);
   if (entries.length <= UNFOLDED_FIELDS) return list(entries);
-  const rest = entries.slice(UNFOLDED_FIELDS);
-  return element("div", "", list(entries.slice(0, UNFOLDED_FIELDS)), fold(`${amount(rest.length)} more`, () => [list(rest)]));
+  return element("div", "", ...foldAfter(UNFOLDED_FIELDS, entries, (part) => [list(part)], (more) => `${amount(more)} more`));
 }
 
 export function valueView(value, nested = false) {
