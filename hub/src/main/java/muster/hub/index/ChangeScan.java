@@ -46,6 +46,8 @@ public final class ChangeScan {
    * One page.
    *
    * @param readAgain whether records that earlier pages listed may have stopped counting
+   * @param lowIds request ids that were read below the end of a branch that the cursor has passed.
+   *     Of two records with one id the lower counts, so each displaces any listed use of it
    * @param heldBack for each log that was passed over, its unit and the size that the cursor has
    */
   public record Found(
@@ -53,7 +55,11 @@ public final class ChangeScan {
       FeedCursor next,
       boolean more,
       boolean readAgain,
+      List<UnitsId> lowIds,
       Map<Long, Long> heldBack) {}
+
+  /** A request id of one unit. */
+  public record UnitsId(long unit, String requestId) {}
 
   private final Holdings held;
   private final FeedCursor cursor;
@@ -62,6 +68,7 @@ public final class ChangeScan {
   private final LongPredicate wantedUnits;
   private final int limit;
   private final List<HeldRecord> records = new ArrayList<>();
+  private final List<UnitsId> lowIds = new ArrayList<>();
   private final Map<Long, Long> heldBack = new LinkedHashMap<>();
   private long pageBytes;
   private long readRecords;
@@ -93,7 +100,7 @@ public final class ChangeScan {
     readAgain = advance(0, frontier.entriesOf(UnitId.ROSTER), false) && !atStart;
     if (!heldBack.isEmpty()) {
       // The follower knows of a roster that may exclude what this one would list as counted.
-      return new Found(records, cursor, false, false, heldBack);
+      return new Found(records, cursor, false, false, lowIds, heldBack);
     }
     skipOthersUntilSomeIsListed(frontier, units);
     int ordinal = cursor.nextOrdinal();
@@ -122,6 +129,7 @@ public final class ChangeScan {
         new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs),
         more,
         readAgain,
+        lowIds,
         heldBack);
   }
 
@@ -218,15 +226,17 @@ public final class ChangeScan {
       } else if (!readAgain) {
         readAgain = record.supersedes().stream().anyMatch(this::isWanted);
       }
-      // Of two records with one request id the lower counts, so this may displace a listed one.
-      readAgain |= position < passedSize && !record.requestId().isEmpty();
+      if (position < passedSize && !record.requestId().isEmpty()) {
+        lowIds.add(new UnitsId(branch.unit(), record.requestId()));
+      }
     }
     more |= position < to;
     return position;
   }
 
   /**
-   * A record that this hub lacks may have been listed by another, if the cursor is past its place.
+   * A record that this hub lacks may have been listed by another, if the cursor is past its place
+   * on a branch that this hub lacks too.
    */
   private boolean isWanted(RecordId id) {
     if (!wantedUnits.test(id.unit())) {
@@ -237,7 +247,10 @@ public final class ChangeScan {
       int ordinal = held.ordinalOf(id.unit());
       return ordinal > 0
           && ordinal < logs.size()
-          && logs.get(ordinal).stream().anyMatch(prefix -> prefix.size() > id.position());
+          && logs.get(ordinal).stream()
+              .filter(prefix -> prefix.size() > id.position())
+              .anyMatch(
+                  prefix -> held.branchesAt(ordinal).stream().noneMatch(own -> isOn(prefix, own)));
     }
     readRecords++;
     return wanted.test(branch.read(id.position(), id.position() + 1, 1).getFirst());

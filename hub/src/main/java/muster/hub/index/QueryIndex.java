@@ -144,6 +144,12 @@ public final class QueryIndex implements AutoCloseable {
         source -> records.stream().map(held -> source.report(held, blobs)).toList());
   }
 
+  /** Whether one of these request ids of the frontier is also used on another branch. */
+  public boolean anyHasRivals(List<ChangeScan.UnitsId> ids, Frontier frontier, Roster roster) {
+    return !ids.isEmpty()
+        && read(frontier, roster, Duration.ZERO, source -> source.anyHasRivals(ids));
+  }
+
   /** The first wanted kinds after that one, if any. They include all those of the frontier. */
   public List<String> kinds(
       @Nullable String after,

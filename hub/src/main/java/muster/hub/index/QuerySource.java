@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import muster.proof.log.Entry;
@@ -33,6 +34,10 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
   /** Whether the record is in the frontier, and no revocation excludes it. */
   boolean stands(Spot spot) {
     return spot.position() < scope.standingEnd(spot.strand());
+  }
+
+  boolean anyHasRivals(List<ChangeScan.UnitsId> ids) {
+    return ids.stream().anyMatch(id -> RequestIds.hasRivals(store, id.unit(), id.requestId()));
   }
 
   /** A record of the frontier, with what the merge makes of it there. */

@@ -95,6 +95,11 @@ final class RequestIds {
         .anyMatch(use -> use.strand() == strand && use.position() == position);
   }
 
+  /** Whether indexed records of several branches have this id, with no use that they share. */
+  static boolean hasRivals(BufferedStore store, long unit, String requestId) {
+    return usesIn(store, IndexKeys.request(unit, requestId)).size() > 1;
+  }
+
   private static List<Use> usesIn(BufferedStore store, byte[] key) {
     byte[] stored = store.uses(key);
     return stored == null

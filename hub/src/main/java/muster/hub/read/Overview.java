@@ -151,7 +151,9 @@ public final class Overview {
             .withPage(results, found.next().text())
             .withDoubts(doubtsOn(reports, filter, basis)),
         found.more(),
-        found.readAgain() || wasNeverSaved(found.heldBack(), basis.proof().claim().asOf()));
+        found.readAgain()
+            || index.anyHasRivals(found.lowIds(), frontier, roster)
+            || wasNeverSaved(found.heldBack(), basis.proof().claim().asOf()));
   }
 
   /**

@@ -92,7 +92,7 @@ class FollowerModelTest {
                   _ -> true,
                   1 + logs.random.nextInt(4))
               .upTo(hub.frontier(), hub.roster());
-      if (page.readAgain()) {
+      if (page.readAgain() || ask(hub, source -> source.anyHasRivals(page.lowIds()))) {
         readsAgain++;
         cursor = readAnswer(hub);
         return false;
