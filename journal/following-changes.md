@@ -12,7 +12,8 @@ Hubs receive records in different orders, so no hub's sequence number can be a c
 | Sizes, and one hash of all roots | Small, but after a mismatch nobody can tell which log forked |
 | **Each branch's size, and four bytes of its root** | Chosen: about 7 bytes a unit |
 
-A unit could grind two branches with one tag. That hides only its own records, and only from followers.
+A unit could grind two branches with one tag. That hid its own records from followers, until
+[tags got a salt](bugs/j48-ground-cursor-tag.md).
 
 A page moves the cursor through as much as it has read, so paging needs no state and no kept proof.
 Pages start at the log after the last one read, or a busy unit would starve those after it.

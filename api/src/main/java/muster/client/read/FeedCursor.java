@@ -1,6 +1,7 @@
 package muster.client.read;
 
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -17,30 +18,36 @@ import muster.proof.roster.Roster;
  * Which records a follower of changes has been past. It names prefixes of logs and nothing of one
  * hub's own, so it holds at every hub and after any restart.
  *
- * @param cluster the first bytes of the cluster id
+ * @param cluster the first eight bytes of the cluster id, with a salt XORed into the last four.
+ *     The salt keeps a unit from making two branches with one tag
  * @param nextOrdinal the log to look at first, so that each gets its turn when pages are full
  * @param logs by ordinal, a prefix for each branch that has been followed
  */
 public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs) {
   private static final int VERSION = 1;
+  private static final SecureRandom SALTS = new SecureRandom();
 
   /**
-   * The first {@code size} records of a branch. Four bytes of their root tell branches apart, and
-   * keep the cursor of a thousand units within a URL.
+   * The first {@code size} records of a branch. A tag of four bytes tells branches apart, and
+   * keeps the cursor of a thousand units within a URL.
    */
-  public record Prefix(long size, int tag) {
-    public static Prefix of(long size, Hash root) {
-      return new Prefix(size, (int) (root.w0() >>> Integer.SIZE));
-    }
+  public record Prefix(long size, int tag) {}
+
+  /** How this cursor names the first {@code size} records of a branch. 0.2 drew no salt. */
+  public Prefix prefix(Hash clusterId, long size, Hash root) {
+    long salt = cluster ^ clusterId.w0();
+    Hash salted = salt == 0 ? root : Hash.of(new Encoder().i64(salt).hash(root));
+    return new Prefix(size, (int) (salted.w0() >>> Integer.SIZE));
   }
 
   /** Before every record. */
   public static FeedCursor start(Hash cluster) {
-    return new FeedCursor(cluster.w0(), 1, List.of());
+    return new FeedCursor(cluster.w0() ^ SALTS.nextLong(1, 1L << Integer.SIZE), 1, List.of());
   }
 
   /** Past exactly the records of a frontier. */
   public static FeedCursor at(Hash cluster, Frontier frontier) {
+    FeedCursor start = start(cluster);
     List<List<Prefix>> logs = new ArrayList<>();
     for (Entry entry : frontier.entries()) {
       int ordinal = UnitId.ordinal(entry.unit());
@@ -50,10 +57,10 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
         logs.add(new ArrayList<>(1));
       }
       if (entry.size() > 0) {
-        logs.get(ordinal).add(Prefix.of(entry.size(), entry.root()));
+        logs.get(ordinal).add(start.prefix(cluster, entry.size(), entry.root()));
       }
     }
-    return new FeedCursor(cluster.w0(), 1, logs);
+    return new FeedCursor(start.cluster, 1, logs);
   }
 
   /** Throws {@link MalformedException} unless {@link #text} wrote it. */
@@ -66,7 +73,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
   }
 
   public boolean belongsTo(Hash clusterId) {
-    return cluster == clusterId.w0();
+    return (cluster ^ clusterId.w0()) >>> Integer.SIZE == 0;
   }
 
   public String text() {

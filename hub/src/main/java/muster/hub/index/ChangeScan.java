@@ -11,9 +11,11 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import muster.client.read.FeedCursor;
 import muster.client.read.FeedCursor.Prefix;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
@@ -123,7 +125,10 @@ public final class ChangeScan {
         readAgain |= newBranch || cutOffMayTell || markedAhead;
       }
     }
-
+    // A follower keeps a log record as it is marked, and may have passed what supersedes it.
+    readAgain |=
+        records.stream().anyMatch(listed -> listed.record().op() == Op.LOG)
+            && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
     return new Found(
         records,
         new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs),
@@ -145,6 +150,12 @@ public final class ChangeScan {
     }
   }
 
+  private boolean lacksPassed(Frontier frontier, long unit) {
+    int ordinal = UnitId.ordinal(unit);
+    List<Entry> entries = frontier.entriesOf(unit);
+    return !isAt(ordinal, entries) && find(logs.get(ordinal), entries) == null;
+  }
+
   /** Whether the cursor has passed exactly these entries. */
   private boolean isAt(int ordinal, List<Entry> entries) {
     return logs.get(ordinal).size() == entries.stream().filter(entry -> entry.size() > 0).count()
@@ -152,7 +163,7 @@ public final class ChangeScan {
   }
 
   private boolean isNew(int ordinal, Entry entry) {
-    return entry.size() > 0 && !logs.get(ordinal).contains(Prefix.of(entry.size(), entry.root()));
+    return entry.size() > 0 && !logs.get(ordinal).contains(prefix(entry.size(), entry.root()));
   }
 
   /** Returns whether the cursor moved in this log. */
@@ -198,7 +209,7 @@ public final class ChangeScan {
     if (to > from) {
       passed.removeIf(other -> other.prefix().size() <= to && isOn(other.prefix(), branch));
       passed.add(
-          new Passed(branch, Prefix.of(to, to == entry.size() ? entry.root() : branch.rootAt(to))));
+          new Passed(branch, prefix(to, to == entry.size() ? entry.root() : branch.rootAt(to))));
     }
     return to > from;
   }
@@ -284,8 +295,12 @@ public final class ChangeScan {
     return passed;
   }
 
-  private static boolean isOn(Prefix prefix, Branch branch) {
+  private Prefix prefix(long size, Hash root) {
+    return cursor.prefix(held.roster().cluster(), size, root);
+  }
+
+  private boolean isOn(Prefix prefix, Branch branch) {
     return prefix.size() <= branch.size()
-        && prefix.equals(Prefix.of(prefix.size(), branch.rootAt(prefix.size())));
+        && prefix.equals(prefix(prefix.size(), branch.rootAt(prefix.size())));
   }
 }

@@ -12,6 +12,7 @@ import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -63,6 +64,43 @@ class ChangeScanTest {
   }
 
   @Test
+  void aBranchWhoseRootBeginsLikeThePassedOneIsNotTakenForIt() {
+    RandomLogs logs = new RandomLogs(1);
+    Cut passed = logs.ofSizes(1);
+    RandomLogs.Log first = passed.logs().getFirst();
+    Hash root = first.roots().getFirst();
+    Hash ground = new Hash(root.w0(), ~root.w1(), root.w2(), root.w3());
+    Cut other =
+        new Cut(
+            List.of(new RandomLogs.Log(first.unit(), first.records(), List.of(ground))),
+            passed.roster());
+    FeedCursor cursor = FeedCursor.at(passed.roster().cluster(), passed.frontier());
+
+    var found =
+        new ChangeScan(logs.holdings(other), cursor, _ -> true, _ -> true, 10)
+            .upTo(other.frontier(), other.roster());
+
+    assertThat(found.heldBack()).containsOnlyKeys(first.unit());
+  }
+
+  @Test
+  void aLogRecordFromAHubThatLacksPartOfTheCursorMayBeMarkedWrongly() {
+    RandomLogs logs = new RandomLogs(1);
+    Cut all = logs.ofSizes(50, 50);
+    Cut ahead = new Cut(List.of(all.logs().getLast()), all.roster());
+    Cut behind = new Cut(List.of(all.logs().getFirst(), all.logs().getLast().first(49)), all.roster());
+    FeedCursor cursor = FeedCursor.at(all.roster().cluster(), ahead.frontier());
+
+    var found =
+        new ChangeScan(
+                logs.holdings(behind), cursor, _ -> true, _ -> true, 20)
+            .upTo(behind.frontier(), behind.roster());
+
+    assertThat(found.records()).anyMatch(listed -> listed.record().op() == Op.LOG);
+    assertThat(found.readAgain()).isTrue();
+  }
+
+  @Test
   void recordsBeforeTheCursorAreNotRead() {
     RandomLogs logs = new RandomLogs(1);
     Cut now = logs.ofSizes(500, 3);
@@ -71,7 +109,7 @@ class ChangeScanTest {
 
     new ChangeScan(
             logs.holdings(now),
-            FeedCursor.at(Hash.ZERO, before.frontier()),
+            FeedCursor.at(now.roster().cluster(), before.frontier()),
             read::add,
             _ -> true,
             1_000)
