@@ -1,8 +1,20 @@
 # A proof file of a query has no doubts
 
-Status: open
+Status: fixed
 
-A lead from the independent test of readers at f41f734. `query -o` prints the doubts but does not put them in
-the file, so `verify` shows a doubled sum with no warning. No fix was tried, for lack of time. The file would
-need the signed answer to a query of doubts, which the API gives only for one key. Until then, `query --at FILE`
-shows them. Likewise, `query` at a hub of 0.1 does not say that no doubts were looked for.
+A lead from the independent test of readers at f41f734.
+
+**How it showed.** `query -o` printed a doubled sum as IN DOUBT, but `verify` showed the file's sum with no
+warning, also after a full audit.
+
+**Cause.** Doubts travel beside the signed answer, and the file holds only what is signed.
+
+**Fix.** If the answer has doubts, `query -o` asks for the signed answer to the query of doubts at the same
+proof, and adds it to the file. The API gave that only for one key, so `doubts=true` now also goes with a prefix.
+`verify` words the doubts from the signed rows, as the hub does, and a full audit recomputes them.
+
+**Why not always.** A file that always had the doubts would let `verify` notice their absence. But 0.2's `verify`
+cannot read a query of type `06`, and would then refuse every new file. It now refuses only those whose doubts it
+would hide. So a file's maker can leave the doubts out, which the manual says.
+
+**Test.** `ProofFileDoubtsTest`.

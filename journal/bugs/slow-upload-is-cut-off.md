@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Arriving bytes do. Strangers gain nothing by trickling, since they give way by age.
 
-**Test.** None in the repo, since it would have to wait 90 s. The script `slow-upload-is-cut-off` now exits with 0.
+**Test.** `ApiServerTest.anUploadIsGivenUpOnlyOnceItStopsArriving`, in virtual time. The script `slow-upload-is-cut-off` now exits with 0.

@@ -18,8 +18,8 @@ import muster.proof.roster.Roster;
  * Which records a follower of changes has been past. It names prefixes of logs and nothing of one
  * hub's own, so it holds at every hub and after any restart.
  *
- * @param cluster the first eight bytes of the cluster id, with a salt XORed into the last four.
- *     The salt keeps a unit from making two branches with one tag
+ * @param cluster the first eight bytes of the cluster id, with a salt XORed into the last four. The
+ *     salt keeps a unit from making two branches with one tag
  * @param nextOrdinal the log to look at first, so that each gets its turn when pages are full
  * @param logs by ordinal, a prefix for each branch that has been followed
  */
@@ -28,8 +28,8 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
   private static final SecureRandom SALTS = new SecureRandom();
 
   /**
-   * The first {@code size} records of a branch. A tag of four bytes tells branches apart, and
-   * keeps the cursor of a thousand units within a URL.
+   * The first {@code size} records of a branch. A tag of four bytes tells branches apart, and keeps
+   * the cursor of a thousand units within a URL.
    */
   public record Prefix(long size, int tag) {}
 

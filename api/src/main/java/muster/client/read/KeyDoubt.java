@@ -76,6 +76,15 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         .toList();
   }
 
+  /** As {@link #in}, for a first page. It ends by saying so if there is another. */
+  public static List<KeyDoubt> firstIn(Answer answer, Keys keys, Names names) {
+    List<KeyDoubt> doubts = new ArrayList<>(in(answer, keys, names));
+    if (answer.next() != null) {
+      doubts.add(more(keys));
+    }
+    return doubts;
+  }
+
   /** The keys on one page of values that look like an earlier one there. */
   public static List<KeyDoubt> among(Answer values) {
     Map<String, Series> firstByFold = new HashMap<>();

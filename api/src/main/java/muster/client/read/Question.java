@@ -31,6 +31,9 @@ public record Question(
   /** The records and look-alike keys that put one key's value in doubt. */
   public record DoubtsOn(String kind, String key) implements Subject {}
 
+  /** The records that put in doubt the keys of a kind that start with the prefix. */
+  public record DoubtsAmong(String kind, String prefix) implements Subject {}
+
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
 
@@ -104,6 +107,11 @@ public record Question(
       case DoubtsOn(String kind, String key) -> {
         parameters.put("kind", kind);
         parameters.put("key", key);
+        parameters.put("doubts", "true");
+      }
+      case DoubtsAmong(String kind, String prefix) -> {
+        parameters.put("kind", kind);
+        parameters.put("prefix", prefix);
         parameters.put("doubts", "true");
       }
       case OneCandidate(String kind, String key, RecordId id) -> {

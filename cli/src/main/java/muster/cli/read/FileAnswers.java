@@ -1,9 +1,12 @@
 package muster.cli.read;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import muster.client.decision.Decision;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
@@ -15,13 +18,14 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
-/** The questions that a proof file answers, and the results on its pages. */
+/** The questions that a proof file answers, the results on its pages, and their doubts. */
 final class FileAnswers {
   private final List<Query> questions = new ArrayList<>();
   private final List<Result> results = new ArrayList<>();
+  private final Set<KeyDoubt> doubts = new LinkedHashSet<>();
   private boolean whole = true;
 
-  FileAnswers(ProofFile file) {
+  FileAnswers(ProofFile file, Names names) {
     @Nullable Place expected = null;
     for (Attested read : file.reads()) {
       if (!read.attestation().hasQuery()) {
@@ -29,6 +33,13 @@ final class FileAnswers {
       }
       Query query = Query.decode(read.attestation().query().toArray());
       Answer answer = Answer.decode(read.answer().toArray());
+      if (query instanceof Query.Doubts(Keys keys, _, _)) {
+        doubts.addAll(KeyDoubt.firstIn(answer, keys, names));
+        continue;
+      }
+      if (query instanceof Query.Values) {
+        doubts.addAll(KeyDoubt.among(answer));
+      }
       Query question = query.with(Page.FIRST);
       if (expected == null || !question.equals(questions.getLast())) {
         whole &= expected == null;
@@ -49,6 +60,10 @@ final class FileAnswers {
 
   List<Result> results() {
     return results;
+  }
+
+  List<KeyDoubt> doubts() {
+    return List.copyOf(doubts);
   }
 
   List<String> questions(Names names) {

@@ -15,6 +15,7 @@ import muster.client.read.ChangeFilter;
 import muster.client.read.Evidence;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -110,6 +111,19 @@ public final class QueryCommand implements Callable<Integer> {
       AnswerPrinter printer = printing.with(label);
       print(client, question, first, label, printer);
       printer.finish();
+      if (file != null
+          && first.doubts() != null
+          && first.evidence() != null
+          && question.subject()
+              instanceof Question.Keyed(String kind, String text, boolean exact, _)) {
+        Question.Subject doubts =
+            exact ? new Question.DoubtsOn(kind, text) : new Question.DoubtsAmong(kind, text);
+        keepEvidence(
+            first,
+            client.query(
+                Question.of(doubts).withLimit(KeyDoubt.ROWS).canonicalOnly(),
+                atProofOf(first.evidence(), options)));
+      }
       return first;
     }
     Reading first = client.prove(currency.toReadOptions());
@@ -118,8 +132,7 @@ public final class QueryCommand implements Callable<Integer> {
     if (first.evidence() != null) {
       keepEvidence(first, first);
       ReadOptions cited = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
-      // A current proof may have the same hash as a past one, and would give its own label.
-      ReadOptions same = options.at() == null ? cited : ReadOptions.RECENT.at(options.at());
+      ReadOptions same = atProofOf(first.evidence(), options);
       for (String kind : KindsCommand.all(client, client.kinds(null, cited))) {
         Question question = question(new Question.ContestedKeys(kind, ""));
         print(client, question, client.query(question, same), label, printer);
@@ -127,6 +140,13 @@ public final class QueryCommand implements Callable<Integer> {
     }
     printer.finish();
     return first;
+  }
+
+  /** A current proof may have the same hash as a past one, and would give its own label. */
+  private static ReadOptions atProofOf(Evidence first, ReadOptions options) {
+    return options.at() == null
+        ? ReadOptions.RECENT.citing(Hash.fromHex(first.proofHash()))
+        : ReadOptions.RECENT.at(options.at());
   }
 
   private Question question(Question.Subject about) {

@@ -14,6 +14,7 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
+import muster.client.read.Names;
 import muster.client.read.Words;
 import muster.io.folder.TrustFile;
 import muster.proof.check.Checker;
@@ -120,7 +121,7 @@ public final class VerifyCommand implements Callable<Integer> {
     if (maxAge != null) {
       requireRecent(offline.currency().asOfMillis(), maxAge);
     }
-    FileAnswers answers = new FileAnswers(file);
+    FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
     FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
     Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
     Audited audited =

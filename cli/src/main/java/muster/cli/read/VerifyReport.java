@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import muster.client.read.ApiJson;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ResultJson;
 import muster.client.read.Words;
@@ -235,6 +236,15 @@ final class VerifyReport {
     shown.forEach(result -> results.add(render.of(result)));
     if (!answers.asksForDecisions()) {
       values(results);
+    }
+    doubts(answers.doubts());
+  }
+
+  private void doubts(List<KeyDoubt> doubts) {
+    if (!doubts.isEmpty()) {
+      json.set("doubts", ApiJson.MAPPER.valueToTree(doubts));
+      warn("Its answer is IN DOUBT.");
+      doubts.stream().limit(MAX_RESULT_LINES).forEach(doubt -> fact("Doubt", "%s", doubt.text()));
     }
   }
 

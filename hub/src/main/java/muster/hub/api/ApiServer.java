@@ -144,7 +144,7 @@ public final class ApiServer implements AutoCloseable {
     return port <= 0xffff ? port : 0;
   }
 
-  private void serve(Channel channel) {
+  void serve(Channel channel) {
     connections.add(channel);
     if (certificate != null) {
       channel.pipeline().addLast(certificate.context().newHandler(channel.alloc()));

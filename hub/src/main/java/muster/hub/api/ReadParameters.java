@@ -80,10 +80,13 @@ final class ReadParameters {
       }
       return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
     }
+    if (doubts && aspects == 1 && kind != null && key == null && !history && !aboutUnit) {
+      return new Question.DoubtsAmong(kind, Objects.requireNonNullElse(prefix, ""));
+    }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(
-            "One of overruled, doubts and candidate goes with kind and key alone.");
+            "One of overruled, doubts and candidate goes with kind and key alone; doubts also with prefix.");
       }
       if (doubts) {
         return new Question.DoubtsOn(kind, key);

@@ -41,11 +41,7 @@ record PageDoubts(SharedProof proof, Holdings held, Function<Query, Answer> inde
 
   List<KeyDoubt> ofKeys(Keys keys) {
     Answer answer = index.apply(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()));
-    List<KeyDoubt> doubts = new ArrayList<>(KeyDoubt.in(answer, keys, names()));
-    if (answer.next() != null) {
-      doubts.add(KeyDoubt.more(keys));
-    }
-    return doubts;
+    return KeyDoubt.firstIn(answer, keys, names());
   }
 
   private Names names() {

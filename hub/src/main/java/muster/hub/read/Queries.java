@@ -33,6 +33,8 @@ final class Queries {
             new Query.Overruled(Keys.one(kind, key), page);
         case Question.DoubtsOn(String kind, String key) ->
             new Query.Doubts(Keys.one(kind, key), page);
+        case Question.DoubtsAmong(String kind, String prefix) ->
+            new Query.Doubts(Keys.prefix(kind, prefix), page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),

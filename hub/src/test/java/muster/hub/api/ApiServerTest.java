@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
@@ -109,6 +112,29 @@ class ApiServerTest {
     new Tokens(folder).revoke(Tokens.OWN);
     restart(ApiListener.loopback(0));
     assertThat(server.access().token()).isNotEqualTo(token);
+  }
+
+  @Test
+  void anUploadIsGivenUpOnlyOnceItStopsArriving() {
+    EmbeddedChannel reader = new EmbeddedChannel();
+    server.serve(reader);
+    String head =
+        "POST /v1/prove HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: 99\r\n\r\n"
+            .formatted(server.access().token());
+    reader.writeInbound(Unpooled.copiedBuffer(head, UTF_8));
+
+    for (int tick = 0; tick < 20; tick++) {
+      assertThat(reader.isOpen()).as("after %d s", 30 * tick).isTrue();
+      reader.writeInbound(Unpooled.wrappedBuffer(new byte[1]));
+      reader.advanceTimeBy(30, TimeUnit.SECONDS);
+      reader.runPendingTasks();
+    }
+    for (int tick = 0; tick < 3; tick++) {
+      reader.advanceTimeBy(30, TimeUnit.SECONDS);
+      reader.runPendingTasks();
+    }
+
+    assertThat(reader.isOpen()).isFalse();
   }
 
   @Test

@@ -88,12 +88,12 @@ class ChangeScanTest {
     RandomLogs logs = new RandomLogs(1);
     Cut all = logs.ofSizes(50, 50);
     Cut ahead = new Cut(List.of(all.logs().getLast()), all.roster());
-    Cut behind = new Cut(List.of(all.logs().getFirst(), all.logs().getLast().first(49)), all.roster());
+    Cut behind =
+        new Cut(List.of(all.logs().getFirst(), all.logs().getLast().first(49)), all.roster());
     FeedCursor cursor = FeedCursor.at(all.roster().cluster(), ahead.frontier());
 
     var found =
-        new ChangeScan(
-                logs.holdings(behind), cursor, _ -> true, _ -> true, 20)
+        new ChangeScan(logs.holdings(behind), cursor, _ -> true, _ -> true, 20)
             .upTo(behind.frontier(), behind.roster());
 
     assertThat(found.records()).anyMatch(listed -> listed.record().op() == Op.LOG);
