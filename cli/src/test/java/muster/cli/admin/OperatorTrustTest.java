@@ -127,19 +127,6 @@ class OperatorTrustTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/force-with-lost-hubs-stops-all.md")
-  void aForcedChangeEndsTheWaitOfHubsThatAreLost() throws Exception {
-    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
-    site.total("h0");
-    site.stop("h1", "h2");
-    for (String hub : List.of("h1", "h2")) {
-      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
-    }
-    site.start("h1", "h2").sign("set", "--force", "--hub", site.dir("h0")).exitedWith(0);
-    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "20s").exitedWith(0);
-  }
-
-  @Test
   void aMovedCutOffSurvivesTheChoiceOfAnotherBranch() throws IOException {
     site.start("h0", "h1").add("u0", "60s", 5, 9000).exitedWith(0);
     revoke(2);

@@ -47,7 +47,7 @@ final class Advice {
     return switch (fault) {
       case LOST ->
           "This hub lost its disk and is recovering from the others. Wait, or ask another hub. If"
-              + " it lasts, read its log.";
+              + " too few hubs have kept their disks, sign `muster roster set AUTHDIR --force --hub HUB`.";
       case NEW ->
           "This hub is new, and counts once it has met as many hubs as it takes to save a record."
               + " Start the other hubs, or mend the links to them.";

@@ -156,7 +156,7 @@ final class Calm {
         .anyMatch(seen -> seen != null && seen.inventory().stateRoot().equals(rootAt(hub)));
   }
 
-  private static boolean isLost(SimHub hub) {
+  static boolean isLost(SimHub hub) {
     HubView view = hub.view();
     return view != null && view.standing().lost();
   }

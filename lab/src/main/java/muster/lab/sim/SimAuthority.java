@@ -120,7 +120,7 @@ final class SimAuthority {
     ForkResolution resolution = keep(kept);
     resolution.carried().forEach(this::sign);
     if (resolution.losesRecords()) {
-      signLoss(resolution.recall());
+      signLoss(resolution.recall(), world.anyHub());
     }
     change(resolution.choice());
   }
@@ -131,8 +131,17 @@ final class SimAuthority {
   }
 
   void declareLoss() {
-    signLoss(null);
+    declareLoss(world.anyHub());
+  }
+
+  void declareLoss(SimHub survivor) {
+    signLoss(null, survivor);
     submit(roster);
+  }
+
+  /** No hub is given them again. */
+  void mislayOtherBranches() {
+    others.clear();
   }
 
   /** What the authority expects of hubs that it has forced in. */
@@ -183,10 +192,10 @@ final class SimAuthority {
     return new ForkResolution(kept, tips);
   }
 
-  private void signLoss(@Nullable ChangeHubs recall) {
+  private void signLoss(@Nullable ChangeHubs recall, SimHub survivor) {
     world.marks.reach("the authority declared a loss");
     List<Run> runs =
-        world.anyHub().export().stream().filter(run -> roster.unit(run.unit()) != null).toList();
+        survivor.export().stream().filter(run -> roster.unit(run.unit()) != null).toList();
     exported.addAll(runs);
     List<Entry> ends = runs.stream().map(run -> run.head().entry()).toList();
     sign(new RosterChange.Expect(ends, false));

@@ -168,11 +168,16 @@ final class SimWorld {
   boolean mayBeHarmed(SimHub hub) {
     long others = harmed.stream().filter(other -> !other.equals(hub)).count();
     if (others < authority.crashes() && !destroyed.contains(hub)) {
-      harmed.add(hub);
-      everHarmed.add(hub);
+      harm(hub);
       return true;
     }
     return false;
+  }
+
+  /** The same, whatever the budget. */
+  void harm(SimHub hub) {
+    harmed.add(hub);
+    everHarmed.add(hub);
   }
 
   boolean wasEverHarmed(SimHub hub) {

@@ -79,6 +79,7 @@ public final class Simulation {
       calm.finish();
     }
     calm.exposeAnOldDisk();
+    new Setbacks(world, calm).strike();
   }
 
   private void storm(Faults faults, long millis) {

@@ -153,6 +153,25 @@ class ForkLimitTest {
     assertThat(listed(0).size()).isBetween(LIMIT, 2 * LIMIT * HUBS);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreAtOneHubEndsHoweverManyBranchesItExpects(boolean revoked) {
+    SimAuthority authority = stage.world.authority;
+    List<Run> backup = thief.comb(MANY);
+    if (revoked) {
+      authority.change(new RosterChange.Revoke(Entry.empty(thief.id)));
+    }
+    authority.change(
+        new RosterChange.Expect(backup.stream().map(run -> run.head().entry()).toList(), false));
+    authority.changeHubs(new RosterChange.ChangeHubs(List.of(), List.of(), 1, 1, true));
+    stage.until(() -> !stage.view(3).awaited().isEmpty());
+
+    store(stage.hub(0), backup);
+    stage.settle();
+
+    assertThat(listed(3)).hasSize(revoked ? LIMIT : MANY);
+  }
+
   private int usualProofBytes() {
     stage.add(stage.unit(0), 1);
     stage.add(stage.unit(2), 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import muster.cli.admin.ForkResolution;
+import muster.lab.disk.MemoryDisk;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.roster.Roster;
@@ -186,6 +187,42 @@ class HandOverTest {
     assertThat(stage.hub(5).id).isEqualTo(4);
     assertThat(stage.view(0).standing().notices()).isEmpty();
     assertThat(stage.view(5).standing().lost()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void aForcedChangeEndsTheWaitOfHubsThatAreLost(int lost) {
+    stage.add(unit, 7);
+    stage.settle();
+    loseDisks(lost);
+    stage.throughout(() -> stage.view(0).standing().lost() && !stage.isComplete(3));
+
+    authority.declareLoss();
+    stage.add(unit, 2);
+    stage.settle();
+
+    assertThat(stage.total(0)).isEqualTo(9);
+  }
+
+  @Test
+  void aChangeThatWasForcedBeforeDoesNotSpeakForDisksThatAreLostLater() {
+    authority.declareLoss();
+    stage.add(unit, 7);
+    stage.settle();
+
+    loseDisks(2);
+
+    stage.throughout(() -> stage.view(0).standing().lost() && !stage.isComplete(3));
+  }
+
+  /** More than the budget allows. */
+  private void loseDisks(int count) {
+    for (SimHub hub : world.hubs.subList(0, count)) {
+      world.harm(hub);
+      hub.replaceDisk(new SimHub.Copy(new MemoryDisk(hub.id), false), false);
+    }
+    world.hubs.forEach(SimHub::start);
+    stage.run(2 * ScriptedCluster.MAX_AGE_MILLIS);
   }
 
   private void replaceAll() {

@@ -45,6 +45,9 @@ class SimulationTest {
             "nearly all hubs were replaced",
             "the authority declared a loss",
             "the roster rotted",
+            "more than f disks were lost",
+            "since the authority has declared the loss",
+            "a unit followed a branch that no hub holds",
             "ResolveFork",
             "Revoke");
   }

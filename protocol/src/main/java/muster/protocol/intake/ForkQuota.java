@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a hub still pulls of a log that has {@link Holdings#MAX_BRANCHES} already. Other hubs may
  * have taken other branches before they knew, and those may be saved. So each peer may bring as
- * many heads as it could have taken itself, and whatever {@code b + 1} hubs list is taken freely.
+ * many heads as it could have taken itself, and whatever {@code b + 1} hubs list, or the authority
+ * expects, is taken freely.
  */
 public final class ForkQuota {
   /** Looking an entry up takes hashing, and a liar's need never run out. */
@@ -93,6 +94,6 @@ public final class ForkQuota {
         listing++;
       }
     }
-    return listing > ledger.roster().quorum().liars();
+    return listing > ledger.roster().quorum().liars() || ledger.roster().expected().contains(entry);
   }
 }

@@ -21,7 +21,8 @@ public final class HandOverRule {
     /** Whether, in every log, the hub also holds all that so many of those list. */
     boolean covered(BiPredicate<Integer, Standing> admitted, int needed);
 
-    boolean holds(Entry entry);
+    /** Whether the hub lacks records of an expected entry that a hand-over would carry. */
+    boolean awaits(Entry entry);
   }
 
   private final Roster roster;
@@ -42,6 +43,24 @@ public final class HandOverRule {
       }
     }
     return settled;
+  }
+
+  /**
+   * Whether a lost hub may begin again as one that has yet to settle, since a forced change is
+   * still waiting for hubs. Without that, empty disks could vouch for each other ever after one
+   * such change. The inventories must be from after every known loss. Some may have settled and
+   * saved all the same, and {@code b + 1} hubs then have those records, so only {@code b} may be
+   * unheard.
+   */
+  public boolean excusesLoss(int self) {
+    Quorum quorum = roster.quorum();
+    BiPredicate<Integer, Standing> others =
+        reached(roster, quorum, quorum.epoch()).and((hub, _) -> hub != self);
+    return quorum.forced()
+        && inventories.signed(
+            others.and((_, other) -> !other.lost() && other.settledEpoch() < quorum.epoch()), 1)
+        && holdsWhatIsExpected()
+        && inventories.covered(others, quorum.hubs().size() - 1 - quorum.liars());
   }
 
   /** The hubs of one epoch whose roster, which is not in doubt, has reached another. */
@@ -69,8 +88,7 @@ public final class HandOverRule {
   private boolean isFirstHand(int epoch, int settled) {
     Quorum next = roster.quorum(epoch);
     if (next.forced()) {
-      return roster.expected().stream().allMatch(inventories::holds)
-          && inventories.covered(sound(next, epoch), next.witnesses());
+      return holdsWhatIsExpected() && inventories.covered(sound(next, epoch), next.witnesses());
     }
     // With W of them past it, no R can still prove a hub current there. A lost hub serves for that,
     // or hubs that wait to recover could block the hand-over for ever.
@@ -78,6 +96,10 @@ public final class HandOverRule {
     return settled == last.epoch()
         && inventories.signed(reached(roster, last, epoch), last.receipts())
         && inventories.covered(sound(last, epoch), last.witnesses());
+  }
+
+  private boolean holdsWhatIsExpected() {
+    return roster.expected().stream().noneMatch(inventories::awaits);
   }
 
   private BiPredicate<Integer, Standing> sound(Quorum of, int epoch) {

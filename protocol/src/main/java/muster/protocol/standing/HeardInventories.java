@@ -12,15 +12,30 @@ import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.WitnessLog;
 
-/** The inventories that a hub has, less those of disks that it knows to have been lost since. */
-record HeardInventories(Holdings held, List<WitnessLog> logs, List<LossNotice> notices)
+/** Those of the inventories that a hub has which are {@code usable}. */
+record HeardInventories(Holdings held, List<WitnessLog> logs, Predicate<ReceivedInventory> usable)
     implements HandOverRule.Inventories {
+  /** All but those of disks that have been lost since. */
+  static HeardInventories of(Holdings held, List<WitnessLog> logs, List<LossNotice> notices) {
+    return new HeardInventories(
+        held,
+        logs,
+        received ->
+            notices.stream()
+                .filter(notice -> notice.hub() == received.hub())
+                .allMatch(received.standing()::lists));
+  }
+
+  HeardInventories only(Predicate<ReceivedInventory> also) {
+    return new HeardInventories(held, logs, usable.and(also));
+  }
+
   @Override
   public boolean signed(BiPredicate<Integer, Standing> admitted, int needed) {
     return logs.stream()
             .map(WitnessLog::newest)
             .filter(Objects::nonNull)
-            .filter(newest -> admitted.test(newest.hub(), newest.standing()) && isCurrent(newest))
+            .filter(newest -> admitted.test(newest.hub(), newest.standing()) && usable.test(newest))
             .filter(newest -> newest.statement().verifies(held.roster()))
             .count()
         >= needed;
@@ -32,19 +47,13 @@ record HeardInventories(Holdings held, List<WitnessLog> logs, List<LossNotice> n
   }
 
   @Override
-  public boolean holds(Entry entry) {
-    return held.holds(entry);
+  public boolean awaits(Entry entry) {
+    return held.awaits(entry);
   }
 
   /** Revoked logs are no exception, since a cut-off can move up again. */
   boolean coveredBy(Predicate<ReceivedInventory> admitted, int needed) {
-    return Coverage.confirmed(
-            held, logs, admitted.and(this::isCurrent), needed, Coverage.Extent.WHOLE_LOGS)
+    return Coverage.confirmed(held, logs, admitted.and(usable), needed, Coverage.Extent.WHOLE_LOGS)
         != null;
-  }
-
-  private boolean isCurrent(ReceivedInventory received) {
-    return notices.stream()
-        .allMatch(notice -> notice.hub() != received.hub() || received.standing().lists(notice));
   }
 }

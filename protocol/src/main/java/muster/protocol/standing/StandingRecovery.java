@@ -42,7 +42,7 @@ public final class StandingRecovery {
     for (WitnessLog log : logs) {
       log.inventories().forEach(received -> identity.learn(received.standing(), roster));
     }
-    HeardInventories heard = new HeardInventories(held, logs, identity.notices());
+    HeardInventories heard = HeardInventories.of(held, logs, identity.notices());
     LossNotice loss = identity.openLoss();
     if (loss == null) {
       int next = new HandOverRule(roster, heard).advance(settled);
@@ -53,12 +53,15 @@ public final class StandingRecovery {
     } else if (hasRecovered(heard, loss) || hasNothingToWaitFor(heard)) {
       turn.note("this hub has recovered from its loss, and counts again");
       identity.settle(epoch, roster);
+    } else if (new HandOverRule(roster, sinceEveryLoss(heard)).excusesLoss(identity.hub())) {
+      turn.note("this hub is no longer lost, since the authority has declared the loss");
+      identity.settle(0, roster);
     }
   }
 
   /** Damaged records of the roster that R other hubs lack were never saved. */
   private void giveUpWhatNoPeerHas(Holdings held, List<WitnessLog> logs) {
-    HeardInventories heard = new HeardInventories(held, logs, identity.notices());
+    HeardInventories heard = HeardInventories.of(held, logs, identity.notices());
     if (heard.coveredBy(countingPeers(held.roster()), held.roster().quorum().witnesses())) {
       identity.lose("it has damaged records of the roster that no other hub holds");
       repair.giveUp();
@@ -81,13 +84,14 @@ public final class StandingRecovery {
     Roster roster = heard.held().roster();
     Quorum quorum = roster.quorum();
     BiPredicate<Integer, Standing> present = HandOverRule.reached(roster, quorum, quorum.epoch());
-    Predicate<ReceivedInventory> admitted =
-        received ->
-            isFromAPeerInThisRun(received)
-                && present.test(received.hub(), received.standing())
-                && heard.notices().stream().allMatch(received.standing()::lists);
     return identity.isOnlyInDoubt(heard.held())
-        && heard.coveredBy(admitted, quorum.hubs().size() - 1);
+        && sinceEveryLoss(heard).covered(present, quorum.hubs().size() - 1);
+  }
+
+  private HeardInventories sinceEveryLoss(HeardInventories heard) {
+    List<LossNotice> notices = identity.notices();
+    return heard.only(received ->
+        isFromAPeerInThisRun(received) && notices.stream().allMatch(received.standing()::lists));
   }
 
   private Predicate<ReceivedInventory> countingPeers(Roster roster) {

@@ -23,8 +23,8 @@ public final class Holdings {
   /** The most branches that a hub takes from a unit, and lists once that unit is revoked. */
   public static final int MAX_BRANCHES = 8;
 
-  private static final Comparator<Branch> LONGEST_FIRST =
-      Comparator.comparingLong(Branch::size).reversed().thenComparing(Branch::root);
+  private static final Comparator<Entry> LONGEST_FIRST =
+      Comparator.comparingLong(Entry::size).reversed().thenComparing(Entry::root);
 
   private final Roster roster;
   private final List<UnitInfo> units;
@@ -237,14 +237,30 @@ public final class Holdings {
    * longest few others are enough. Hubs that pull what each other lists end with the same ones.
    */
   private List<Branch> listed(List<Branch> branches) {
-    Entry cutOff = branches.size() > MAX_BRANCHES ? cutOff(branches.getFirst().unit()) : null;
+    List<Branch> leading = branches.size() > MAX_BRANCHES ? leading(branches) : null;
+    return leading == null ? branches : leading;
+  }
+
+  /** Those few, with the least last. Null unless so many are held, and a cut-off among them. */
+  private @Nullable List<Branch> leading(List<Branch> branches) {
+    Entry cutOff = branches.size() >= MAX_BRANCHES ? cutOff(branches.getFirst().unit()) : null;
     if (cutOff == null || !holds(cutOff)) {
-      return branches;
+      return null;
     }
-    List<Branch> ranked = branches.stream().sorted(LONGEST_FIRST).toList();
+    List<Branch> ranked =
+        branches.stream().sorted(Comparator.comparing(Branch::entry, LONGEST_FIRST)).toList();
     Stream<Branch> standing =
         ranked.stream().filter(branch -> branch.holds(cutOff.size(), cutOff.root())).limit(1);
     return Stream.concat(standing, ranked.stream()).distinct().limit(MAX_BRANCHES).toList();
+  }
+
+  /** Whether the entry is lacking, and a hub that held it beside all this would list it. */
+  public boolean awaits(Entry entry) {
+    if (holds(entry)) {
+      return false;
+    }
+    List<Branch> leading = leading(branches(entry.unit()));
+    return leading == null || LONGEST_FIRST.compare(entry, leading.getLast().entry()) < 0;
   }
 
   public Frontier frontier() {

@@ -30,7 +30,7 @@ public record HubView(
   public List<Entry> awaited() {
     return standing.lost() || standing.settledEpoch() >= roster().lastForcedEpoch()
         ? List.of()
-        : roster().expected().stream().filter(entry -> !holdings.holds(entry)).toList();
+        : roster().expected().stream().filter(holdings::awaits).toList();
   }
 
   public Roster roster() {

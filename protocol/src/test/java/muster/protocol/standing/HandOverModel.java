@@ -32,16 +32,18 @@ final class HandOverModel {
     RETIRED_HUBS_STOP,
     AN_INVENTORY_IS_LATE,
     A_DISK_IS_LOST,
+    ALL_DISKS_BUT_ONE_WERE_LOST,
     THE_UNIT_FORKS
   }
 
-  /** The ways in which Muster 0.1 differed. */
+  /** The ways in which earlier releases differed. */
   enum Flaw {
     FOLLOWS_ONLY_THE_LAST_EPOCH,
     FALLS_BACK_TO_GENESIS,
     IGNORES_UNDONE_CHANGES,
     SKIPS_REVOKED_LOGS,
-    COUNTS_FORKED_HUBS
+    COUNTS_FORKED_HUBS,
+    EXCUSES_NO_LOSS
   }
 
   /** {@code violation} is null if there is none, and else ends the steps that lead to it. */
@@ -86,7 +88,7 @@ final class HandOverModel {
   private final int liars;
   private final int records;
   private final int[][] ids;
-  private final List<Standing> lies;
+  private final List<List<Standing>> lies;
   private final Map<Disk, View> views = new HashMap<>();
 
   HandOverModel(RosterScript script, Set<Option> options, Set<Flaw> flaws) {
@@ -96,17 +98,24 @@ final class HandOverModel {
     this.flaws = flaws;
     this.liars = script.genesis.liars();
     this.records = options.contains(Option.THE_UNIT_FORKS) ? 2 : 1;
-    this.lies = versions.stream().map(Standing::sound).toList();
+    this.lies = versions.stream().map(HandOverModel::lies).toList();
     this.ids =
         versions.stream()
             .map(roster -> machines().map(machine -> script.idOf(machine, roster)).toArray())
             .toArray(int[][]::new);
   }
 
+  /** A liar says that it has settled, or that it has not. */
+  private static List<Standing> lies(Roster roster) {
+    return List.of(
+        Standing.sound(roster), new Standing(roster.entry(), 0, false, List.of(), List.of()));
+  }
+
   Outcome explore() {
+    boolean lost = options.contains(Option.ALL_DISKS_BUT_ONE_WERE_LOST);
     State first =
         new State(
-            machines().mapToObj(machine -> newDisk(machine, false)).toList(),
+            machines().mapToObj(machine -> newDisk(machine, lost && machine > liars)).toList(),
             IntStream.range(0, records).mapToObj(_ -> new Tally(0, -1, false)).toList(),
             0,
             -1,
@@ -158,7 +167,9 @@ final class HandOverModel {
         State late = new State(state.disks(), state.tallies(), state.off(), machine, disk, false);
         out.accept(new Step(state, "makes an inventory that is delayed", machine, late));
       }
-      if (options.contains(Option.A_DISK_IS_LOST) && !state.wiped()) {
+      if (options.contains(Option.A_DISK_IS_LOST)
+          && !state.wiped()
+          && state.disks().stream().filter(Disk::lost).count() < script.genesis.crashes()) {
         out.accept(new Step(state, "loses its disk", machine, wiped(state, machine)));
       }
     }
@@ -202,7 +213,10 @@ final class HandOverModel {
     for (int held = disk.records(); held <= offered; held++) {
       if ((held | disk.records()) == held && (held & offered) == held) {
         Heard heard = new Heard(state, disk.holding(held), view.version(), true);
-        int epoch = disk.lost() ? recovered(roster, heard) : advance(roster, heard, view.settled());
+        int epoch =
+            disk.lost()
+                ? recovered(roster, heard, ids[view.version()][machine])
+                : advance(roster, heard, view.settled());
         if (epoch > (disk.lost() ? -1 : view.settled())) {
           Disk settled = new Disk(disk.known(), epoch, view.version(), held, false);
           out.accept(new Step(state, "settles in " + epoch, machine, state.with(machine, settled)));
@@ -211,9 +225,13 @@ final class HandOverModel {
     }
   }
 
-  private static int recovered(Roster roster, Heard heard) {
+  private int recovered(Roster roster, Heard heard, int hub) {
     Quorum quorum = roster.quorum();
-    return heard.covered(counting(roster), quorum.witnesses()) ? quorum.epoch() : -1;
+    if (heard.covered(counting(roster), quorum.witnesses())) {
+      return quorum.epoch();
+    }
+    boolean excused = new HandOverRule(roster, heard).excusesLoss(hub);
+    return excused && !flaws.contains(Flaw.EXCUSES_NO_LOSS) ? 0 : -1;
   }
 
   private int advance(Roster roster, Heard heard, int settled) {
@@ -325,17 +343,21 @@ final class HandOverModel {
       UnitInfo unit = unitIn(versions.get(version));
       Entry cutOff = unit == null ? null : unit.cutOff();
       boolean skips =
-          handingOver && flaws.contains(Flaw.SKIPS_REVOKED_LOGS) && cutOff != null && holds(cutOff);
+          handingOver
+              && flaws.contains(Flaw.SKIPS_REVOKED_LOGS)
+              && cutOff != null
+              && !awaits(cutOff);
       return count(admitted, own.known(), skips ? -1 : own.records()) >= needed;
     }
 
     @Override
-    public boolean holds(Entry entry) {
-      return entry.size() == 0 || has(own.records(), (int) entry.root().w3());
+    public boolean awaits(Entry entry) {
+      return entry.size() > 0 && !has(own.records(), (int) entry.root().w3());
     }
 
     private int count(BiPredicate<Integer, Standing> admitted, int known, int held) {
-      int count = liars > 0 && admitted.test(0, lies.get(version)) ? 1 : 0;
+      int count =
+          liars > 0 && lies.get(version).stream().anyMatch(lie -> admitted.test(0, lie)) ? 1 : 0;
       for (int machine : running(state)) {
         int id = ids[version][machine];
         boolean late = handingOver && machine == state.lateFrom();

@@ -1,5 +1,6 @@
 package muster.protocol.standing;
 
+import static muster.protocol.standing.HandOverModel.Option.ALL_DISKS_BUT_ONE_WERE_LOST;
 import static muster.protocol.standing.HandOverModel.Option.AN_INVENTORY_IS_LATE;
 import static muster.protocol.standing.HandOverModel.Option.A_DISK_IS_LOST;
 import static muster.protocol.standing.HandOverModel.Option.RETIRED_HUBS_STOP;
@@ -13,6 +14,7 @@ import muster.proof.roster.RosterChange.Revoke;
 import muster.protocol.standing.HandOverModel.Flaw;
 import muster.protocol.standing.HandOverModel.Option;
 import muster.protocol.standing.HandOverModel.Outcome;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +31,13 @@ class HandOverModelTest {
       @Override
       void write(RosterScript script) {
         script.replace(script.withUnit());
+      }
+    },
+    FORCED_WITH_LOST_DISKS(ALL_DISKS_BUT_ONE_WERE_LOST, A_DISK_IS_LOST) {
+      @Override
+      void write(RosterScript script) {
+        Roster first = script.withUnit();
+        script.sign(first, script.force(first));
       }
     },
     EDIT_UNDONE_AFTER_A_CHANGE(RETIRED_HUBS_STOP) {
@@ -94,6 +103,11 @@ class HandOverModelTest {
     "REPLACED_WITH_A_LOST_DISK, 2, 1, 0",
     "REPLACED_WITH_A_LOST_DISK, 3, 1, 0",
     "REPLACED_WITH_A_LOST_DISK, 4, 1, 1",
+    "FORCED_WITH_LOST_DISKS, 3, 1, 0",
+    "FORCED_WITH_LOST_DISKS, 4, 1, 0",
+    "FORCED_WITH_LOST_DISKS, 4, 1, 1",
+    "FORCED_WITH_LOST_DISKS, 5, 2, 0",
+    "FORCED_WITH_LOST_DISKS, 5, 2, 1",
     "EDIT_UNDONE_AFTER_A_CHANGE, 2, 1, 0",
     "CHANGE_UNDONE, 2, 0, 0",
     "CHANGE_UNDONE, 2, 1, 0",
@@ -106,6 +120,12 @@ class HandOverModelTest {
   })
   void theRuleLosesNothingAndNeverStalls(Story story, int hubs, int crashes, int liars) {
     assertThat(story.explore(hubs, crashes, liars).violation()).isNull();
+  }
+
+  @Test
+  void aForcedChangeStallsUnlessItExcusesLostHubs() {
+    assertThat(Story.FORCED_WITH_LOST_DISKS.explore(3, 1, 0, Flaw.EXCUSES_NO_LOSS).violation())
+        .endsWith("stalled for good");
   }
 
   @ParameterizedTest
