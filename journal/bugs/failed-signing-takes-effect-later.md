@@ -11,5 +11,6 @@ Status: fixed
 **Fix.** The file is written and synced under another name, then the folder takes the change, then the file is
 renamed. The error says whether anything was signed.
 
-**Test.** No test in the repo fills a disk at that step. The script `failed-signing-takes-effect-later` now exits
+**Test.** `SigningTest.aChangeWhoseFileCannotBeWrittenIsNotSigned`, which fails if the folder takes the change first.
+The script `failed-signing-takes-effect-later` now exits
 with 0.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Reading stopped at the first bad checksum.
 
-**Fix.** It goes on with the next run. Damage to a run's four bytes of length still ends the file there.
+**Fix.** It goes on with the next run. A [later fix](ingest-stops-at-bad-length.md) covers damage to a length.
 
 **Test.** `OperatorTrustTest.oneBadByteInABackupCostsOnlyItsOwnLog`. The script
 `ingest-drops-all-after-one-bad-byte` now exits with 0.

@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** Every branch in the file was sent.
 
 **Fix.** An export's roster is left out if it would leave the hub with no branch to go by. The records are taken,
-and the command fails with the way out. A file that is nothing but a change is still taken, since that is how a fork
-is made known on purpose.
+and the command fails with the way out. A [later fix](ingest-of-rival-change-forks-roster.md) covers change files.
 
 **Test.** `OperatorTrustTest.aBackupWithARivalRosterGivesItsRecordsAndForksNothing`. The script
 `ingest-of-backup-forks-roster` now exits with 0.

@@ -10,4 +10,5 @@ Status: fixed
 
 **Fix.** It uses the name by which that hub's roster knows the unit.
 
-**Test.** None in the repo, which runs no hub of 0.1. The script `revoke-fails-at-old-hub` now exits with 0.
+**Test.** `SigningTest.aRevocationAsksForAUnitByItsPlainName`, which fails without the fix.
+The script `revoke-fails-at-old-hub` now exits with 0.

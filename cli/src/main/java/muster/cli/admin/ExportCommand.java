@@ -75,8 +75,8 @@ public final class ExportCommand implements Callable<Integer> {
           Hubs.use(
               hub,
               client -> {
-                boolean complete = Hubs.isCurrent(client);
-                return copy(client.export(known), target.out(), replaced, complete);
+                Frontier proved = Hubs.currentFrontier(client);
+                return copy(client.export(known), target.out(), replaced, proved);
               });
       target.commit();
     }
@@ -119,43 +119,42 @@ public final class ExportCommand implements Callable<Integer> {
     }
   }
 
-  /**
-   * A hub that has lost its disk must not cost the backup too. Sizes are all that we can compare.
-   */
-  private void requireNoLess(Frontier offered, Frontier replaced) {
-    for (Entry old : replaced.entries()) {
-      List<Entry> branches = offered.entriesOf(old.unit());
-      // Of a revoked log, a hub lists only the longest branches. The file has the others too.
-      boolean mayBeUnlisted =
-          branches.size() == Holdings.MAX_BRANCHES
-              && branches.stream().anyMatch(now -> now.size() >= old.size());
-      if (old.size() > 0
-          && !mayBeUnlisted
-          && (branches.size() < replaced.entriesOf(old.unit()).size()
-              || branches.stream().noneMatch(now -> now.size() > old.size() || now.equals(old)))) {
-        throw CommandFailure.failed(
-            file + " has records that this hub lacks, so it was not replaced.",
-            "Give -o another name, or use a hub that is complete.");
+  /** A hub's logs only grow, unless it loses its disk. */
+  private static boolean reaches(Frontier offered, Frontier proved) {
+    for (Entry entry : proved.entries()) {
+      List<Entry> branches = offered.entriesOf(entry.unit());
+      if (branches.size() < Math.min(proved.entriesOf(entry.unit()).size(), Holdings.MAX_BRANCHES)
+          || branches.stream().noneMatch(now -> now.size() > entry.size() || now.equals(entry))) {
+        return false;
       }
     }
+    return true;
   }
 
   /** It reads the stream as `ingest` will, so that a bad backup is found out now. */
   private Exported copy(
-      InputStream stream, OutputStream out, @Nullable Frontier replaced, boolean complete) {
+      InputStream stream,
+      OutputStream out,
+      @Nullable Frontier replaced,
+      @Nullable Frontier proved) {
     Pace pace = new Pace(output);
     long records = 0;
     try (TransferReader reader = new TransferReader(stream)) {
-      if (replaced != null) {
-        requireNoLess(reader.frontier(), replaced);
-      }
+      UnseenEntries backedUp = new UnseenEntries(replaced == null ? List.of() : replaced.entries());
       TransferWriter writer = new TransferWriter(out, reader.cluster(), reader.frontier());
       for (Run run = reader.next(); run != null; run = reader.next()) {
         writer.add(run);
+        backedUp.see(run);
         records += run.unit() == UnitId.ROSTER ? 0 : run.records().size();
         pace.reached(records, reader.bytesRead());
       }
+      if (!backedUp.isEmpty()) {
+        throw CommandFailure.failed(
+            file + " has records that this hub lacks, so it was not replaced.",
+            "Give -o another name, or use a hub that is complete.");
+      }
       writer.finish();
+      boolean complete = proved != null && reaches(reader.frontier(), proved);
       return new Exported(
           file.toString(), records, reader.bytesRead(), reader.frontier().root().hex(), complete);
     } catch (IOException | MalformedException e) {

@@ -19,6 +19,7 @@ final class Feeder {
   private final List<Run> batch = new ArrayList<>();
   private final Map<String, Ingested.Refusal> refused = new LinkedHashMap<>();
   private long batchBytes;
+  private long records;
   private long fresh;
 
   Feeder(HubClient hub) {
@@ -36,6 +37,12 @@ final class Feeder {
     }
     batch.add(run);
     batchBytes += run.byteSize();
+    records += run.records().size();
+  }
+
+  /** How many it has been given. */
+  long records() {
+    return records;
   }
 
   /** Sends what is left, and gives the totals, with one refusal at most for each log. */

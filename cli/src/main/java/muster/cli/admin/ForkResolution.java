@@ -2,6 +2,7 @@ package muster.cli.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
@@ -10,6 +11,7 @@ import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +29,13 @@ public final class ForkResolution {
     this.tips = tips;
     this.carrying = kept;
     for (Roster tip : tips) {
+      // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
+      carryCutOffs(tip);
       for (FieldRecord record :
           tip.records().subList((int) kept.sharedSize(tip), (int) tip.size())) {
-        RosterChange change = RosterChange.from(record);
-        if (carriesOver(change, tip) && carrying.objection(change) == null) {
-          carried.add(change);
-          carrying = carrying.apply(change.toRecord(0));
+        if (RosterChange.from(record) instanceof EnrolUnits units && keepsIds(units, tip)) {
+          carry(units);
+          carryCutOffs(tip);
         }
       }
     }
@@ -95,29 +98,51 @@ public final class ForkResolution {
     return new NewHub(name, hub.region(), hub.key(), hub.host(), hub.port());
   }
 
-  /** If both branches have set a unit's cut-off, the lower is the one that keeps a thief out. */
-  private boolean movesCutOff(Entry cutOff, Roster tip) {
-    Entry own = cutOffIn(kept, cutOff.unit());
-    if (own == null) {
-      return true;
+  private void carry(RosterChange change) {
+    if (carrying.objection(change) == null) {
+      carried.add(change);
+      carrying = carrying.apply(change.toRecord(0));
     }
-    boolean abandonedEarlier = kept.equals(Roster.choose(List.of(kept, tip)));
-    boolean setSinceFork = !own.equals(cutOffIn(kept.at(kept.sharedSize(tip)), cutOff.unit()));
-    return !abandonedEarlier && (!setSinceFork || cutOff.size() < own.size());
   }
 
-  private static @Nullable Entry cutOffIn(Roster roster, long unit) {
-    UnitInfo info = roster.unit(unit);
-    return info == null ? null : info.cutOff();
+  private boolean keepsIds(EnrolUnits enrolment, Roster tip) {
+    List<RosterChange.NewUnit> units = enrolment.units();
+    return !units.isEmpty()
+        && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
   }
 
-  private boolean carriesOver(RosterChange change, Roster tip) {
-    return switch (change) {
-      case RosterChange.EnrolUnits(List<RosterChange.NewUnit> units) ->
-          !units.isEmpty()
-              && tip.unit(UnitId.of(carrying.units().size() + 1, units.getFirst().key())) != null;
-      case RosterChange.Revoke(Entry cutOff) -> movesCutOff(cutOff, tip);
-      default -> false;
-    };
+  /** Only a branch's last word on each unit counts, since it corrects those before. */
+  private void carryCutOffs(Roster tip) {
+    Roster fork = kept.at(kept.sharedSize(tip));
+    boolean abandonedBefore = tips.stream().anyMatch(other -> other.abandons(tip.entry()));
+    for (UnitInfo unit : tip.units()) {
+      Entry theirs = unit.cutOff();
+      UnitInfo ours = carrying.unit(unit.id());
+      if (theirs == null || ours == null) {
+        continue;
+      }
+      Entry own = ours.cutOff();
+      // If both stand by a cut-off, the lower keeps a thief out and counts nothing twice.
+      if (own == null
+          || (!abandonedBefore
+              && standsBy(tip, unit, fork)
+              && (!standsBy(carrying, ours, fork) || theirs.size() < own.size())
+              && !theirs.equals(own))) {
+        carry(new RosterChange.Revoke(theirs));
+      }
+    }
+  }
+
+  /**
+   * Whether the branch has set that cut-off since the fork, or has a successor that rests on it.
+   */
+  private boolean standsBy(Roster branch, UnitInfo unit, Roster fork) {
+    UnitInfo before = fork.unit(unit.id());
+    UnitInfo successor = branch.unitNamed(unit.name());
+    return before == null
+        || !Objects.equals(before.cutOff(), unit.cutOff())
+        || (successor != null
+            && successor.id() != unit.id()
+            && carrying.unit(successor.id()) != null);
   }
 }

@@ -14,10 +14,10 @@ import muster.cli.read.Hubs;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
 import muster.client.read.Words;
+import muster.io.transfer.RunScanner;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
@@ -51,10 +51,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Outcome outcome;
-    try (TransferReader reader = TransferFiles.open(file)) {
-      outcome = Hubs.use(hub, client -> feed(client, reader));
-    }
+    Outcome outcome = Hubs.use(hub, this::feed);
     output.result(
         outcome,
         "Read %s, and the hub stored the %,d that it lacked."
@@ -79,57 +76,70 @@ public final class IngestCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  private Outcome feed(HubClient client, TransferReader reader) throws IOException {
-    TransferFiles.requireCluster(file, reader.cluster(), Hash.fromHex(client.status().cluster()));
-    List<Roster> held = Sources.within(reader.cluster(), hub, client.roster());
-    requireSafeIfChange(client, held, reader);
-    boolean takesRoster = TransferFiles.isChange(reader) || !wouldFork(held);
+  private Outcome feed(HubClient client) throws IOException {
     Feeder feeder = new Feeder(client);
     Pace pace = new Pace(output);
-    long records = 0;
+    long intactBytes = 0;
+    boolean takesRoster = true;
     String flaw = null;
-    for (boolean more = true; more; ) {
-      try {
-        Run run = reader.next();
-        more = run != null;
-        if (run != null && (run.unit() != UnitId.ROSTER || takesRoster)) {
+    try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
+      takesRoster = mayTakeRoster(client, reader);
+      intactBytes = reader.bytesRead();
+      for (Run run = reader.next(); run != null; run = reader.next()) {
+        intactBytes = reader.bytesRead();
+        if (run.unit() != UnitId.ROSTER || takesRoster) {
           feeder.add(run);
-          records += run.records().size();
-          pace.reached(records, reader.bytesRead());
+          pace.reached(feeder.records(), intactBytes);
         }
-      } catch (MalformedException e) {
-        flaw = flaw == null ? e.getMessage() : flaw;
-        more = e instanceof TransferReader.DamagedRunException;
+      }
+    } catch (MalformedException e) {
+      flaw = e.getMessage();
+      try (RunScanner rest = new RunScanner(file, intactBytes)) {
+        for (Run run = rest.next(); run != null; run = rest.next()) {
+          // Nothing has shown that this part of the roster is safe to take.
+          if (run.unit() != UnitId.ROSTER) {
+            feeder.add(run);
+            pace.reached(feeder.records(), rest.bytesRead());
+          }
+        }
       }
     }
     Ingested total = feeder.finish();
-    return new Outcome(records, total.fresh(), total.refused(), flaw, !takesRoster);
+    return new Outcome(feeder.records(), total.fresh(), total.refused(), flaw, !takesRoster);
   }
 
   /**
    * A file with nothing but the roster is a change, which no hub may have seen yet. An export's
-   * changes are already published, and a site with no link must be able to take them.
+   * changes are already published, and a site with no link must be able to take them, unless they
+   * would leave it with no branch to go by.
    */
-  private void requireSafeIfChange(HubClient client, List<Roster> held, TransferReader reader)
-      throws IOException {
-    if (!TransferFiles.isChange(reader)) {
-      return;
+  private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
+    List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();
+    TransferFiles.requireCluster(file, reader.cluster(), held.getFirst().cluster());
+    if (TransferFiles.isChange(reader)) {
+      for (SignedRoster change : TransferFiles.rosters(file)) {
+        SubmissionCheck.require(client, held, file, change.roster(), Duration.ZERO);
+      }
+      return true;
     }
-    for (SignedRoster change : TransferFiles.rosters(file)) {
-      HandOver.requirePossible(client, held, change.roster(), Duration.ZERO);
-    }
+    List<Roster> all = new ArrayList<>(held);
+    readableRosters().forEach(branch -> all.add(branch.roster()));
+    return Roster.choose(held) == null || Roster.choose(Sources.tips(held.getFirst(), all)) != null;
   }
 
-  /** Whether the hub has one roster to go by, and with the file's would have none. */
-  private boolean wouldFork(List<Roster> held) throws IOException {
-    List<Roster> all = new ArrayList<>(held);
+  /** As far as they come before any damage, which is reported with the rest. */
+  private List<SignedRoster> readableRosters() throws IOException {
     try (TransferReader reader = TransferFiles.open(file)) {
-      SignedRoster.readFrom(reader).forEach(branch -> all.add(branch.roster()));
-    } catch (MalformedException _) {
-      // The hub refuses a roster with a piece missing, and the damage is reported with the rest.
-      return false;
+      List<Run> runs = new ArrayList<>();
+      try {
+        SignedRoster.readRuns(reader, runs::add);
+      } catch (TransferReader.BadFrameException _) {
+        if (runs.isEmpty()) {
+          return List.of();
+        }
+      }
+      return SignedRoster.of(reader.cluster(), runs);
     }
-    return Roster.choose(held) != null && Roster.choose(Sources.tips(held.getFirst(), all)) == null;
   }
 
   private static CommandFailure refusal(List<Ingested.Refusal> refused) {

@@ -80,26 +80,10 @@ final class RosterSubmit implements Callable<Integer> {
     return copies.saved() ? Exit.DONE : Exit.NOT_YET;
   }
 
-  /** A fork stops all saving, so a change that would make one never leaves this machine. */
   private void publish(HubClient client, SignedRoster change) throws IOException {
     Roster roster = change.roster();
     List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
-    List<Roster> tips = Sources.tips(roster, held);
-    Roster chosen = Roster.choose(tips);
-    if (chosen == null) {
-      throw RosterText.forked(tips);
-    }
-    if (!chosen.hasPrefix(roster.entry())) {
-      throw CommandFailure.failed(
-          "The authority has abandoned the branch of the roster that " + file + " is on.",
-          "Sign the change again, from a folder that `muster roster update` has caught up.");
-    }
-    if (tips.stream().anyMatch(chosen::undoes)) {
-      throw CommandFailure.failed(
-          file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
-          "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
-    }
-    HandOver.requirePossible(client, held, roster, wait);
+    SubmissionCheck.require(client, held, file, roster, wait);
     Feeder feeder = new Feeder(client);
     for (Run run : change.runs()) {
       feeder.add(run);

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
 import muster.client.read.Words;
+import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -33,12 +36,16 @@ final class RosterUpdate implements Callable<Integer> {
     try (Authority authority = Authority.open(dir)) {
       Roster own = authority.roster();
       Path hub = sources.hub();
-      boolean current = hub == null || Hubs.use(hub, Hubs::isCurrent);
+      Optional<Frontier> proved =
+          hub == null
+              ? Optional.empty()
+              : Hubs.use(hub, client -> Optional.ofNullable(Hubs.currentFrontier(client)));
       List<Roster> tips = Sources.tips(own, sources.rosters(own.cluster()));
       Roster chosen = Roster.choose(tips);
       if (chosen == null) {
         throw RosterText.forked(tips);
       }
+      boolean current = hub == null || proved.filter(all -> hasRosterOf(all, tips)).isPresent();
       authority.adopt(authority.sign(chosen));
       output.result(
           Map.of("roster_size", chosen.size(), "changed", !chosen.equals(own)),
@@ -51,5 +58,10 @@ final class RosterUpdate implements Callable<Integer> {
       }
       return current ? Exit.DONE : Exit.NOT_YET;
     }
+  }
+
+  private static boolean hasRosterOf(Frontier frontier, List<Roster> tips) {
+    return frontier.entriesOf(UnitId.ROSTER).stream()
+        .allMatch(entry -> tips.stream().anyMatch(tip -> tip.hasPrefix(entry)));
   }
 }

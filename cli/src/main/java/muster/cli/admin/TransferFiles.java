@@ -7,6 +7,7 @@ import java.util.List;
 import muster.cli.CommandFailure;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
+import muster.io.transfer.TransferReader.BadFrameException;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.UnitId;
@@ -17,11 +18,22 @@ final class TransferFiles {
   private TransferFiles() {}
 
   static TransferReader open(Path file) throws IOException {
+    try {
+      return openUnlessDamaged(file);
+    } catch (BadFrameException e) {
+      throw unusable(file, e.getMessage());
+    }
+  }
+
+  /** Throws {@link BadFrameException} if only damage keeps the header from being read. */
+  static TransferReader openUnlessDamaged(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw unusable(file, "it is a folder");
     }
     try {
       return new TransferReader(Files.newInputStream(file));
+    } catch (BadFrameException e) {
+      throw e;
     } catch (MalformedException e) {
       throw unusable(file, e.getMessage());
     }

@@ -4,11 +4,16 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import muster.cli.CommandFailure;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
+import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.log.Frontier;
+import org.jspecify.annotations.Nullable;
 
 /** Opens the hub that a command names, and sorts its refusals into bad input and failure. */
 public final class Hubs {
@@ -31,9 +36,16 @@ public final class Hubs {
     }
   }
 
-  /** Whether the hub shows, within a few seconds, that it has all that was saved before now. */
-  public static boolean isCurrent(HubClient hub) throws IOException {
-    return hub.prove(ReadOptions.RECENT.withFresh(Duration.ofSeconds(5))).complete();
+  /**
+   * A frontier with all that was saved before now, if the hub proves one within a few seconds. The
+   * hub may lose its disk before the next request, so compare what that gives with this.
+   */
+  public static @Nullable Frontier currentFrontier(HubClient hub) throws IOException {
+    Reading proved = hub.prove(ReadOptions.RECENT.withFresh(Duration.ofSeconds(5)));
+    Evidence evidence = proved.evidence();
+    return proved.complete() && evidence != null
+        ? Evidence.toFile(List.of(evidence)).proof().frontier()
+        : null;
   }
 
   private static HubClient open(Path hub) throws IOException {

@@ -147,7 +147,9 @@ class RosterCommandsTest {
     assertThat(muster("roster", "submit", site.dir("h0"), rival).exitedWith(1).err())
         .contains("resolve-fork");
 
-    muster("ingest", site.dir("h0"), rival).exitedWith(0);
+    // As it would come from a hub that was cut off when it took the rival.
+    assertThat(HubClient.open(site.dir("h0")).ingest(ChangeFile.read(rival).runs()).refused())
+        .isEmpty();
     eventually(
         () -> muster("prove", site.dir("h1"), "-o", root.resolve("proof")),
         ran -> ran.out().contains("two branches"));

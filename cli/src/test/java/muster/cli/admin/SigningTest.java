@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,8 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import muster.cli.Jvm;
+import muster.cli.Main;
 import muster.client.read.HubClient;
 import muster.io.folder.NodeFolder;
+import muster.io.folder.TrustFile;
+import muster.proof.check.Trust;
+import muster.proof.roster.Roster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +49,64 @@ class SigningTest {
 
     assertThat(ran.exitedWith(1).err()).contains("never take effect");
     assertThat(rosterSize()).isEqualTo(2);
+  }
+
+  @Test
+  void aChangeWhoseFileCannotBeWrittenIsNotSigned() throws Exception {
+    // A limit on the size of files stands in for a full disk. The folder's roster is the smaller.
+    do {
+      site.sign("set", "u1", "--region", "r" + rosterSize()).exitedWith(0);
+    } while (Files.size(site.change) < 4096);
+    assertThat(Files.size(site.authority.resolve("roster"))).isLessThan(3072);
+    long before = rosterSize();
+    List<String> command = new ArrayList<>(List.of("bash", "-c", "ulimit -f 4; exec \"$@\"", "-"));
+    command.addAll(Jvm.forHub(Main.class));
+    command.addAll(List.of("roster", "set", site.authority.toString(), "u0", "--region", "north"));
+    command.addAll(List.of("-o", site.change.toString()));
+
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String said = process.inputReader(UTF_8).readAllAsString();
+
+    assertThat(process.waitFor()).as(said).isOne();
+    assertThat(rosterSize()).isEqualTo(before);
+    assertThat(said).contains("Nothing was signed");
+  }
+
+  @Test
+  void aPinInAFoldersTrustFileOutlastsItsCommands() throws IOException {
+    Roster roster = NodeFolder.open(site.authority).roster();
+    Trust pinned = new Trust(roster.cluster(), roster.entry());
+    List<Path> files = List.of(site.trust, site.dir("u0").resolve(TrustFile.NAME));
+    for (Path file : files) {
+      Files.write(file, TrustFile.encode(pinned));
+    }
+
+    site.sign("set", "u1", "--region", "north").exitedWith(0);
+    muster("roster", "update", site.authority, "--seen", site.change).exitedWith(0);
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+
+    for (Path file : files) {
+      assertThat(TrustFile.readTrust(file)).isEqualTo(pinned);
+    }
+  }
+
+  /** Hubs of 0.1 know no {@code NAME@ORDINAL}. */
+  @Test
+  void aRevocationAsksForAUnitByItsPlainName() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 5, 900).exitedWith(0);
+    site.total("h0");
+    List<String> asked = new CopyOnWriteArrayList<>();
+    ApiProxy.Route route =
+        request -> {
+          asked.add(request.getPath() + "?" + request.getQuery());
+          return site.dir("h0");
+        };
+
+    try (var proxy = new ApiProxy(root, route)) {
+      site.sign("revoke", "u0", "--keep", 1, "--hub", proxy.access).exitedWith(0);
+    }
+
+    assertThat(asked).anyMatch(one -> one.contains("u0")).noneMatch(one -> one.contains("@"));
   }
 
   private long rosterSize() throws IOException {

@@ -69,11 +69,13 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
     FolderDisk.at(other).replace(TrustFile.NAME, TrustFile.encode(cluster));
   }
 
-  /** Durably writes, or replaces, the cluster id and the roster beside a key. */
+  /** Durably writes, or replaces, the cluster id and the roster beside a key. A pin is kept. */
   public static NodeFolder enrol(Path path, SigningKey key, Hash cluster, Run rosterRun)
       throws IOException {
     Disk disk = FolderDisk.at(path);
-    disk.replace(TrustFile.NAME, TrustFile.encode(cluster));
+    if (!TrustFile.names(path.resolve(TrustFile.NAME), cluster)) {
+      disk.replace(TrustFile.NAME, TrustFile.encode(cluster));
+    }
     RosterFile.write(disk, rosterRun);
     return new NodeFolder(path, key, cluster, rosterRun);
   }

@@ -40,6 +40,15 @@ public final class TrustFile {
     return readTrust(file).cluster();
   }
 
+  /** Whether there is such a file, and it is for this cluster. */
+  static boolean names(Path file, Hash cluster) throws IOException {
+    try {
+      return read(file).equals(cluster);
+    } catch (BadFolderException _) {
+      return false;
+    }
+  }
+
   public static Trust readTrust(Path file) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw unusable(file, "is not a file");

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -30,11 +31,16 @@ public record SignedRoster(Roster roster, Seal seal) {
   /** The branches at the start of a transfer file. It reads no further. */
   public static List<SignedRoster> readFrom(TransferReader file) throws IOException {
     List<Run> runs = new ArrayList<>();
+    readRuns(file, runs::add);
+    return of(file.cluster(), runs);
+  }
+
+  /** Passes on the runs of those branches, one at a time. */
+  public static void readRuns(TransferReader file, Consumer<Run> action) throws IOException {
     for (Run run = file.next(); run != null && run.unit() == UnitId.ROSTER; run = file.next()) {
       MalformedException.require(file.bytesRead() <= MAX_BYTES, "its roster is over 64 MiB");
-      runs.add(run);
+      action.accept(run);
     }
-    return of(file.cluster(), runs);
   }
 
   /**

@@ -13,6 +13,9 @@ final class TransferFormat {
   /** Room for the largest frontier. A frame with a run is far smaller. */
   static final int MAX_FRAME_BYTES = 16 << 20;
 
+  /** A frame's length and checksum. */
+  static final int FRAMING_BYTES = 2 * Integer.BYTES;
+
   private TransferFormat() {}
 
   /** It covers the frame's number, so that a missing or misplaced frame is noticed. */

@@ -21,13 +21,11 @@ import org.jspecify.annotations.Nullable;
  * MalformedException} at that point, and the runs before it are good.
  */
 public final class TransferReader implements Closeable {
-  private static final int FRAMING_BYTES = 2 * Integer.BYTES;
-
-  /** One run fails its checksum. Those after it can be read, unless its length was hit. */
-  public static final class DamagedRunException extends MalformedException {
+  /** A frame's length or checksum is wrong. {@link RunScanner} finds the runs from there on. */
+  public static final class BadFrameException extends MalformedException {
     private static final long serialVersionUID = 1;
 
-    DamagedRunException(String message) {
+    BadFrameException(String message) {
       super(message);
     }
   }
@@ -95,17 +93,18 @@ public final class TransferReader implements Closeable {
     String damaged = "it is damaged after byte " + bytesRead;
     try {
       int length = in.readInt();
-      MalformedException.require(length >= 0 && length <= TransferFormat.MAX_FRAME_BYTES, damaged);
+      if (length < 0 || length > TransferFormat.MAX_FRAME_BYTES) {
+        throw new BadFrameException(damaged);
+      }
       byte[] content = new byte[length];
       in.readFully(content);
-      boolean intact = in.readInt() == TransferFormat.checksum(frames++, content);
-      bytesRead += length + FRAMING_BYTES;
-      if (!intact) {
-        throw new DamagedRunException(damaged);
+      if (in.readInt() != TransferFormat.checksum(frames++, content)) {
+        throw new BadFrameException(damaged);
       }
+      bytesRead += length + TransferFormat.FRAMING_BYTES;
       return content;
     } catch (EOFException _) {
-      throw new MalformedException("it is cut short after byte " + bytesRead);
+      throw new BadFrameException("it is cut short after byte " + bytesRead);
     }
   }
 

@@ -7,14 +7,24 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
+import muster.proof.log.Op;
+import muster.proof.log.Run;
+import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TransferFileTest {
   private static final SigningKey AUTHORITY = key(0);
@@ -50,6 +60,40 @@ class TransferFileTest {
     byte[] file = bytes(SignedRoster.sign(roster, AUTHORITY, 1));
     byte[] twice = ByteBuffer.allocate(2 * file.length).put(file).put(file).array();
     assertThatThrownBy(() -> read(twice)).hasMessageContaining("past its end");
+  }
+
+  /** The runs are large enough for the scanner to read the file in several parts. */
+  @Test
+  void aScanFindsEveryRunThatDamageHasSpared(@TempDir Path folder) throws IOException {
+    var random = new SplittableRandom(1);
+    var out = new ByteArrayOutputStream();
+    var writer = new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry())));
+    List<Run> runs = new ArrayList<>();
+    List<Integer> starts = new ArrayList<>();
+    Seal seal = SignedRoster.sign(roster, AUTHORITY, 1).seal();
+    for (int i = 0; i < 10; i++) {
+      byte[] blob = new byte[1_000_000];
+      random.nextBytes(blob);
+      var record = FieldRecord.of("k", "", Op.LOG, i, "", List.of(), new byte[] {'1'}, blob);
+      runs.add(new Run(1, null, List.of(record), seal));
+      starts.add(out.size());
+      writer.add(runs.getLast());
+    }
+    writer.finish();
+    byte[] file = out.toByteArray();
+    file[starts.get(0)] ^= 0x40;
+    file[starts.get(2) + 2] ^= 1;
+    Arrays.fill(file, starts.get(4), starts.get(5) + 4096, (byte) 0);
+
+    List<Run> found = new ArrayList<>();
+    try (var scanner = new RunScanner(Files.write(folder.resolve("file"), file), starts.get(0))) {
+      for (Run run = scanner.next(); run != null; run = scanner.next()) {
+        found.add(run);
+      }
+    }
+
+    runs.subList(4, 6).clear();
+    assertThat(found).isEqualTo(runs);
   }
 
   private static SigningKey key(int number) {

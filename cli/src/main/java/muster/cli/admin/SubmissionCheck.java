@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
@@ -10,18 +11,36 @@ import muster.client.read.HubStatus;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 
-/** Saving and proving both pause for a hand-over, so one that cannot end must not begin. */
-final class HandOver {
+/** A change that would stop all saving never leaves this machine. */
+final class SubmissionCheck {
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private HandOver() {}
+  private SubmissionCheck() {}
 
-  /**
-   * Refuses an unforced change of hubs unless enough present hubs come into reach within {@code
-   * wait}. {@code held} is the branches of the roster that the hub has.
-   */
-  static void requirePossible(HubClient client, List<Roster> held, Roster change, Duration wait)
+  /** {@code held} is the branches of the roster that the hub has. */
+  static void require(HubClient client, List<Roster> held, Path file, Roster roster, Duration wait)
       throws IOException {
+    List<Roster> tips = Sources.tips(roster, held);
+    Roster chosen = Roster.choose(tips);
+    if (chosen == null) {
+      throw RosterText.forked(tips);
+    }
+    if (!chosen.hasPrefix(roster.entry())) {
+      throw CommandFailure.failed(
+          "The authority has abandoned the branch of the roster that " + file + " is on.",
+          "Sign the change again, from a folder that `muster roster update` has caught up.");
+    }
+    if (tips.stream().anyMatch(chosen::undoes)) {
+      throw CommandFailure.failed(
+          file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
+          "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
+    }
+    requireHandOver(client, held, roster, wait);
+  }
+
+  /** Refuses an unforced change of hubs unless enough present hubs come into reach in time. */
+  private static void requireHandOver(
+      HubClient client, List<Roster> held, Roster change, Duration wait) throws IOException {
     int epoch =
         held.stream()
             .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))

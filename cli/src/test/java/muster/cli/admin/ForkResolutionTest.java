@@ -1,0 +1,109 @@
+package muster.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Entry;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** In a script, a number revokes the first unit there, and {@code new} gives its name away. */
+class ForkResolutionTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long time;
+
+  @ParameterizedTest
+  @CsvSource({
+    "edit, edit, 5, 5",
+    "5, edit, 2, 2",
+    "5, edit, 9, 9",
+    "5, 9, edit, 9",
+    "edit, 8, 5, 5",
+    "edit, 5, 8, 5",
+    "edit, 8, 0 9, 8",
+    "edit, 8, 0 6, 6",
+    "4, new, 10, 4",
+    "4, new, 2, 2",
+    "4, 10, new, 4",
+    "edit, 10, 4 new, 4",
+    "edit, edit, 4 new, 4"
+  })
+  void theCutOffThatStandsNeitherLetsAThiefInNorCountsCarriedRecordsTwice(
+      String shared, String kept, String other, long stands) {
+    Roster fork = after(first(), shared);
+    Roster keep = after(fork, kept);
+
+    var resolution = new ForkResolution(keep, List.of(keep, after(fork, other)));
+
+    assertThat(cutOff(resolution)).isEqualTo(stands);
+    assertThat(resolution.losesRecords()).isFalse();
+  }
+
+  @Test
+  void aSuccessorThatIsDroppedDoesNotHoldTheCutOffDown() {
+    Roster fork = after(first(), "4");
+    Roster keep = sign(after(fork, "10"), enrolment("another"));
+
+    var resolution = new ForkResolution(keep, List.of(keep, after(fork, "new")));
+
+    assertThat(cutOff(resolution)).isEqualTo(10);
+  }
+
+  @Test
+  void aCutOffOfABranchThatWasAbandonedBeforeIsNotRevived() {
+    Roster fork = first();
+    Roster old = after(fork, "2");
+    Roster keep = after(fork, "edit");
+    Roster resolved = sign(after(keep, "2"), new RosterChange.ResolveFork(List.of(old.entry())));
+    List<Roster> tips = List.of(after(keep, "edit"), after(resolved, "7"), old);
+
+    assertThat(cutOff(new ForkResolution(tips.getFirst(), tips))).isEqualTo(7);
+  }
+
+  private static long cutOff(ForkResolution resolution) {
+    return resolution.carrying().units().getFirst().cutOff().size();
+  }
+
+  private Roster first() {
+    var hub = new RosterChange.NewHub("h", "", newKey(), "localhost", 1);
+    var genesis = new RosterChange.Genesis(newKey(), Hash.ZERO, 1, List.of(hub), 0, 0);
+    return sign(Roster.of(List.of(genesis.toRecord(0))), enrolment("u"));
+  }
+
+  private Roster after(Roster base, String script) {
+    long unit = base.units().getFirst().id();
+    Roster roster = base;
+    for (String step : script.split(" ", -1)) {
+      RosterChange change =
+          switch (step) {
+            case "edit" -> new RosterChange.SetMaxAge(1);
+            case "new" -> enrolment("u");
+            case "0" -> new RosterChange.Revoke(Entry.empty(unit));
+            default -> new RosterChange.Revoke(new Entry(unit, Long.parseLong(step), Hash.ZERO));
+          };
+      roster = sign(roster, change);
+    }
+    return roster;
+  }
+
+  private Roster sign(Roster base, RosterChange change) {
+    assertThat(base.objection(change)).isNull();
+    return base.apply(change.toRecord(++time));
+  }
+
+  private RosterChange enrolment(String name) {
+    return new RosterChange.EnrolUnits(
+        List.of(new RosterChange.NewUnit(name, "", newKey(), List.of())));
+  }
+
+  private VerifyingKey newKey() {
+    return SigningKey.generate(random).verifyingKey();
+  }
+}
