@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>muster</groupId>
   <artifactId>muster</artifactId>
-  <version>0.2.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>A leaderless field record store with completeness proofs</description>
 
@@ -110,6 +110,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
+          <!-- One JVM for each eight cores, and at least one. Many tests wait for real hubs. -->
+          <forkCount>0.125C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <systemPropertyVariables>
             <muster.root>${maven.multiModuleProjectDirectory}</muster.root>

@@ -15,7 +15,7 @@ and three unsent outboxes. One hub is killed instead of stopped. Every amount is
 | 4 | | Saves and proves |
 
 Twelve answers of 0.1 came back the same at their frontiers, and passed full audits. Seven small clusters cover the special cases.
-The whole takes about ten minutes, so CI has only fixtures: `history/` keeps a hub of each release with the answers that it gave.
+CI runs it from 0.1 and from 0.2, in three processes side by side. Among the fixtures, `history/` keeps a hub of each release with the answers that it gave.
 
 **What it found.** No stored format was misread. The advice had two faults.
 

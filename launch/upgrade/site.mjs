@@ -7,7 +7,8 @@ import { tmpdir } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { freePorts } from '../../checker/test/ports.mjs';
 
-export const OLD = process.env.OLD_MUSTER ?? assert.fail('Set OLD_MUSTER to the bin/muster of release 0.1.');
+export const OLD = process.env.OLD_MUSTER ?? assert.fail('Set OLD_MUSTER to the bin/muster of an earlier release.');
+export const [FROM] = spawnSync(OLD, ['--version'], { encoding: 'utf8' }).stdout.match(/[\d.]+/);
 export const NEW = realpathSync(new URL('../../.build/current/bin/muster', import.meta.url));
 
 const PATIENCE_MILLIS = 120_000;
@@ -30,7 +31,7 @@ export class Site {
   static async create(test, options) {
     const site = new Site();
     test.after(() => site.#remove());
-    const port = await freePorts(17100, 8);
+    const port = await freePorts(Number(process.env.BASE_PORT ?? 17100), 8);
     site.run(OLD, `init c ${options} --base-port=${port}`);
     return Object.assign(site, { port });
   }

@@ -35,15 +35,12 @@ import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Four hub processes, with the default heap, are flooded with {@link ExtremeMessages} by a fifth
- * and by a unit. It takes two minutes and several cores, so it runs only with {@code
- * -Dmuster.flood.seed=N}. {@code ExtremeMessagesTest} does the like in the simulator.
+ * and by a unit. {@code -Dmuster.flood.seed=N} gives other messages. {@code ExtremeMessagesTest} does the like in the simulator.
  */
-@EnabledIfSystemProperty(named = "muster.flood.seed", matches = "\\d+")
 class FloodedHubsTest {
   private static final int LIAR = 4;
   private static final List<Integer> VICTIMS = List.of(0, 1);
@@ -70,7 +67,7 @@ class FloodedHubsTest {
       succeed("up", root);
       ExtremeMessages messages =
           new ExtremeMessages(
-              new SplittableRandom(Long.getLong("muster.flood.seed")),
+              new SplittableRandom(Long.getLong("muster.flood.seed", 1)),
               plan.keyOf("h" + LIAR),
               liar::view,
               plan.keyOf("u1"),
