@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** Pages of changes had no doubts.
 
-**Fix.** A page with a repeat or an imported amount has the doubts of the keys that are followed.
+**Fix.** A page with a repeat or an imported amount had the doubts of the keys that are followed, which was
+[not enough](feed-hides-overdrawn.md).
 
 **Test.** `FollowerTruthTest.aDoubleImportIsInDoubtForFollowersAndAListThatIsCutShortSaysSo`. The script
 `feed-hides-doubts` now exits with 0.

@@ -161,6 +161,21 @@ class FollowerTruthTest {
         .contains(KeyDoubt.Cause.MORE);
   }
 
+  @Test
+  void aPlainAmountThatOverdrawsASumOrLooksLikeAnotherIsInDoubtForFollowers() throws IOException {
+    String amount = "{'kind':'supply','key':'%s','op':'add','value':%d,'id':'%s'}";
+    site.append("u0", "60s", amount.formatted("rice", 100, "a")).exitedWith(0);
+    site.append("u0", "60s", amount.formatted("rice", -80, "take:1")).exitedWith(0);
+    FeedCursor cursor = page("h0", null).cursor();
+
+    site.append("u1", "60s", amount.formatted("rice", -50, "b")).exitedWith(0);
+    site.append("u1", "60s", amount.formatted("Water", 5, "c")).exitedWith(0);
+
+    assertThat(page("h0", cursor).reading().doubts())
+        .extracting(KeyDoubt::cause)
+        .containsExactlyInAnyOrder(KeyDoubt.Cause.OVERDRAWN, KeyDoubt.Cause.LOOK_ALIKE);
+  }
+
   private Changes page(String hub, FeedCursor cursor) throws IOException {
     return hub(hub).changes(SUPPLY, cursor, FRESH);
   }

@@ -8,9 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
@@ -28,7 +28,7 @@ import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.BatchName;
+import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
@@ -149,7 +149,7 @@ public final class Overview {
     return new Changes(
         label(basis, found.heldBack())
             .withPage(results, found.next().text())
-            .withDoubts(doubtsOn(reports, filter, basis)),
+            .withDoubts(doubtsOn(reports, basis)),
         found.more(),
         found.readAgain()
             || index.anyHasRivals(found.lowIds(), frontier, roster)
@@ -170,22 +170,22 @@ public final class Overview {
     return unsaved;
   }
 
-  /** Only a repeat or an imported amount can bring a doubt that a follower's own sums hide. */
-  private List<KeyDoubt> doubtsOn(List<Report> reports, ChangeFilter filter, Basis basis) {
+  /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
+  private List<KeyDoubt> doubtsOn(List<Report> reports, Basis basis) {
     PageDoubts doubts = answerer.doubtsAt(basis.proof());
-    String key = filter.key();
-    return reports.stream()
-        .filter(report ->
-            report.status() == Report.Status.REPEAT
-                || BatchName.of(report.series().op(), report.requestId()) != null)
-        .map(report -> report.series().kind())
-        .distinct()
-        .map(kind ->
-            key != null
-                ? Keys.one(kind, key)
-                : new Keys(kind, Objects.requireNonNullElse(filter.prefix(), ""), false))
-        .flatMap(keys -> doubts.ofKeys(keys).stream())
-        .toList();
+    List<KeyDoubt> found =
+        reports.stream()
+            .filter(
+                report -> report.status() == Report.Status.REPEAT || report.series().op() == Op.ADD)
+            .map(report -> Keys.one(report.series().kind(), report.series().key()))
+            .distinct()
+            .flatMap(key -> doubts.ofKeys(key).stream())
+            .limit(KeyDoubt.ROWS + 1)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (found.size() > KeyDoubt.ROWS) {
+      found.set(KeyDoubt.ROWS, KeyDoubt.more(Keys.all(found.getLast().kind())));
+    }
+    return found;
   }
 
   /** A page that holds a log back may lack saved records, however current the copy is. */

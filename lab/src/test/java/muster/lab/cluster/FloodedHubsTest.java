@@ -39,7 +39,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Four hub processes, with the default heap, are flooded with {@link ExtremeMessages} by a fifth
- * and by a unit. {@code -Dmuster.flood.seed=N} gives other messages. {@code ExtremeMessagesTest} does the like in the simulator.
+ * and by a unit. {@code -Dmuster.flood.seed=N} gives other messages. {@code ExtremeMessagesTest}
+ * does the like in the simulator.
  */
 class FloodedHubsTest {
   private static final int LIAR = 4;
