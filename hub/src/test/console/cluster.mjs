@@ -1,6 +1,8 @@
 // Three real hubs, any two of which save and prove, and a browser to look at the first.
 import { execFile, execFileSync } from 'node:child_process';
+import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:http';
 import { tmpdir } from 'node:os';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
@@ -21,7 +23,10 @@ export async function startCluster() {
     executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
     args: ['--disable-gpu', '--disable-quic'],
   });
-  await muster('up', path);
+  const desk = createServer((_, reply) => reply.end('A dashboard')).listen(0, '127.0.0.1');
+  await once(desk, 'listening');
+  const origin = `http://127.0.0.1:${desk.address().port}`;
+  await muster('up', path, '--api-origin', origin);
   const hub = `${path}/hubs/h0`;
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
   let files = 0;
@@ -30,6 +35,9 @@ export async function startCluster() {
     path,
     hub,
     token,
+    url,
+    /** An empty page's, which may call the hubs. */
+    origin,
 
     async save(unit, ...records) {
       const file = `${folder}/${files++}.jsonl`;
@@ -58,6 +66,7 @@ export async function startCluster() {
 
     async stop() {
       await browser.close();
+      desk.close();
       await muster('down', path);
       rmSync(folder, { recursive: true });
     },

@@ -72,6 +72,22 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.doesNotMatch(await textOf(page, '#results'), /open/);
   });
 
+  test('only a page of the allowed origin can follow changes', async (t) => {
+    const page = await open(t, {});
+    const firstEventAt = async (origin) => {
+      await page.goto(origin);
+      return page.evaluate(async ({ url, token }) => {
+        const headers = { Authorization: `Bearer ${token}` };
+        const { body } = await fetch(`${url}/v1/changes/stream?kind=bridge&since=start`, { headers });
+        let text = '';
+        for await (const part of body.pipeThrough(new TextDecoderStream())) if ((text += part).includes('\n\n')) break;
+        return text;
+      }, { url: cluster.url, token: cluster.token });
+    };
+    assert.match(await firstEventAt(cluster.origin), /"key":"B1"/);
+    await assert.rejects(firstEventAt(cluster.origin.replace('127.0.0.1', 'localhost')), /Failed to fetch/);
+  });
+
   test('a page that wakes from sleep calls nothing complete', async (t) => {
     const page = await search(t, { kind: 'bridge' });
     await freeze(page);
