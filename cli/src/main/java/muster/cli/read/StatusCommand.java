@@ -93,7 +93,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (sampling != null) {
       fact("Columns", "%,d of %s", sampling.columns(), Words.count(sampling.stripes(), "stripe"));
       if (!sampling.unresponsive().isEmpty()) {
-        fact("Slow", "%s let an audit time out", Words.some(sampling.unresponsive()));
+        fact("Slow", "%s gave no record in the last audit", Words.some(sampling.unresponsive()));
       }
       if (!sampling.lacking().isEmpty()) {
         fact("Lacking", "%s", Availability.ofLacking(sampling.lacking()));

@@ -204,6 +204,19 @@ class SamplingTest {
     assertThat(hubs).allMatch(hub -> hub.suspects().isEmpty());
   }
 
+  @Test
+  void aHubWhoseDiskGivesNoReadsIsNotAccused() {
+    rig.preload(0, SMALL, hubs);
+    hubs.forEach(RigHub::stop);
+    start(hubs);
+    hubs.getFirst().disk.setReadsFail(true);
+
+    for (int second = 0; second < 60; second++) {
+      rig.run(1_000);
+      assertThat(hubs).allMatch(hub -> hub.suspects().isEmpty());
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"FIRST_FEW", "UNDER_HALF", "WRONG_CELLS", "WRONG_CODING"})
   void aCheatGetsNoBadDataStoredAndNoGoodVerdict(Conduct conduct) {

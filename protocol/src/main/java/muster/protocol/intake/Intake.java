@@ -89,6 +89,14 @@ public final class Intake {
     return writable ? (double) replica.unsyncedBytes() / MAX_UNSYNCED_BYTES : 1;
   }
 
+  /**
+   * Whether it takes good copies of damaged records although the disk refuses others. They are
+   * written in place, so a disk that is only full has room for them.
+   */
+  public boolean mendsOnly() {
+    return !writable && replica.unsyncedBytes() < RESUME_PRESSURE * MAX_UNSYNCED_BYTES;
+  }
+
   /** The mark that must be synced for all that has been taken so far to be durable. */
   public long mark() {
     return replica.mark();
@@ -161,7 +169,6 @@ public final class Intake {
    */
   public Outcome take(Run run, Predicate<Entry> pastLimit) {
     listing.fromElsewhere(run);
-    settle(run.unit());
     mend(run);
     Outcome outcome = add(run, pastLimit);
     if (outcome == Outcome.GAP) {
@@ -409,7 +416,9 @@ public final class Intake {
     }
   }
 
-  private void mend(Run run) {
+  /** Takes from a run only its good copies of damaged records. */
+  public void mend(Run run) {
+    settle(run.unit());
     for (Damage damage : replica.damage()) {
       if (damage.unit() == run.unit() && run.start() <= damage.from()) {
         Branch branch = ledger.written(damage.unit()).get(damage.branch());

@@ -111,8 +111,16 @@ final class Needs {
 
   /** Roster records, other branches and damaged ranges: all that sizes alone do not show. */
   List<Want> particular(ReceivedInventory offer, PullSource source, List<Damage> damage) {
-    Holdings held = ledger.holdings();
     List<Want> wants = new ArrayList<>(0);
+    if (!intake.mendsOnly()) {
+      wantBranches(offer, source, wants);
+    }
+    wantCopies(offer, damage, wants);
+    return wants;
+  }
+
+  private void wantBranches(ReceivedInventory offer, PullSource source, List<Want> wants) {
+    Holdings held = ledger.holdings();
     Entry roster = offer.standing().roster();
     if (roster.unit() == UnitId.ROSTER && !roster.equals(held.roster().entry())) {
       wantBranch(roster, source, wants);
@@ -125,6 +133,9 @@ final class Needs {
         wantBranch(entry, source, wants);
       }
     }
+  }
+
+  private void wantCopies(ReceivedInventory offer, List<Damage> damage, List<Want> wants) {
     for (Damage range : damage) {
       long offered = Math.min(unforkedEnd(range), offer.sizeAt(UnitId.ordinal(range.unit())));
       if (offered > range.from() && isFree(range.unit(), wants)) {
@@ -132,7 +143,6 @@ final class Needs {
         wants.add(new Want(range.unit(), range.from(), offered, root, List.of()));
       }
     }
-    return wants;
   }
 
   /** The first stretch below {@code offered} that nothing covers yet, of about that many bytes. */

@@ -205,7 +205,7 @@ public final class Puller {
       window.waited(turn.millis() - asked.atMillis() - 4 * peer.roundTripMillis());
     }
     receivedBytes += pulled.runs().stream().mapToLong(Run::byteSize).sum();
-    if (intake.pressure() < 1) {
+    if (intake.pressure() < 1 || intake.mendsOnly()) {
       take(asked, pulled.runs());
     }
     if (asked.pull().lane() == Lane.BULK
@@ -249,6 +249,10 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
+    if (intake.mendsOnly()) {
+      intake.mend(run);
+      return true;
+    }
     Outcome outcome = intake.take(run, end -> forks.admits(source.peer.hub(), run.head(), end));
     if (outcome == Outcome.MISMATCH && !probe) {
       source.parting.put(want.unit(), Entry.empty(want.unit()));
@@ -281,7 +285,8 @@ public final class Puller {
   }
 
   private void plan() {
-    if (!window.isOpen() || intake.pressure() > MAX_PRESSURE) {
+    boolean mends = intake.mendsOnly() && !replica.damage().isEmpty();
+    if (!window.isOpen() || (intake.pressure() > MAX_PRESSURE && !mends)) {
       return;
     }
     plannedAtMillis = turn.millis();
@@ -326,7 +331,7 @@ public final class Puller {
   private void pullFrom(
       PullSource source, ReceivedInventory offer, List<Damage> damage, BitSet offeredByRested) {
     boolean resting = source.isResting(turn.millis());
-    BitSet lacking = needs.lacking(offer);
+    BitSet lacking = intake.mendsOnly() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
     if (resting) {
       lacking.andNot(offeredByRested);

@@ -26,7 +26,13 @@ public final class Donor {
       if (bytesLeft <= 0) {
         break;
       }
-      Run run = answer(want, (int) bytesLeft);
+      Run run;
+      try {
+        run = answer(want, (int) bytesLeft);
+      } catch (DamagedException e) {
+        // The asker will try another hub. An auditor must not take this for a refusal.
+        run = pull.isAudit() ? sealAlone(want) : null;
+      }
       if (run != null) {
         runs.add(run);
         bytesLeft -= run.byteSize();
@@ -53,12 +59,14 @@ public final class Donor {
         from = have.size();
       }
     }
-    try {
-      return from < to ? run(branch, from, to, maxBytes) : null;
-    } catch (DamagedException e) {
-      // The store has noted the damage; the asker will try another hub.
-      return null;
-    }
+    return from < to ? run(branch, from, to, maxBytes) : null;
+  }
+
+  private @Nullable Run sealAlone(Want want) {
+    return logs.apply(want.unit()).stream()
+        .findFirst()
+        .map(branch -> new Run(branch.size(), null, List.of(), branch.seal()))
+        .orElse(null);
   }
 
   private @Nullable Branch branchFor(Want want) {

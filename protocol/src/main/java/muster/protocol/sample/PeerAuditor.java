@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Audits peers in turn: one record by a pull, and one cell of a column. A peer is named for
  * withholding only when it refuses a record twice, and after each refusal makes an inventory that
- * still lists that record as undamaged. Silence is never held against it.
+ * still lists that record as undamaged. Neither silence nor a seal without the record is held
+ * against it: a bad link gives the first, and a failing disk the second.
  */
 final class PeerAuditor {
   static final String WITHHOLDS = "it refuses to send records that it lists";
@@ -96,7 +97,7 @@ final class PeerAuditor {
     this.turn = sampleContext.random().nextInt(1 << 16);
   }
 
-  /** Linked peers that let their last audit time out. They may merely be slow. */
+  /** Linked peers that let their last audit time out, or could not read what it asked for. */
   List<Integer> unresponsive() {
     return unresponsive.stream().filter(sampleContext::reaches).toList();
   }
@@ -197,7 +198,7 @@ final class PeerAuditor {
     calls.call(
         hub,
         PendingRequests.PROMPT_MILLIS,
-        id -> new Pull(id, Lane.BULK, 1, List.of(open.want)),
+        id -> Pull.audit(id, open.want),
         reply -> {
           account(hub, reply);
           if (reply instanceof Pulled pulled && isRefusal(pulled)) {
@@ -209,11 +210,15 @@ final class PeerAuditor {
         });
   }
 
-  static boolean isRefusal(Pulled pulled) {
-    return pulled.runs().stream().allMatch(run -> run.records().isEmpty());
+  private static boolean isExcuse(Pulled pulled) {
+    return pulled.runs().stream().anyMatch(run -> run.records().isEmpty());
   }
 
-  /** An honest hub that could not read the record says so in its next inventory. */
+  static boolean isRefusal(Pulled pulled) {
+    return pulled.runs().isEmpty();
+  }
+
+  /** An honest hub that no longer has the record says so in its next inventory. */
   private void review(int hub) {
     Case open = cases.get(hub);
     if (open == null || open.refusedAt == null) {
@@ -275,7 +280,11 @@ final class PeerAuditor {
       overdueAtMillis = sampleContext.millis();
       askedAtMillis.remove(hub);
     } else {
-      unresponsive.remove(hub);
+      if (reply instanceof Pulled pulled && isExcuse(pulled)) {
+        unresponsive.add(hub);
+      } else {
+        unresponsive.remove(hub);
+      }
       // Capped, so that one huge record does not stop audits for minutes.
       budget.spend(Math.min(PendingRequests.bytesOf(reply), 64 << 10), sampleContext.millis());
     }

@@ -174,6 +174,15 @@ public sealed interface PeerMessage extends Message {
       out.varint(id).bool(lane == Lane.BULK).varint(maxBytes).list(wants, Want::write);
     }
 
+    /** Asks for one record, only to see that it is given. */
+    public static Pull audit(long id, Want want) {
+      return new Pull(id, Lane.BULK, 1, List.of(want));
+    }
+
+    public boolean isAudit() {
+      return maxBytes == 1;
+    }
+
     static Pull read(Decoder in) {
       return new Pull(
           in.varint(),
