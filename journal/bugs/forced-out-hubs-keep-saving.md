@@ -12,7 +12,7 @@ hubs' `complete` answers lacked.
 **Fix.** A hub that is refused, and believes itself in service, asks the refusing hub for its roster as a joining
 node would (`RosterEnquiry`), and stores it. Letting retired hubs link instead would have given a stolen key the new
 records, and sending the roster with each refusal would have repeated it every ten seconds for ever. Retired hubs
-that know no present hub are [still not told](retired-hubs-that-know-no-present-hub.md).
+that know no present hub are [called by the present ones](retired-hubs-that-know-no-present-hub.md).
 
 **Test.** `OperatorTrustTest.hubsThatMissedTheirRetirementLearnOfItFromOneThatRefusesThem`. The script
 `forced-out-hubs-keep-saving` now exits with 0.

@@ -67,6 +67,7 @@ public final class Hub implements AutoCloseable {
   private final Sampler sampler;
   private final NodeLoop loop;
   private final Network network;
+  private final RosterPush rosterPush;
   private final ApiAccess access;
   private volatile @Nullable HubView view;
 
@@ -100,6 +101,8 @@ public final class Hub implements AutoCloseable {
     index = own(QueryIndex.start(folder.index()));
     sampler = own(new Sampler(parts.clock()));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
+    RosterEnquiry enquiry = new RosterEnquiry(node.key(), () -> view, loop::ingest);
+    rosterPush = new RosterPush(node.key(), parts.clock().get().millis());
     network =
         new Network(
             threads,
@@ -110,7 +113,8 @@ public final class Hub implements AutoCloseable {
             sampler.before(loop::accept),
             pull -> donor.join().answer(pull),
             key -> Introducer.introduce(key, view, store),
-            new RosterEnquiry(node.key(), () -> view, loop::ingest)::refusedBy);
+            enquiry::refusedBy,
+            enquiry::broughtBy);
     reads =
         own(
             new ReadService(
@@ -129,6 +133,9 @@ public final class Hub implements AutoCloseable {
             },
             network,
             reads::awaitsProof);
+    if (options.restored()) {
+      commitLostMark();
+    }
     prepareKeys(roster);
     HubInfo self =
         Objects.requireNonNullElse(roster.hubWithKey(node.key().verifyingKey()), folder.enrolled());
@@ -158,6 +165,15 @@ public final class Hub implements AutoCloseable {
     LOG.log(
         Logger.Level.INFO,
         "Listening on port " + address.getPort() + "; the API is at " + access.url());
+  }
+
+  /** The next start will not be told, so the hub must not seem to have started without this. */
+  private void commitLostMark() throws IOException {
+    if (!store.commitAll()) {
+      throw new IOException(
+          "The disk refuses writes, so the hub cannot note that it was restored. Mend the disk,"
+              + " and start with --restored again.");
+    }
   }
 
   /** Or else the node would, for every unit at once, just as the first records come. */
@@ -237,12 +253,14 @@ public final class Hub implements AutoCloseable {
 
   private void publish(HubView next) {
     view = next;
-    boolean rushed = catchUpPriority.isOn(next.sync(), parts.clock().get().millis());
+    long nowMillis = parts.clock().get().millis();
+    boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);
     index.giveWay(rushed);
     sampler.giveWay(rushed);
     index.follow(next.holdings());
     reads.publish(next);
     sampler.publish(next);
+    rosterPush.follow(next, nowMillis);
     firstView.complete(null);
   }
 

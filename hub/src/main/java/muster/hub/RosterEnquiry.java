@@ -3,23 +3,27 @@ package muster.hub;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import muster.client.join.Introduction;
+import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
-import muster.proof.roster.Roster;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a hub that refuses a link for its roster. Present hubs do not link with retired ones, so one
- * that missed its retirement would otherwise go on saving and proving with others like it.
+ * Asks a hub that refuses a link for its roster, and takes one that a {@link RosterPush} brings.
+ * Present hubs do not link with retired ones, so one that missed its retirement would otherwise go
+ * on saving and proving with others like it.
  */
 final class RosterEnquiry {
   /** A hub may refuse for other reasons, time after time, and a roster can be large. */
@@ -29,6 +33,7 @@ final class RosterEnquiry {
   private final Supplier<@Nullable HubView> view;
   private final Function<Run, CompletableFuture<@Nullable String>> ingest;
   private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean storing = new AtomicBoolean();
 
   RosterEnquiry(
       SigningKey key,
@@ -47,13 +52,39 @@ final class RosterEnquiry {
     }
   }
 
+  /** Nor does this. */
+  void broughtBy(VerifyingKey caller, List<Run> runs) {
+    HubView now = view.get();
+    if (now != null && !storing.getAndSet(true)) {
+      Thread.ofVirtual().name("roster-enquiry").start(() -> take(caller, runs, now));
+    }
+  }
+
+  /** Or else anyone who found a change that was never submitted could fork the roster with it. */
+  private void take(VerifyingKey caller, List<Run> runs, HubView own) {
+    try {
+      SignedRoster signed = SignedRoster.of(own.roster().cluster(), runs).getFirst();
+      HubInfo hub = signed.roster().hubWithKey(caller);
+      if (hub != null && signed.roster().quorum().contains(hub.id())) {
+        store(signed, own);
+      }
+    } catch (MalformedException e) {
+      Hub.LOG.log(Level.DEBUG, "A roster was brought in vain: " + e.getMessage());
+    } finally {
+      storing.set(false);
+    }
+  }
+
+  private void store(SignedRoster signed, HubView own) {
+    if (!own.roster().hasPrefix(signed.roster().entry())) {
+      signed.runs().forEach(run -> ingest.apply(run).join());
+    }
+  }
+
   private void ask(HubInfo peer, HubView own) {
     try {
       Introduction told = Introduction.ask(peer.host(), peer.port(), key, own.roster().cluster());
-      Roster roster = told.roster().roster();
-      if (!own.roster().hasPrefix(roster.entry())) {
-        told.roster().runs().forEach(run -> ingest.apply(run).join());
-      }
+      store(told.roster(), own);
       Thread.sleep(PAUSE_AFTER_ANSWER);
     } catch (IOException | MalformedException | InterruptedException e) {
       Hub.LOG.log(Level.DEBUG, "No roster from " + peer.name() + ": " + e.getMessage());

@@ -133,6 +133,7 @@ public record HubStatus(
    * @param reach {@code direct}, {@code routed} through other hubs, or {@code none}
    * @param heardMillis the age of its newest inventory; null if there is none
    * @param lagRecords records that this hub holds and that inventory does not list
+   * @param aheadRecords records that that inventory lists and this hub lacks
    * @param uncounted as for this hub, by that inventory
    * @param refusesWrites whether it last said that its disk is full or failing
    * @param suspicion what it has done wrong, if anything
@@ -145,6 +146,7 @@ public record HubStatus(
       @JsonProperty("heard_ms") @Nullable Long heardMillis,
       @JsonProperty("round_trip_ms") long roundTripMillis,
       long lagRecords,
+      long aheadRecords,
       boolean lost,
       boolean uncounted,
       boolean refusesWrites,
@@ -177,7 +179,8 @@ public record HubStatus(
    * @param stripes how many the hub's logs have; those not yet coded are estimated
    * @param columns of how many the hub keeps a column
    * @param lacking the latest verdicts on records that the hub lacks or cannot read
-   * @param unresponsive linked peers whose last audit timed out; they may merely be slow
+   * @param unresponsive linked peers whose last audit brought no record; a slow link or a failing
+   *     disk does that
    * @param answeringCpuMillis the part of {@code cpuMillis} that went on peers' and users' requests
    * @param bytes sent and received
    */

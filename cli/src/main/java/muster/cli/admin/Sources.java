@@ -63,7 +63,7 @@ final class Sources {
   List<Frontier> frontiers(Hash cluster) throws IOException {
     List<Frontier> frontiers = new ArrayList<>();
     if (hub != null) {
-      frontiers.add(Hubs.use(hub, HubClient::frontier));
+      frontiers.add(Hubs.use(hub, Survivors::frontierAt));
     }
     for (Path file : seen) {
       if (TransferFiles.isOne(file)) {

@@ -3,6 +3,7 @@ package muster.cli.admin;
 import static muster.cli.read.RunningCluster.muster;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,12 +11,17 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.RunningCluster.Ran;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
+import muster.hub.HubOptions;
+import muster.hub.HubParts;
+import muster.io.disk.Disk;
+import muster.protocol.view.HubView;
 
 /** A cluster made by the administrator's commands, whose hubs run in this process. */
 final class AdministeredCluster implements AutoCloseable {
@@ -76,6 +82,27 @@ final class AdministeredCluster implements AutoCloseable {
       running.put(name, Hub.start(HubFolder.open(dir(name))));
     }
     return this;
+  }
+
+  /** Starts a hub on a disk of which one method does something else. */
+  void startOnDiskWhose(String method, Callable<?> instead, String name, HubOptions options)
+      throws IOException {
+    HubFolder folder = HubFolder.open(dir(name));
+    HubParts real = HubParts.real(folder);
+    Disk disk =
+        (Disk)
+            Proxy.newProxyInstance(
+                Disk.class.getClassLoader(),
+                new Class<?>[] {Disk.class},
+                (_, called, arguments) ->
+                    called.getName().equals(method)
+                        ? instead.call()
+                        : called.invoke(real.disk(), arguments));
+    running.put(name, Hub.start(folder, options, real.withDisk(disk)));
+  }
+
+  HubView view(String name) {
+    return running.get(name).view();
   }
 
   int runningHubs() {

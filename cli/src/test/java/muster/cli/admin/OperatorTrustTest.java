@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs and commands say "safe" and "done" only when it is so. */
 class OperatorTrustTest {
@@ -53,7 +52,6 @@ class OperatorTrustTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/retired-hubs-that-know-no-present-hub.md")
   void soDoHubsThatKnowNoneOfThePresentOnes() throws Exception {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     site.stop("h0", "h1");

@@ -25,6 +25,7 @@ final class Acceptor implements TlsConnection.Owner {
   private final IntFunction<@Nullable PeerLink> peers;
   private final UnitSessions units;
   private final Joiners joiners;
+  private final RosterInbox inbox;
   private final Function<VerifyingKey, List<Message>> introducer;
   private final SequencedSet<TlsConnection> waiting = new LinkedHashSet<>();
 
@@ -33,13 +34,15 @@ final class Acceptor implements TlsConnection.Owner {
       Supplier<@Nullable Roster> latestRoster,
       IntFunction<@Nullable PeerLink> peers,
       UnitSessions units,
-      Function<VerifyingKey, List<Message>> introducer) {
+      Function<VerifyingKey, List<Message>> introducer,
+      RosterInbox inbox) {
     this.links = links;
     this.latestRoster = latestRoster;
     this.peers = peers;
     this.units = units;
     this.joiners = new Joiners();
     this.introducer = introducer;
+    this.inbox = inbox;
   }
 
   void arrived(TlsConnection connection) {
@@ -69,6 +72,8 @@ final class Acceptor implements TlsConnection.Owner {
       connection.refuse(new Refused(Refused.Cause.BUSY, "the hub is starting"));
     } else if (purpose == Purpose.JOIN) {
       joiners.answer(connection, key, introducer.apply(key));
+    } else if (purpose == Purpose.ROSTER) {
+      inbox.open(connection, key, roster);
     } else if (purpose == Purpose.UNIT) {
       admitUnit(connection, roster.unitWithKey(key), roster.cluster());
     } else {

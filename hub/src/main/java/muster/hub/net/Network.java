@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.io.address.AddressBook;
@@ -17,6 +18,7 @@ import muster.io.tls.Tls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Head;
+import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Event;
@@ -43,6 +45,8 @@ public final class Network {
    * @param donor answers pulls, on any thread
    * @param introducer says, on the loop, what to tell a node that joins
    * @param refusedBy told, on the loop, of each hub that refuses a link
+   * @param rosterBrought given, on the loop, a roster that the hub lacked and the key that brought
+   *     it
    */
   public Network(
       Threads threads,
@@ -53,7 +57,8 @@ public final class Network {
       Consumer<Event> node,
       Function<PeerMessage.Pull, PeerMessage.Pulled> donor,
       Function<VerifyingKey, List<Message>> introducer,
-      Consumer<HubInfo> refusedBy) {
+      Consumer<HubInfo> refusedBy,
+      BiConsumer<VerifyingKey, List<Run>> rosterBrought) {
     this.ownKey = key.verifyingKey();
     this.links =
         new Links(
@@ -72,7 +77,9 @@ public final class Network {
             new LinkLog(Level.WARNING, 20));
     port.onBroadcast(new Broadcasts(links));
     this.units = new UnitSessions(links);
-    this.acceptor = new Acceptor(links, () -> roster, peers::get, units, introducer);
+    this.acceptor =
+        new Acceptor(
+            links, () -> roster, peers::get, units, introducer, new RosterInbox(rosterBrought));
   }
 
   /** Starts to accept connections. Call it off the loop. */

@@ -12,7 +12,10 @@ enum Purpose {
   /** An idle unit sends only a heartbeat, every 30 s. */
   UNIT(Tls.UNIT_PROTOCOL, 5_000, 100_000),
   /** The node pings for as long as it reads the roster. */
-  JOIN(Tls.JOIN_PROTOCOL, 120_000, 60_000);
+  JOIN(Tls.JOIN_PROTOCOL, 120_000, 60_000),
+
+  /** The other end sends all the time. */
+  ROSTER(Tls.ROSTER_PROTOCOL, 120_000, 60_000);
 
   /** Those of versions 0.1 and 0.2 are agreed to only so that the node can be told to upgrade. */
   static final List<String> PROTOCOLS =

@@ -18,6 +18,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import muster.io.tls.Tls;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Run;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
@@ -55,6 +57,11 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
     /** A ping has come. */
     default void pinged(TlsConnection connection) {}
 
+    /** Part of a roster has come. */
+    default void rosterCame(TlsConnection connection, Run run) {
+      connection.refuseMalformed("that message belongs in a packet");
+    }
+
     /** All that was sent has gone to the socket. */
     default void drained(TlsConnection connection) {}
 
@@ -81,14 +88,19 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
     this.tls = tls;
     this.wantsFlush = wantsFlush;
     this.owner = owner;
-    int maxBytes = LENGTH_BYTES + Packet.MAX_BYTES;
+    channel.pipeline().addLast(tap, tls, frames(Packet.MAX_BYTES), this);
+  }
+
+  /** From now on a frame may be as large as any message. */
+  void allowLargeFrames() {
     channel
         .pipeline()
-        .addLast(
-            tap,
-            tls,
-            new LengthFieldBasedFrameDecoder(maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
-            this);
+        .replace(LengthFieldBasedFrameDecoder.class, null, frames(Wire.MAX_FRAME_BYTES));
+  }
+
+  private static LengthFieldBasedFrameDecoder frames(int maxBytes) {
+    return new LengthFieldBasedFrameDecoder(
+        LENGTH_BYTES + maxBytes, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
   }
 
   Channel channel() {
@@ -283,6 +295,7 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
     try {
       switch (Wire.decode(frame)) {
         case Message.Ping _ -> owner.pinged(this);
+        case HubMessage.RosterUpdate(Run run) -> owner.rosterCame(this, run);
         case Refused refusal -> close("it refused: " + refusal.text(), true);
         default -> refuseMalformed("that message belongs in a packet");
       }

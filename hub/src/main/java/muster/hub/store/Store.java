@@ -113,6 +113,16 @@ public final class Store implements Replica, Closeable {
     return committer.commit();
   }
 
+  /** Makes all writes so far durable, and says whether the disk took them. */
+  public boolean commitAll() {
+    long wanted = mark();
+    boolean more = true;
+    while (more && durable.point().mark() < wanted) {
+      more = commit();
+    }
+    return durable.point().mark() >= wanted;
+  }
+
   /**
    * Looks at free space, and writes whatever derived data is due. Call it about once a second.
    *
@@ -153,10 +163,7 @@ public final class Store implements Replica, Closeable {
   @Override
   public void close() throws IOException {
     try (parts) {
-      boolean more = true;
-      while (more) {
-        more = commit();
-      }
+      commitAll();
       if (!parts.pages.abandoned()) {
         checkpoint();
       }

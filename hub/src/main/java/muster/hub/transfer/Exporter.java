@@ -16,7 +16,7 @@ import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what a hub holds at one moment as a transfer file. */
-final class Exporter {
+public final class Exporter {
   /** With the one record that may pass it, a run still fits in a request to ingest it. */
   private static final int RUN_BYTES = 512 << 10;
 
@@ -34,7 +34,7 @@ final class Exporter {
     }
   }
 
-  static SignedRoster signed(Holdings held, Roster branch) {
+  public static SignedRoster signed(Holdings held, Roster branch) {
     return new SignedRoster(branch, Objects.requireNonNull(held.branchWith(branch.entry())).seal());
   }
 

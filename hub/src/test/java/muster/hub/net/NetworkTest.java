@@ -23,11 +23,14 @@ import javax.net.ssl.SSLSocket;
 import muster.client.unit.Connector.Link;
 import muster.client.unit.TlsConnector;
 import muster.io.tls.Tls;
+import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
@@ -175,8 +178,16 @@ class NetworkTest {
     linkBoth();
 
     for (Purpose purpose : Purpose.values()) {
-      assertThat(refusalOn(connect(strangerKey, purpose)).cause())
-          .isEqualTo(Refused.Cause.NOT_ENROLLED);
+      Socket socket = connect(strangerKey, purpose);
+      if (purpose == Purpose.ROSTER) {
+        // There a caller is judged by the head that it shows.
+        Run forged = SignedRoster.sign(roster, strangerKey, 0).whole().withoutRecords();
+        byte[] frame = Wire.encode(new HubMessage.RosterUpdate(forged));
+        DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+        out.writeInt(frame.length);
+        out.write(frame);
+      }
+      assertThat(refusalOn(socket).cause()).isEqualTo(Refused.Cause.NOT_ENROLLED);
     }
     assertThat(refusalOn(connect(unitKey, Purpose.HUB)).text()).contains("not that of a hub");
     assertThat(refusalOfUnit(Packet.MAX_BYTES + 1, new byte[0]).text()).contains("oversized");

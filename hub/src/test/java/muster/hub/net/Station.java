@@ -54,7 +54,8 @@ final class Station implements AutoCloseable {
             this::take,
             pull -> new PeerMessage.Pulled(pull.id(), List.of()),
             _ -> List.of(toJoiners),
-            _ -> {});
+            _ -> {},
+            (_, _) -> {});
   }
 
   private void take(Event event) {

@@ -29,6 +29,9 @@ public final class Tls {
   /** The ALPN name under which an enrolled node asks for the roster. */
   public static final String JOIN_PROTOCOL = "muster/1/join";
 
+  /** The ALPN name under which a present hub brings the roster to a former one. */
+  public static final String ROSTER_PROTOCOL = "muster/1/roster";
+
   private static final String EXPORTER_LABEL = "EXPERIMENTAL muster/2/circuit";
 
   private final KeyManager[] ownKey;

@@ -35,6 +35,7 @@ final class SyncSummary {
               newest == null ? null : newest.arrivedAt(),
               peer.roundTripMillis(),
               newest == null ? 0 : excess(held.sizes(), newest.sizes()),
+              newest == null ? 0 : excess(newest.sizes(), held.sizes()),
               newest != null && newest.standing().lost(),
               newest == null || newest.echo().writable(),
               newest != null

@@ -11,7 +11,6 @@ import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
-import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;

@@ -1,9 +1,14 @@
 package muster.protocol.view;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import muster.proof.claim.Standing;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 
 /**
@@ -40,5 +45,28 @@ public record HubView(
   /** Whether the hub may make no claim at all, since it cannot read all that it lists. */
   public boolean damaged() {
     return !standing.damaged().isEmpty();
+  }
+
+  /**
+   * The hubs that this one must tell of its roster: those of any branch that no longer serve, less
+   * any whose address a present hub has. There are none unless this hub serves on a chosen roster.
+   */
+  public List<HubInfo> formerHubs() {
+    Roster roster = roster();
+    if (!enrolled || holdings.rosterForked() || !roster.quorum().contains(hub)) {
+      return List.of();
+    }
+    Set<VerifyingKey> keys = new HashSet<>();
+    Set<String> addresses = new HashSet<>();
+    for (int id : roster.quorum().hubs()) {
+      HubInfo present = roster.hubs().get(id);
+      keys.add(present.key());
+      addresses.add(present.host() + ":" + present.port());
+    }
+    return Stream.concat(Stream.of(roster), holdings.rosterBranches().stream())
+        .flatMap(branch -> branch.hubs().stream())
+        .filter(other -> !addresses.contains(other.host() + ":" + other.port()))
+        .filter(other -> keys.add(other.key()))
+        .toList();
   }
 }

@@ -43,6 +43,7 @@ public record SyncStatus(
    * One other hub.
    *
    * @param lagRecords how many of this hub's records its last inventory lacks
+   * @param aheadRecords how many records that inventory lists and this hub lacks
    * @param writable false if its last report said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
    * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
@@ -55,6 +56,7 @@ public record SyncStatus(
       @Nullable Moment heardAt,
       long roundTripMillis,
       long lagRecords,
+      long aheadRecords,
       boolean lost,
       boolean writable,
       boolean counts,

@@ -1,0 +1,150 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
+import muster.client.unit.Connector;
+import muster.client.unit.TlsConnector;
+import muster.hub.HubOptions;
+import muster.io.folder.NodeFolder;
+import muster.io.tls.Tls;
+import muster.io.transfer.SignedRoster;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.Run;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.EnrolUnits;
+import muster.proof.roster.RosterChange.NewUnit;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.Wire;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a forced change expects, and how the hubs that it leaves out hear of it. */
+class FormerHubsTest {
+  @TempDir private Path root;
+  private AdministeredCluster site;
+
+  @BeforeEach
+  void install() throws IOException {
+    site = new AdministeredCluster(root);
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  @Test
+  void aForcedChangeIsNotSignedAtAHubThatLacksWhatAnotherSurvivorHolds() throws Exception {
+    site.start("h0", "h1", "h2").total("h1");
+    site.stop("h1");
+    site.add("u0", "60s", 7).exitedWith(0);
+    site.stop("h0");
+    site.startOnDiskWhose("freeBytes", () -> 0L, "h1", HubOptions.DEFAULT);
+    eventually(() -> status("h1"), now -> !now.disk().writable() && now.hubsInReach() == 2);
+    Path hubs = site.csv(List.of("h3", "h4", "h5"));
+
+    Ran behind = site.sign("add", hubs, "--retire=h0", "--force", "--hub", site.dir("h1"));
+
+    assertThat(behind.exitedWith(1).err()).contains("h2 may hold");
+    site.sign("add", hubs, "--retire=h0", "--force", "--hub", site.dir("h2")).exitedWith(0);
+  }
+
+  @Test
+  void aHubOfAnAbandonedBranchIsToldThoughItsIdHasPassedToAnother() throws Exception {
+    site.start("h0", "h1", "h2");
+    Path rival = root.resolve("rival");
+    muster("roster", "add", site.copy("authority", "old"), site.csv(List.of("h3")), "-o", rival)
+        .exitedWith(0);
+    muster("ingest", site.dir("h0"), rival).exitedWith(0);
+    muster("join", site.dir("h3"), "--trust", site.trust, "--roster", rival).exitedWith(0);
+    site.sign("add", site.csv(List.of("h4"))).exitedWith(0);
+    String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
+    site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", kept, "--force").exitedWith(0);
+    muster("ingest", site.dir("h0"), site.change).exitedWith(0);
+    for (String hub : List.of("h0", "h1", "h2")) {
+      eventually(() -> site.view(hub), view -> view.roster().lastForcedEpoch() > 0);
+    }
+
+    site.start("h3");
+
+    eventually(() -> site.view("h3"), view -> !view.enrolled());
+  }
+
+  @Test
+  void aRosterOfAnySizeIsTakenFromOneOfItsHubsAndFromNobodyElse() throws Exception {
+    site.start("h0");
+    Path rival = root.resolve("rival");
+    muster("roster", "set", site.copy("authority", "old"), "u1", "--region=south", "-o", rival)
+        .exitedWith(0);
+    RandomGenerator random = new SplittableRandom(1);
+    List<NewUnit> units =
+        IntStream.range(2, 200)
+            .mapToObj(n ->
+                new NewUnit(
+                    "u" + n,
+                    "r".repeat(200),
+                    SigningKey.generate(random).verifyingKey(),
+                    List.of(0)))
+            .toList();
+    Roster first = TransferFiles.rosters(site.change).getFirst().roster();
+    SignedRoster large =
+        SignedRoster.sign(
+            first.apply(new EnrolUnits(units).toRecord(0)), NodeFolder.readKey(site.authority), 0);
+    assertThat(large.runs().getLast().byteSize()).isGreaterThan(32 << 10);
+
+    bring(TransferFiles.rosters(rival).getFirst(), "u0");
+    HubView view =
+        eventually(
+            () -> {
+              bring(large, "h1");
+              return site.view("h0");
+            },
+            now -> now.roster().equals(large.roster()));
+
+    assertThat(view.holdings().rosterBranches()).hasSize(1);
+  }
+
+  private void bring(SignedRoster roster, String caller) throws IOException {
+    HubInfo hub = roster.roster().hubNamed("h0");
+    try (Socket tcp = new Socket(hub.host(), hub.port())) {
+      Connector.Link link =
+          TlsConnector.secure(
+              tcp, NodeFolder.open(site.dir(caller)).key(), hub.key(), Tls.ROSTER_PROTOCOL);
+      send(link, roster.whole().withoutRecords());
+      try {
+        link.receive();
+      } catch (IOException _) {
+        return; // The hub has that roster.
+      }
+      for (Run run : roster.runs()) {
+        send(link, run);
+      }
+      assertThatIOException().isThrownBy(link::receive);
+    }
+  }
+
+  private static void send(Connector.Link link, Run run) throws IOException {
+    link.send(List.of(Wire.encode(new HubMessage.RosterUpdate(run))));
+  }
+
+  private HubStatus status(String hub) throws IOException {
+    return HubClient.open(site.dir(hub)).status();
+  }
+}
