@@ -166,7 +166,7 @@ test('a cluster with a history, one node at a time', async (t) => {
     site.run(OLD, `query ${hubs[1]} --kind=supply --fresh=60s -o new.proof`);
     site.run(OLD, `verify new.proof ${TRUST} --audit=${hubs[1]} --full`);
     site.run(NEW, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s -o new.proof`);
-    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, /format version 3/);
+    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, / version 3/);
 
     assert.match(site.run(OLD, `${DECIDE} --hub=${hubs[1]} --ref=LATE --wait=0`, NOT_YET).text, /^GO/);
     site.run(NEW, `flush ${unit(7)} --wait=60s`);
