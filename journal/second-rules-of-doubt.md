@@ -3,7 +3,7 @@
 Fourteen bugs of the independent test lay in what a Doubts query lists. An answer is signed and audited, so the
 rules could not be changed in place. Queries of type `06` have the new rules, and type `04` keeps those of 0.2
 for auditors. Decisions of version 3 demand type `06`, so a hub cannot answer by the easier rules. Hubs answer
-only `06`, and rebuild their index once (version 5). A `decide` of 0.2 cannot read that type, so it says no-go
+only `06`, and rebuild their index once (version 6). A `decide` of 0.2 cannot read that type, so it says no-go
 until it is upgraded.
 
 The options below were weighed on paper. Only the chosen ones were built.
@@ -34,7 +34,7 @@ Instead, a settled record closes its branch's past. That also ended `resolve-rai
 ## Spelling
 
 Whole UTS 39 skeletons join `1`, `l` and `I`, `0` and `O`, and `m` and `rn`. `B1` and `BL` could then never both
-be used, since resolving one supersedes the other. So ASCII is left as it is, and other letters are brought to
-it. Skeletons also depend on case: Cyrillic `М` passes for `M`, and `м` does not for `m`. Taking the capital's
+be used, since resolving one supersedes the other. So no two letters of one script are joined, which
+[at first held only for ASCII](bugs/different-letters-look-alike.md). Skeletons also depend on case: Cyrillic `М` passes for `M`, and `м` does not for `m`. Taking the capital's
 skeleton keeps both likenesses. `SpellingTest` checks every code point: case never matters, and whatever the old
 fold joined is still joined, but for six spacing accents that are now apostrophes.

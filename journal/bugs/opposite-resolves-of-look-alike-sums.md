@@ -1,20 +1,21 @@
 # Look-alike sums that are resolved in opposite directions
 
-Status: open
+Status: fixed
 
-**Found by** the independent test of dispatch at f41f734.
+**Found by** the independent test of dispatch at f41f734, as a lead.
 
-**How it showed.** A lead, shown only on hand-made records. `A` is 100 and `a` is 50. One unit resolves `A` to
-100 while another resolves `a` to 100. `A` ends at 0 and `a` at 50, with no doubt.
+**How it showed.** `A` is 100 and `a` is 50. One unit resolves `A` to 100 while another resolves `a` to 100. `A`
+ends at 0 and `a` at 50, with no doubt. Two resolves of an overdrawn sum with a delivery between them escaped too.
 
-**Cause.** Corrections are paired by the records that they supersede, or by their names. These supersede
-nothing, and their names hash different answers. Two resolves of an overdrawn sum with a delivery between them
-should escape in the same way.
+**Cause.** Corrections were paired by the records that they supersede, or by their names. These supersede nothing,
+and their names hash different answers.
 
-**State.** Not attempted, for lack of time. Naming a correction by how many corrections of the sum it had seen
-would pair any two that did not see each other, but `resolve` has no cheap way yet to learn that number.
+**Fix.** A correction [says what it saw](../what-a-correction-saw.md), and is in doubt with any correction or undo
+that it missed. `resolve` also ends the doubts of each look-alike sum that it empties. They would otherwise stay,
+and settling them would empty the key that was just chosen.
 
-**Test.** `DoubtRulesTest.lookAlikeSumsThatAreResolvedInOppositeDirectionsAreInDoubt`, expected to fail. There
-is no script.
+**Test.** `DoubtRulesTest.lookAlikeSumsThatAreResolvedInOppositeDirectionsAreInDoubt`, whose records now have the
+blob that `resolve` writes, and the two tests after it. Each fails without the fix.
 
-**Cost.** None. Until it is fixed, let one unit resolve each sum.
+**Cost.** About 10 bytes in a correction for each unit in the sum. Two corrections that 0.2 wrote are still paired
+only in the old ways.

@@ -2,16 +2,14 @@
 
 Status: fixed
 
-Found by the independent test of dispatch at f41f734.
+**Found by** the independent test of dispatch at f41f734.
 
 **How it showed.** A count of 30 days met `@age<=6h` after one take.
 
-**Cause.** The subtraction was dated now.
+**Cause.** The subtraction counted as a report.
 
-**Fix.** It has the time of the sum's newest report, or time 0 if an override read nothing. The decision keeps
-the real time. Takes that 0.2 wrote still look like reports.
+**Fix.** `@age` now goes by [a query for the newest report](../age-of-a-sum.md). It passes over takes, those that
+0.2 wrote too. Dating a take as the last report was tried first, and undone.
 
-**Test.** `OwnRecordsTest.aTakeLeavesACountAsOldAsItWas`. It was not run without the fix. The script exits with
-0.
-
-**Cost.** A subtraction's time in the history is not when it was made.
+**Test.** `OwnRecordsTest.aTakeLeavesACountAsOldAsItWas`, and `DoubtsTest.takesOfTheReleaseBeforeAreNoReports`,
+which fails without the query. The script exits with 0.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import muster.io.json.CanonicalJson;
+import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.Content;
@@ -100,11 +101,14 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     return doubts;
   }
 
-  /** A look-alike is settled once its records are superseded, or add up to nothing. */
+  /**
+   * A look-alike is settled once its records are superseded, or add up to nothing. Outside a log, a
+   * superseded record is listed only if that is itself in doubt.
+   */
   public static boolean isOpen(Result row) {
     return switch (row) {
       case Result.Sum sum -> sum.total().signum() != 0;
-      case Report report -> !report.superseded();
+      case Report report -> !report.superseded() || report.series().op() != Op.LOG;
       case Result.Log log -> log.reports().stream().anyMatch(KeyDoubt::isOpen);
       case Result.Latest _ -> true;
     };
@@ -145,6 +149,9 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     if (report.status() == Report.Status.REPEAT) {
       return Cause.REUSED_ID;
     }
+    if (report.superseded()) {
+      return Cause.LACKED_CUT_OFF;
+    }
     BatchName batch = BatchName.of(report.series().op(), report.requestId());
     if (batch == null) {
       return Cause.HIDDEN_REPORT;
@@ -159,8 +166,12 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     Cause cause = causeOf(report);
     String why =
         switch (cause) {
+          case LACKED_CUT_OFF ->
+              "is superseded only by a unit that is revoked at a record that the hubs lack, so a thief may have done that";
           case REUSED_ID ->
-              "does not count, because a different record has its id "
+              (report.superseded()
+                      ? "was withdrawn, but another record counts under its id "
+                      : "does not count, because a different record has its id ")
                   + CanonicalJson.string(report.requestId());
           case HIDDEN_REPORT ->
               "is dated %s, and is hidden by a report with an earlier time"

@@ -2,6 +2,7 @@ package muster.client.read;
 
 import java.util.Map;
 import muster.proof.log.RecordId;
+import muster.proof.merge.NewestReport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ public record Question(
     Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) {
 
   /** The kind in which decisions are recorded. */
-  public static final String DECISION_KIND = "decision";
+  public static final String DECISION_KIND = NewestReport.DECISION_KIND;
 
   /** Which records a question is about. */
   public sealed interface Subject {}
@@ -33,6 +34,13 @@ public record Question(
 
   /** The records that put in doubt the keys of a kind that start with the prefix. */
   public record DoubtsAmong(String kind, String prefix) implements Subject {}
+
+  /** The newest report on one key's sum that is dated no later than this. */
+  public record NewestOn(String kind, String key, long untilMillis) implements Subject {}
+
+  /** The record on one key that counts under a unit's request id. */
+  public record RequestedOn(String kind, String key, String unit, String requestId)
+      implements Subject {}
 
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */
   public record OneCandidate(String kind, String key, RecordId id) implements Subject {}
@@ -113,6 +121,17 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("prefix", prefix);
         parameters.put("doubts", "true");
+      }
+      case NewestOn(String kind, String key, long untilMillis) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("newest_until_ms", untilMillis);
+      }
+      case RequestedOn(String kind, String key, String unit, String requestId) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("request_unit", unit);
+        parameters.put("request_id", requestId);
       }
       case OneCandidate(String kind, String key, RecordId id) -> {
         parameters.put("kind", kind);

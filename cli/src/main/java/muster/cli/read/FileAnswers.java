@@ -85,6 +85,8 @@ final class FileAnswers {
       case Query.History history -> describe(history.keys()) + " --history";
       case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
+      case Query.Newest newest -> describe(newest.keys()) + ", newest report";
+      case Query.Requested one -> describe(one.keys()) + ", a request of " + names.unit(one.unit());
       case Query.Contested contested -> describe(contested.keys()) + " --contested";
       case Query.Unit unit -> "--unit " + names.unit(unit.unit()) + " --from " + unit.from();
     };

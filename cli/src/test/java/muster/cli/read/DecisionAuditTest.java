@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.decision.Decision;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a dispatcher is told beside the verdict, and what an auditor is told of a decision. */
 class DecisionAuditTest {
@@ -131,6 +133,42 @@ class DecisionAuditTest {
     assertThat(verify(file).exitedWith(0).out()).contains("Its values are the hub's word");
     assertThat(verify(file, "--audit", cluster.folder.hub(1), "--full").exitedWith(1).out())
         .contains("another answer than the one that the hub signed in the decision T");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/j40-go-rests-on-one-hub.md")
+  void oneLyingHubGetsNoGo() throws Exception {
+    cluster.save(0, ROAD.formatted("R12", "closed", ""));
+    NodeFolder liar = NodeFolder.open(cluster.folder.hub(0));
+    ForwardingReads.bendQueries(
+        cluster, (honest, question, options) -> reopened(honest.query(question, options), liar));
+
+    decide(R12_OPEN).exitedWith(1);
+  }
+
+  @Test
+  void aProofThatTheHubDropsDuringTheReadCostsNoGo() throws Exception {
+    AtomicBoolean dropped = new AtomicBoolean();
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) ->
+            honest.query(
+                question,
+                options.proof() != null && !dropped.getAndSet(true)
+                    ? options.citing(Hash.ZERO)
+                    : options));
+
+    decide(R12_OPEN).exitedWith(0);
+    assertThat(dropped).isTrue();
+  }
+
+  @Test
+  void theAgeOfASumIsAudited() throws IOException {
+    cluster.save(0, "{'kind':'supply','key':'rice','op':'add','value':5}");
+    decide("--require=supply:rice:@age<=6h", "--take=supply:rice=1").exitedWith(0);
+    decide("--require=supply:rice:@age<=6h").exitedWith(0);
+
+    verify(decisions(), "--audit", cluster.folder.hub(1), "--full").exitedWith(0);
   }
 
   /** Signs that the road is open, with as many bytes as the true answer. */

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster.Ran;
 import muster.proof.merge.Page;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
 class DoubtsTest {
@@ -56,26 +59,73 @@ class DoubtsTest {
   @Test
   void aSumThatIsOverdrawn() throws IOException {
     cluster.save(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
+    for (String read : List.of("--prefix=", "--prefix=fu", "--json", "--format=csv")) {
+      assertThat(muster("query", cluster.folder.hub(1), "--kind=stock", "--fresh=60s", read).out())
+          .as(read)
+          .contains("fuel is below zero");
+    }
     requireDoubtUntilResolved("stock", "fuel", "<=10", "is below zero", "10");
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/late-waybill-ages-sum.md")
   void aLateWaybillDoesNotAgeASum() throws IOException {
     cluster.save(
         0,
         "{'kind':'stock','key':'salt','op':'add','value':500}",
+        "{'kind':'stock','key':'salt','op':'add','value':1,'time':'2090-01-02'}",
         "{'kind':'stock','key':'salt','op':'add','value':40,'time':'2020-01-02'}");
-    muster(
-            "decide",
-            cluster.folder.unit(3),
-            "--hub",
-            cluster.folder.hub(0),
-            "--ref=T",
-            "--fresh=60s",
+    decideOnAge("salt").exitedWith(0);
+  }
+
+  @Test
+  void takesOfTheReleaseBeforeAreNoReports() throws IOException {
+    String taken =
+        "{'kind':'stock','key':'%s','op':'add','value':-1,'time':'" + Instant.now() + "'}";
+    cluster.save(
+        0,
+        "{'kind':'stock','key':'oil','op':'add','value':500,'time':'2020-01-02'}",
+        taken.formatted("T").replace("stock", "decision").replace("add", "log"),
+        taken.formatted("soap"),
+        taken.formatted("oil"));
+    assertThat(decideOnAge("oil").exitedWith(1).out()).contains("days ago");
+
+    cluster.save(1, taken.formatted("oil"));
+    decideOnAge("oil").exitedWith(0);
+  }
+
+  @Test
+  void norIsASheetThatWasTakenBack() throws IOException {
+    cluster.save(0, "{'kind':'stock','key':'tea','op':'add','value':500,'time':'2020-01-02'}");
+    Path sheet = Files.writeString(temp.resolve("tea.csv"), "item,amount\ntea,7\n");
+    List<Object> command =
+        List.of(
+            "import",
+            cluster.folder.unit(1),
+            sheet,
+            "--kind=stock",
+            "--key=item",
+            "--op=add",
+            "--value=amount",
             "--wait=60s",
-            "--require=stock:salt:@age<=6h")
-        .exitedWith(0);
+            "--hub",
+            cluster.folder.hub(0));
+    muster(command.toArray()).exitedWith(0);
+    decideOnAge("tea").exitedWith(0);
+
+    muster(Stream.concat(command.stream(), Stream.of("--undo")).toArray()).exitedWith(0);
+    assertThat(decideOnAge("tea").exitedWith(1).out()).contains("days ago");
+  }
+
+  private static Ran decideOnAge(String key) {
+    return muster(
+        "decide",
+        cluster.folder.unit(3),
+        "--hub",
+        cluster.folder.hub(0),
+        "--ref=T",
+        "--fresh=60s",
+        "--wait=60s",
+        "--require=stock:" + key + ":@age<=6h");
   }
 
   @Test

@@ -9,10 +9,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
@@ -101,6 +109,51 @@ class OwnRecordsTest {
   }
 
   @Test
+  void norWithATokenThatMayNotReadDecisions() throws IOException {
+    cluster.save(1, WATER.formatted(500));
+    Path access = temp.resolve("access.json");
+    muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
+    Path backup = copy(desk);
+    Object[] terms = {"--hub", access, "--ref=T", "--fresh=60s", "--wait=60s", TAKE};
+
+    for (Path unit : List.of(desk, backup)) {
+      muster(Stream.concat(Stream.of("decide", unit), Stream.of(terms)).toArray())
+          .exitedWith(unit.equals(desk) ? 0 : 2);
+    }
+  }
+
+  @Test
+  void takesWaitForASilentHubSideBySide() throws Exception {
+    int takes = 3;
+    CountDownLatch waiting = new CountDownLatch(takes);
+    Dispatcher.HubOpener silent =
+        () -> {
+          waiting.countDown();
+          try {
+            assertThat(waiting.await(RunningCluster.PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .isTrue();
+          } catch (InterruptedException e) {
+            throw new AssertionError(e);
+          }
+          throw new IOException("No answer.");
+        };
+    try (Unit unit = Unit.open(desk);
+        ExecutorService apps = Executors.newFixedThreadPool(takes)) {
+      Dispatcher dispatcher = new Dispatcher(desk, unit);
+      List<Callable<Dispatcher.Recorded>> requests = new ArrayList<>();
+      for (int i = 0; i < takes; i++) {
+        Terms terms =
+            Terms.parse("T" + i, List.of(), List.of(), List.of("supply:water=1"), "urgent");
+        requests.add(() -> dispatcher.decide(terms, silent, Duration.ZERO));
+      }
+
+      for (Future<Dispatcher.Recorded> made : apps.invokeAll(requests)) {
+        assertThat(made.get().ruling().decision().verdict()).isEqualTo(Decision.OVERRIDE);
+      }
+    }
+  }
+
+  @Test
   void aTakeThatLandsDuringTheReadIsCounted() throws IOException {
     cluster.save(1, WATER.formatted(100));
     try (Unit unit = Unit.open(desk)) {
@@ -175,6 +228,37 @@ class OwnRecordsTest {
 
     assertThat(decide("T2", "60s", "--require=supply:water:@age<=6h").exitedWith(1).out())
         .contains("days ago");
+  }
+
+  @Test
+  void anUnreadTakeLeavesACountAsYoungAsItWasAndFollowsAnEarlierStocktake() throws IOException {
+    cluster.save(0, WATER.formatted(100), "{'kind':'supply','key':'rice','op':'add','value':500}");
+    cluster.save(1, "{'kind':'supply','key':'water','op':'set','value':100}");
+    muster(
+            "decide",
+            desk,
+            "--ref=T1",
+            TAKE,
+            "--take=supply:rice=1",
+            "--override=no hub",
+            "--wait=60s")
+        .exitedWith(4);
+
+    decide("T2", "60s", "--require=supply:rice:@age<=6h").exitedWith(0);
+    decide("T3", "60s", "--require=supply:water:>=100").exitedWith(1);
+  }
+
+  @Test
+  void aWholeNumberSettlesASumBesideAStocktakeIfAnotherSumLooksLikeIt() throws IOException {
+    cluster.save(
+        1,
+        WATER.formatted(100),
+        "{'kind':'supply','key':'Water','op':'add','value':50}",
+        "{'kind':'supply','key':'water','op':'set','value':'some'}");
+
+    resolve("supply", "water", "150").exitedWith(0);
+    assertThat(water().path("results").valueStream().map(row -> row.path("value").asText()))
+        .containsExactly("some", "150");
   }
 
   @Test
@@ -273,6 +357,8 @@ class OwnRecordsTest {
     try (Hub _ = Hub.start(ahead, new HubOptions(false, null, ApiListener.loopback(0)), parts)) {
       assertThat(decide("T", "60s", "--require=road:R12:@age<=6h").exitedWith(1).out())
           .contains("last reported");
+      cluster.save(1, WATER.formatted("1,'time':'" + Instant.now().plus(Duration.ofDays(1)) + "'"));
+      decide("T", "60s", "--require=supply:water:@age<=6h").exitedWith(0);
     }
   }
 
@@ -281,9 +367,21 @@ class OwnRecordsTest {
     cluster.save(1, ROAD.formatted("R12", "closed"));
     String closure = seen("road", "R12").substring("--seen=".length());
     cluster.save(2, ROAD.formatted("R12", "open"));
+    cluster.save(2, ROAD.formatted("R13", "open"));
+    cluster.save(3, ROAD.formatted("R13", "closed"));
+    String own =
+        muster("query", hub(), "--unit=u3", "--fresh=60s", "--json")
+            .json()
+            .at("/results/0/record_id")
+            .asText();
     Path owner = copy(cluster.folder.unit(3));
     cluster.save(
-        3, "{'kind':'note','key':'n','op':'set','value':1,'supersedes':['" + closure + "']}");
+        3,
+        "{'kind':'note','key':'n','op':'set','value':1,'supersedes':['"
+            + closure
+            + "','"
+            + own
+            + "']}");
     cluster.hub(0).close();
     cluster.hub(1).close();
     cluster.start(2, UnaryOperator.identity());
@@ -300,7 +398,7 @@ class OwnRecordsTest {
             "revoke",
             cluster.folder.authority(),
             "u3",
-            "--keep=3",
+            "--keep=4",
             "--hub",
             cluster.folder.hub(2),
             "--unsaved",
@@ -313,6 +411,10 @@ class OwnRecordsTest {
     muster("roster", "submit", hub(), change, "--wait=60s").exitedWith(0);
 
     assertThat(decide("T", "60s", OPEN).exitedWith(1).out()).contains("a thief may have");
+    assertThat(decide("T", "60s", "--require=road:R13:=open").exitedWith(1).out())
+        .contains("a thief may have");
+    resolve("road", "R13", "\"open\"").exitedWith(0);
+    decide("T", "60s", "--require=road:R13:=open").exitedWith(0);
   }
 
   private Path hub() {

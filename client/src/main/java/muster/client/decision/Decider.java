@@ -29,8 +29,6 @@ import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
-import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 
 /** Reads all that a decision needs at one frontier, and checks the hub's proof before using it. */
 final class Decider {
@@ -78,7 +76,7 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
-      return known.read(fresh, options -> judge(hub, options));
+      return known.read(fresh, options -> judge(hub, options, 0));
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
@@ -91,12 +89,13 @@ final class Decider {
     }
   }
 
-  private Ruling judge(HubClient hub, ReadOptions options) throws IOException {
+  /**
+   * @param slowMillis how far this unit's clock is known to be behind the hubs'
+   */
+  private Ruling judge(HubClient hub, ReadOptions options, long slowMillis) throws IOException {
     Hash nonce = Hash.random(new SecureRandom());
-    List<Reading> readings = read(hub, options.withChallenge(nonce));
-    if (!terms.takes().isEmpty() && hasTakenAt(hub)) {
-      throw new IdInUseException(terms.ref());
-    }
+    long nowMillis = System.currentTimeMillis() + slowMillis;
+    List<Reading> readings = read(hub, questions(nowMillis), options.withChallenge(nonce));
     String advice =
         readings.stream()
             .flatMap(reading -> reading.reasons().stream())
@@ -104,6 +103,9 @@ final class Decider {
             .collect(Collectors.joining(" "));
     if (readings.getLast().evidence() == null) {
       return unread(advice);
+    }
+    if (hasTakenAt(hub, Hash.fromHex(readings.getLast().evidence().proofHash()))) {
+      throw new IdInUseException(terms.ref());
     }
     ProofFile file = Evidence.toFile(readings.stream().map(Reading::evidence).toList());
     boolean complete =
@@ -113,35 +115,48 @@ final class Decider {
       known.require(valid);
     }
     Grounds grounds = new Grounds(file, valid);
+    long witnessMillis = grounds.newestWitnessMillis();
+    if (slowMillis == 0
+        && !terms.dated().isEmpty()
+        && witnessMillis > nowMillis + ReportAge.MAX_AHEAD.toMillis()) {
+      // The question took reports of the true present for those of a wrong clock.
+      return judge(hub, options, witnessMillis - nowMillis);
+    }
     return Ruling.of(terms, Occasion.now(), grounds, advice, unheard(readings.getFirst(), grounds));
   }
 
   /** A restored unit's outbox does not know the refs that it skipped. */
-  private boolean hasTakenAt(HubClient hub) {
-    Question question = Question.historyOf(Decision.KIND, terms.ref()).canonicalOnly();
-    try {
-      while (true) {
-        Reading page = hub.query(question, ReadOptions.RECENT);
-        if (page.evidence() != null
-            && Answer.decode(page.evidence().attested().answer().toArray()).results().stream()
-                .anyMatch(this::isOwnTake)) {
-          return true;
-        }
-        if (page.cursor() == null) {
-          return false;
-        }
-        question = question.withCursor(page.cursor());
-      }
-    } catch (IOException notAllowed) {
-      // The subtractions have ids, so a second go would still take nothing.
+  private boolean hasTakenAt(HubClient hub, Hash proof) throws IOException {
+    if (terms.takes().isEmpty()) {
       return false;
     }
+    try {
+      return isUsed(hub, proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref()));
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
+    // A token that may not read decisions may still read what they took from these keys.
+    for (Take take : terms.takes()) {
+      if (isUsed(hub, proof, take.item().keys(), take.requestId(terms.ref()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  private boolean isOwnTake(Result row) {
-    return row instanceof Report report
-        && report.id().unit() == known.folder().self().id()
-        && report.requestId().equals(Take.idOf(terms.ref()));
+  private boolean isUsed(HubClient hub, Hash proof, Keys keys, String requestId)
+      throws IOException {
+    var subject =
+        new Question.RequestedOn(keys.kind(), keys.text(), known.folder().self().name(), requestId);
+    Reading found =
+        hub.query(Question.of(subject).canonicalOnly(), ReadOptions.RECENT.citing(proof));
+    Evidence evidence = found.evidence();
+    if (evidence == null) {
+      throw new IOException(String.join(" ", found.reasons()));
+    }
+    return !Answer.decode(evidence.attested().answer().toArray()).results().isEmpty();
   }
 
   private Ruling unread(String cause) {
@@ -167,7 +182,7 @@ final class Decider {
             .toList());
   }
 
-  private SequencedMap<Question, Item> questions() {
+  private SequencedMap<Question, Item> questions(long nowMillis) {
     SequencedMap<Question, Item> questions = new LinkedHashMap<>();
     for (Item item : terms.items()) {
       Keys keys = item.keys();
@@ -180,14 +195,20 @@ final class Decider {
           Question.of(new Question.DoubtsOn(keys.kind(), keys.text())).withLimit(Page.MAX_LIMIT),
           item);
     }
+    long untilMillis = nowMillis + ReportAge.MAX_AHEAD.toMillis();
+    for (Item item : terms.dated()) {
+      Keys keys = item.keys();
+      questions.put(
+          Question.of(new Question.NewestOn(keys.kind(), keys.text(), untilMillis)), item);
+    }
     return questions;
   }
 
   /**
    * Stops at a reading with no evidence. The proof comes last, so a slow link cannot outlast it.
    */
-  private List<Reading> read(HubClient hub, ReadOptions first) throws IOException {
-    SequencedMap<Question, Item> questions = questions();
+  private List<Reading> read(
+      HubClient hub, SequencedMap<Question, Item> questions, ReadOptions first) throws IOException {
     if (questions.isEmpty()) {
       return List.of(hub.prove(first));
     }

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
+import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
@@ -63,17 +64,32 @@ public final class Dispatcher {
     if (terms.takes().isEmpty()) {
       return decideAndRecord(terms, hub, fresh);
     }
+    HubOpener answering = ifAnswering(hub);
     TAKING.lock();
     try (FileChannel file =
             FileChannel.open(
                 path.resolve(TAKING_LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         var _ = file.lock()) {
-      return decideAndRecord(terms, hub, fresh);
+      return decideAndRecord(terms, answering, fresh);
     } catch (IdInUseException _) {
       throw new IdInUseException(
           terms.ref() + " has already gone ahead and taken its stock, and that decision stands.");
     } finally {
       TAKING.unlock();
+    }
+  }
+
+  /** Takes wait for a silent hub side by side, and not each in turn under the lock. */
+  private static HubOpener ifAnswering(HubOpener hub) {
+    try {
+      hub.open().status();
+      return hub;
+    } catch (ApiException _) {
+      return hub;
+    } catch (IOException silent) {
+      return () -> {
+        throw silent;
+      };
     }
   }
 

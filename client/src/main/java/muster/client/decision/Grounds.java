@@ -1,6 +1,6 @@
 package muster.client.decision;
 
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -25,7 +25,7 @@ public final class Grounds {
   private final Verdict.Valid verdict;
 
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
-  private final Map<Query, Attested> firstPages = new HashMap<>();
+  private final Map<Query, Attested> firstPages = new LinkedHashMap<>();
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
     this.file = file;
@@ -82,6 +82,31 @@ public final class Grounds {
     return new Answer(all.results().stream().filter(stands).toList(), all.next());
   }
 
+  /** The same, with a sum's newest report in its place. A sum that has none has no parts. */
+  Answer datedValues(Item item) {
+    Answer standing = standingValues(item);
+    List<Result> rows =
+        standing.results().stream()
+            .map(row -> row instanceof Result.Sum sum ? newestReport(sum, item) : row)
+            .toList();
+    return new Answer(rows, standing.next());
+  }
+
+  /** Whatever its limit in time, the answer is a report, and its age is then judged. */
+  private Result newestReport(Result.Sum sum, Item item) {
+    Query asked =
+        firstPages.keySet().stream()
+            .filter(query -> query instanceof Query.Newest one && one.keys().equals(item.keys()))
+            .findFirst()
+            .orElseThrow(() -> unanswered(item));
+    List<Result> found = answer(asked, item).results();
+    return found.isEmpty() ? new Result.Sum(sum.series(), List.of()) : found.getFirst();
+  }
+
+  private static MalformedException unanswered(Item item) {
+    return new MalformedException("it has no answer for " + item.text());
+  }
+
   Answer overruled(Item item) {
     return answer(new Query.Overruled(item.keys(), Page.FIRST), item);
   }
@@ -90,14 +115,18 @@ public final class Grounds {
   private Answer answer(Query question, Item item) {
     Attested read = firstPages.get(question);
     if (read == null) {
-      throw new MalformedException("it has no answer for " + item.text());
+      throw unanswered(item);
     }
     return Answer.decode(read.answer().toArray());
   }
 
   /** The units whose words make up a key's values. */
   Stream<Long> authors(Item item) {
-    return values(item).results().stream()
+    return authorsIn(values(item));
+  }
+
+  private static Stream<Long> authorsIn(Answer answer) {
+    return answer.results().stream()
         .flatMap(result ->
             switch (result) {
               case Result.Latest latest -> latest.mentions().stream().map(one -> one.id().unit());
@@ -116,17 +145,16 @@ public final class Grounds {
           + more
           + " Settle it with `muster resolve`, or give --override REASON";
     }
+    // A thief may also have brought a look-alike sum to zero.
+    Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);
     return answer.next() == null
-        ? theft(item, occasion)
+        ? theft(Stream.concat(authors(item), others))
         : "it has been in doubt too often to judge";
   }
 
-  private @Nullable String theft(Item item, Occasion occasion) {
-    List<Long> lacked = verdict.currency().lackedCutOffs();
-    // An answer does not say who overruled a report, so it may have been any unit.
-    boolean overruled = !occasion.isBeforeThirdVersion() && !overruled(item).results().isEmpty();
-    return (overruled ? lacked.stream() : authors(item))
-        .filter(lacked::contains)
+  private @Nullable String theft(Stream<Long> authors) {
+    return authors
+        .filter(verdict.currency().lackedCutOffs()::contains)
         .map(new Names(verdict.roster())::unit)
         .findFirst()
         .map(unit ->

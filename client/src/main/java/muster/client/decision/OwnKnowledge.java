@@ -1,6 +1,7 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -11,6 +12,7 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
+import muster.client.read.ApiException;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
@@ -88,7 +90,8 @@ public final class OwnKnowledge {
 
   /**
    * Reads as of now, for up to {@code fresh}. A hub waits for a size, which another branch may have
-   * reached, so a read that throws {@link QueuedRecordsMissing} is made again.
+   * reached, so a read that throws {@link QueuedRecordsMissing} is made again. So is one whose
+   * proof a busy hub has dropped between two of its questions.
    */
   public <T> T read(Duration fresh, Read<T> read) throws IOException {
     long startNanos = System.nanoTime();
@@ -96,9 +99,12 @@ public final class OwnKnowledge {
       ReadOptions options = ReadOptions.RECENT.withFresh(left);
       try {
         return read.with(needed > saved ? options.covering(folder.self().name(), needed) : options);
-      } catch (QueuedRecordsMissing e) {
+      } catch (QueuedRecordsMissing | ApiException e) {
+        boolean passes =
+            !(e instanceof ApiException refusal)
+                || refusal.httpStatus() == HttpURLConnection.HTTP_GONE;
         left = fresh.minus(READ_AGAIN).minusNanos(System.nanoTime() - startNanos);
-        if (!left.isPositive()) {
+        if (!passes || !left.isPositive()) {
           throw e;
         }
         LockSupport.parkNanos(READ_AGAIN.toNanos());

@@ -7,22 +7,23 @@ import java.util.stream.Stream;
 import muster.client.read.Words;
 import muster.proof.merge.Mention;
 import muster.proof.merge.Part;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Judges how old a value is, by the time that its newest report gives. */
 final class ReportAge {
   /** A report dated further ahead than this has a wrong clock, and may be of any age. */
-  private static final Duration MAX_AHEAD = Duration.ofMinutes(5);
+  static final Duration MAX_AHEAD = Duration.ofMinutes(5);
 
   private ReportAge() {}
 
-  /** Why a sum or an uncontested {@code set} value is not that recent; null if it is. */
+  /** Why a report, a sum or an uncontested {@code set} value is not that recent; null if it is. */
   static @Nullable String objection(Result value, Duration maxAge, long nowMillis) {
     Instant now = Instant.ofEpochMilli(nowMillis);
     Instant newest = newest(value, nowMillis);
     if (newest == null) {
-      return "its report is dated in the future, so its age is unknown";
+      return "it has no report, or one that is dated in the future, so its age is unknown";
     }
     if (!newest.isBefore(now.minus(maxAge))) {
       return null;
@@ -33,11 +34,12 @@ final class ReportAge {
   }
 
   /** The time of the value's newest report that is not dated ahead, or null if there is none. */
-  static @Nullable Instant newest(Result value, long nowMillis) {
+  private static @Nullable Instant newest(Result value, long nowMillis) {
     Stream<Long> times =
         switch (value) {
           case Result.Latest latest -> latest.mentions().stream().map(Mention::timeMillis);
           case Result.Sum sum -> sum.parts().stream().map(Part::timeMillis);
+          case Report report -> Stream.of(report.timeMillis());
           default -> Stream.empty();
         };
     Instant latest = Instant.ofEpochMilli(nowMillis).plus(MAX_AHEAD);

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import muster.client.input.DurationText;
 import muster.client.read.ApiJson;
 import muster.proof.merge.Answer;
@@ -34,8 +37,9 @@ public record Requirement(Item item, String field, String comparison, String exp
 
   private static final Pattern QUOTED = Pattern.compile("^([\"'])(.*)\\1$");
 
-  /** Separators, and leading zeros. */
-  private static final Pattern NOT_DIGITS = Pattern.compile("[.,'\\p{Z}]|^0+");
+  /** A number as any country or spreadsheet writes it: its whole part, and perhaps a fraction. */
+  private static final Pattern ANY_NUMBER =
+      Pattern.compile("([+-]?[0-9.,']{0,200}?)(?:[.,]([0-9]{0,100}))?");
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Requirement parse(String text) {
@@ -67,14 +71,13 @@ public record Requirement(Item item, String field, String comparison, String exp
       if (result instanceof Result.Latest latest && latest.contested()) {
         return "it is contested; settle it with `muster resolve`, or give --override REASON";
       }
-      List<JsonNode> values = valuesOf(result);
-      if (values.isEmpty()) {
+      if (result instanceof Result.Log) {
         return "it is a log, which has no single value";
       }
       Duration maxAge = maxAge();
       String objection =
           maxAge == null
-              ? objectionTo(values, occasion)
+              ? objectionTo(valuesOf(result), occasion)
               : ReportAge.objection(result, maxAge, occasion.timeMillis());
       if (objection != null) {
         return objection;
@@ -91,6 +94,10 @@ public record Requirement(Item item, String field, String comparison, String exp
       }
     }
     return null;
+  }
+
+  boolean limitsAge() {
+    return maxAge() != null;
   }
 
   /** Null unless this is a limit on age. */
@@ -153,17 +160,21 @@ public record Requirement(Item item, String field, String comparison, String exp
         || (!occasion.isBeforeThirdVersion()
             && (folded.isEmpty()
                 || folded.equals(rules.fold(QUOTED.matcher(expected).replaceFirst("$2")))
-                || mayBeExpectedNumber(text)));
+                || !Collections.disjoint(readingsOf(folded), readingsOf(rules.fold(expected)))));
   }
 
-  /** Whether text such as "1,200" or "007", which is not surely a number, has its digits. */
-  private boolean mayBeExpectedNumber(String text) {
-    return expectedNumber() != null
-        && !PLAIN_NUMBER.matcher(text.strip()).matches()
-        && NOT_DIGITS
-            .matcher(text)
-            .replaceAll("")
-            .equals(NOT_DIGITS.matcher(expected).replaceAll(""));
+  /** The numbers that text such as "1,200", "12,50" or "007" may mean. */
+  private static List<BigDecimal> readingsOf(String text) {
+    Matcher parts = ANY_NUMBER.matcher(text);
+    if (!parts.matches() || text.chars().noneMatch(Character::isDigit)) {
+      return List.of();
+    }
+    String whole = parts.group(1).replaceAll("[.,']", "");
+    String last = Objects.requireNonNullElse(parts.group(2), "");
+    Stream<String> asThousands = last.length() == 3 ? Stream.of(whole + last) : Stream.empty();
+    return Stream.concat(Stream.of(whole + "." + last + "0"), asThousands)
+        .map(number -> new BigDecimal(number).stripTrailingZeros())
+        .toList();
   }
 
   private String describe(JsonNode found) {

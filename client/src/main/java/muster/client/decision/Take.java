@@ -2,11 +2,9 @@ package muster.client.decision;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -57,35 +55,22 @@ public record Take(Item item, BigInteger amount) {
     return record.requestId().startsWith(ID_PREFIX);
   }
 
-  /** Its id is the same whenever the ref takes from the key, so hubs count it once. */
+  /** The request id of the subtraction. Hubs count it once, however often the ref takes. */
+  String requestId(String ref) {
+    return idOf(ref) + ":" + hex(item.text()).substring(0, KEY_DIGITS);
+  }
+
   FieldRecord record(Ruling ruling) {
     byte[] value = amount.negate().toString().getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(
         item.keys().kind(),
         item.keys().text(),
         Op.ADD,
-        timeMillis(ruling),
-        idOf(ruling.decision().ref()) + ":" + hex(item.text()).substring(0, KEY_DIGITS),
+        ruling.timeMillis(),
+        requestId(ruling.decision().ref()),
         List.of(),
         value,
         new byte[0]);
-  }
-
-  /**
-   * A take observes nothing, so it leaves a sum as old as it was, or as old as can be if that is
-   * not known. Beside a {@code set} value it must show that it came later.
-   */
-  private long timeMillis(Ruling ruling) {
-    Grounds grounds = ruling.grounds();
-    List<Result> values = grounds == null ? List.of() : grounds.values(item).results();
-    if (values.stream().anyMatch(Result.Latest.class::isInstance)) {
-      return ruling.timeMillis();
-    }
-    return values.stream()
-        .flatMap(value -> Stream.ofNullable(ReportAge.newest(value, ruling.timeMillis())))
-        .mapToLong(Instant::toEpochMilli)
-        .max()
-        .orElse(0);
   }
 
   private static String hex(String text) {

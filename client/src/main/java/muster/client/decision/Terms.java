@@ -78,6 +78,15 @@ public record Terms(
         .toList();
   }
 
+  /** The keys whose age can block a go. */
+  List<Item> dated() {
+    return requirements.stream()
+        .filter(Requirement::limitsAge)
+        .map(Requirement::item)
+        .distinct()
+        .toList();
+  }
+
   List<Item> items() {
     return Stream.concat(judged().stream(), reads.stream()).distinct().toList();
   }
@@ -105,10 +114,15 @@ public record Terms(
       note(
           unmet,
           one.text(),
-          objection(one.item(), grounds, occasion, answer -> one.objection(answer, now)));
+          objection(
+              one.item(),
+              one.limitsAge(),
+              grounds,
+              occasion,
+              answer -> one.objection(answer, now)));
     }
     for (Take one : takes) {
-      note(unmet, one.text(), objection(one.item(), grounds, occasion, one::objection));
+      note(unmet, one.text(), objection(one.item(), false, grounds, occasion, one::objection));
     }
     String refusal = override == null ? Decision.NO_GO : Decision.OVERRIDE;
     return new Decision(
@@ -145,6 +159,7 @@ public record Terms(
 
   private static @Nullable String objection(
       Item item,
+      boolean dated,
       @Nullable Grounds grounds,
       Occasion occasion,
       Function<Answer, @Nullable String> test) {
@@ -152,9 +167,12 @@ public record Terms(
       return "it could not be read";
     }
     String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item, occasion);
-    return doubt != null
-        ? doubt
-        : test.apply(
-            occasion.isBeforeThirdVersion() ? grounds.values(item) : grounds.standingValues(item));
+    if (doubt != null) {
+      return doubt;
+    }
+    if (occasion.isBeforeThirdVersion()) {
+      return test.apply(grounds.values(item));
+    }
+    return test.apply(dated ? grounds.datedValues(item) : grounds.standingValues(item));
   }
 }

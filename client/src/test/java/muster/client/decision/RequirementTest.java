@@ -52,6 +52,9 @@ class RequirementTest {
           tons<=10      | {"tons":"1,420"}     | false
           tons<=10      | {"tons":"1 or so"}   | false
           tons!=0       | {"tons":"0.0"}       | false
+          tons!=0       | {"tons":"0,01"}      | true
+          tons!=125     | {"tons":"12,5"}      | true
+          tons!=0       | {"tons":"-"}         | true
           state!=fermé  | {"state":"ferme\\u0301"} | false
           at=12:30      | {"at":"12:30"}       | true
           """)
@@ -70,6 +73,13 @@ class RequirementTest {
           route=007     | {"route":"7"}
           route!=7      | {"route":"007"}
           tons!=1200    | {"tons":"1,200"}
+          tons!=0       | {"tons":"0,00"}
+          tons!=1200    | {"tons":"1,200.00"}
+          tons!=1200    | {"tons":"1 200,0"}
+          tons!=12.5    | {"tons":"12,50"}
+          tons!=12,5    | {"tons":"12.5"}
+          tons!=5       | {"tons":"+5"}
+          tons!=1.5     | {"tons":"1.500"}
           state!=closed | {"state":" "}
           state!="open" | {"state":"open"}
           """)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts candidate unit from last limit blobs"
-          + " contested abridged canonical_only cursor include_proof";
+          + " newest_until_ms request_unit request_id contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -73,7 +73,16 @@ final class ReadParameters {
     boolean overruled = request.flag("overruled");
     String candidate = request.text("candidate");
     boolean doubts = request.flag("doubts");
-    long aspects = Stream.of(overruled, doubts, candidate != null).filter(asked -> asked).count();
+    Long untilMillis = request.number("newest_until_ms", Long.MAX_VALUE);
+    String requestUnit = request.text("request_unit");
+    String requestId = request.text("request_id");
+    if ((requestUnit == null) != (requestId == null)) {
+      throw ApiException.badRequest("request_unit and request_id go together.");
+    }
+    long aspects =
+        Stream.of(overruled, doubts, candidate != null, untilMillis != null, requestId != null)
+            .filter(asked -> asked)
+            .count();
     if (request.flag("contested")) {
       if (kind == null || key != null || history || aboutUnit || aspects > 0) {
         throw ApiException.badRequest("contested goes with kind, and perhaps prefix.");
@@ -86,10 +95,16 @@ final class ReadParameters {
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(
-            "One of overruled, doubts and candidate goes with kind and key alone; doubts also with prefix.");
+            "One of overruled, doubts, candidate, newest_until_ms and request_id goes with kind and key alone; doubts also with prefix.");
       }
       if (doubts) {
         return new Question.DoubtsOn(kind, key);
+      }
+      if (untilMillis != null) {
+        return new Question.NewestOn(kind, key, untilMillis);
+      }
+      if (requestUnit != null && requestId != null) {
+        return new Question.RequestedOn(kind, key, requestUnit, requestId);
       }
       return candidate == null
           ? new Question.OverruledOn(kind, key)

@@ -12,21 +12,23 @@ import muster.proof.merge.Series;
 
 /** Lists the doubts on the series that a {@link Query.Doubts} names. */
 final class DoubtReader implements AutoCloseable {
+  private final QuerySource whole;
   private final QuerySource source;
   private final Keys keys;
   private final PageBuilder page;
-  private final Lister lister;
+  private final boolean blobs;
   private final Seeker clashes;
   private final Seeker batchStarts;
 
   /** The first doubted records of the present series: enough to close the page. */
   private final TreeMap<RecordId, Spot> found = new TreeMap<>();
 
-  DoubtReader(QuerySource source, Keys keys, PageBuilder page, Lister lister) {
-    this.source = source;
-    this.keys = keys;
+  DoubtReader(QuerySource whole, Query.Doubts query, PageBuilder page) {
+    this.whole = whole;
+    this.source = whole.withoutSuspects();
+    this.keys = query.keys();
     this.page = page;
-    this.lister = lister;
+    this.blobs = query.page().blobs();
     this.clashes = new Seeker(source.store().cursor());
     this.batchStarts = new Seeker(source.store().cursor());
   }
@@ -40,17 +42,13 @@ final class DoubtReader implements AutoCloseable {
       }
       sum.doubleCounts().forEach(spot -> offer(series, spot));
     } else if (series.op() == Op.SET && keys.exact()) {
-      new SetDoubts(source, keys, key, source.store().read(view, key))
-          .hidden()
-          .forEach(spot -> offer(series, spot));
+      SetDoubts value = new SetDoubts(whole, keys, key, source.store().read(view, key));
+      value.hidden().forEach(spot -> offer(series, spot));
+      value.unsureWithdrawals().forEach(spot -> keep(series, spot));
     }
     findClashes(series, IndexKeys.doubts(key));
     while (!found.isEmpty() && !page.closed()) {
-      Spot spot = found.pollFirstEntry().getValue();
-      Slot slot = new Slot(source.scope().unitOf(spot.strand()), spot.position());
-      page.add(
-          lister.report(
-              slot, spot.strand(), source.read(slot.unit(), spot.strand(), slot.position())));
+      page.add(whole.report(found.pollFirstEntry().getValue(), blobs));
     }
     found.clear();
   }
@@ -84,8 +82,14 @@ final class DoubtReader implements AutoCloseable {
   }
 
   private void offer(Series series, Spot spot) {
+    if (!source.marks().superseded(source.idAt(spot))) {
+      keep(series, spot);
+    }
+  }
+
+  private void keep(Series series, Spot spot) {
     RecordId id = source.idAt(spot);
-    if (page.wants(page.placeOf(series, id)) && !source.marks().superseded(id)) {
+    if (page.wants(page.placeOf(series, id))) {
       found.put(id, spot);
       if (found.size() > page.rowsWanted()) {
         found.pollLastEntry();

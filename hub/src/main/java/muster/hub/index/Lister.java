@@ -80,7 +80,7 @@ final class Lister {
     reports.forEach(page::add);
   }
 
-  Report report(Slot slot, int strand, FieldRecord record) {
+  private Report report(Slot slot, int strand, FieldRecord record) {
     RecordId id = source.idAt(strand, slot.position());
     return source.report(id, strand, record, blobs);
   }

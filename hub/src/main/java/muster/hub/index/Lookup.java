@@ -10,20 +10,26 @@ import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Part;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 
 /** Answers one query at one frontier, by visiting its series in order. */
 final class Lookup {
   private final Query query;
+  private final QuerySource whole;
+
+  /** Doubts do not go by what a thief may have superseded. */
   private final QuerySource source;
+
   private final Place after;
   private final PageBuilder page;
   private final Lister lister;
 
-  Lookup(Query query, QuerySource source) {
+  Lookup(Query query, QuerySource whole) {
     this.query = query;
-    this.source = source;
+    this.whole = whole;
+    this.source = query instanceof Query.Doubts ? whole.withoutSuspects() : whole;
     Place resume = query.page().after();
     this.after = resume == null ? new Place(null, null) : resume;
     this.page = new PageBuilder(query);
@@ -37,6 +43,8 @@ final class Lookup {
       case Query.Overruled overruled -> visit(overruled.keys());
       case Query.Doubts doubts -> visitDoubts(doubts);
       case Query.Contested contested -> visit(contested.keys());
+      case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
+      case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
         if (unit != null && after.series() == null) {
@@ -59,13 +67,21 @@ final class Lookup {
     }
   }
 
+  private void findRequested(Query.Requested asked) {
+    RequestIds.firstUses(source.store(), asked.unit(), asked.requestId()).stream()
+        .filter(source::stands)
+        .map(spot -> source.report(spot, asked.page().blobs()))
+        .filter(use -> use.status() == Report.Status.COUNTED && asked.keys().contains(use.series()))
+        .forEach(page::add);
+  }
+
   private void visitDoubts(Query.Doubts asked) {
     if (asked.rules() != DoubtRules.SECOND) {
       throw new IllegalArgumentException("the index holds only what the latest rules need");
     }
     Keys keys = asked.keys();
     try (DoubtScan scan = new DoubtScan(source.store(), keys);
-        DoubtReader doubts = new DoubtReader(source, keys, page, lister);
+        DoubtReader doubts = new DoubtReader(whole, asked, page);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
         if (keys.contains(series)) {

@@ -8,6 +8,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
+import muster.proof.merge.SeenSum;
 
 /**
  * A strand's first record of a batch in a series, as the index keeps it.
@@ -22,6 +23,7 @@ record NotedStart(int strand, BatchStart start, boolean repeat) {
   }
 
   byte[] encode() {
+    SeenSum seen = start.seen();
     return new Encoder(96)
         .varint(strand)
         .i64(start.unit())
@@ -31,6 +33,7 @@ record NotedStart(int strand, BatchStart start, boolean repeat) {
         .text(start.amount())
         .hash(start.blobHash())
         .list(start.supersedes(), RecordId::write)
+        .bytes(seen == null ? new byte[0] : seen.encode())
         .bool(repeat)
         .toByteArray();
   }
@@ -45,7 +48,8 @@ record NotedStart(int strand, BatchStart start, boolean repeat) {
             new BatchName(ROLES.get(in.u8()), in.text(bytes.length)),
             in.text(bytes.length),
             Hash.read(in),
-            in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read)),
+            in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read),
+            SeenSum.decode(in.bytes(bytes.length))),
         in.bool());
   }
 }

@@ -13,6 +13,11 @@ import muster.protocol.replica.Branch;
 
 /** All that one query reads from: the index at its frontier, and the replica's records. */
 record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, IndexedLog> logs) {
+  /** See {@link Verdicts#withoutSuspects}. */
+  QuerySource withoutSuspects() {
+    return new QuerySource(store, scope, marks.withoutSuspects(), logs);
+  }
+
   Branch carrier(long unit, int strand) {
     return Objects.requireNonNull(logs.get(unit)).carrier(strand);
   }
@@ -49,6 +54,11 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
             ? log.strands().getFirst()
             : log.strandWith(new Entry(id.unit(), id.position() + 1, id.root()));
     return report(id, Objects.requireNonNull(strand).id(), held.record(), blobs);
+  }
+
+  Report report(Spot spot, boolean blobs) {
+    RecordId id = idAt(spot);
+    return report(id, spot.strand(), read(id.unit(), spot.strand(), spot.position()), blobs);
   }
 
   Report report(RecordId id, int strand, FieldRecord record, boolean blobs) {

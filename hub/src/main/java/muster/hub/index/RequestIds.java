@@ -95,6 +95,13 @@ final class RequestIds {
         .anyMatch(use -> use.strand() == strand && use.position() == position);
   }
 
+  /** Each branch's first indexed record with this request id. */
+  static List<Spot> firstUses(BufferedStore store, long unit, String requestId) {
+    return usesIn(store, IndexKeys.request(unit, requestId)).stream()
+        .map(use -> new Spot(use.strand(), use.position()))
+        .toList();
+  }
+
   /** Whether indexed records of several branches have this id, with no use that they share. */
   static boolean hasRivals(BufferedStore store, long unit, String requestId) {
     return usesIn(store, IndexKeys.request(unit, requestId)).size() > 1;

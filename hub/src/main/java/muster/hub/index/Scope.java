@@ -2,8 +2,10 @@ package muster.hub.index;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Scope {
   private final Map<Long, UnitScope> withSeveralStrands = new HashMap<>();
+
+  private final Set<Long> lackingCutOff = new HashSet<>();
 
   // By strand id.
   private long[] units = {};
@@ -107,6 +111,11 @@ final class Scope {
     return unit != null && unit.branches().size() > 1;
   }
 
+  /** Whether that unit is revoked at a record that the frontier lacks. */
+  boolean lacksCutOff(int strand) {
+    return lackingCutOff.contains(units[strand]);
+  }
+
   /** The frontier has the strand's records below this position. */
   long end(int strand) {
     return strand < ends.length ? ends[strand] : 0;
@@ -134,6 +143,10 @@ final class Scope {
     }
     unit.all().forEach(span -> add(unit.unit(), span.strand(), span.end()));
     unit.standing().forEach(span -> standingEnds[span.strand()] = span.end());
+    if (revocation != null
+        && unit.standing().stream().allMatch(span -> span.end() < revocation.cutOff().size())) {
+      lackingCutOff.add(unit.unit());
+    }
     if (unit.all().size() > 1) {
       withSeveralStrands.put(unit.unit(), unit);
     }

@@ -16,28 +16,67 @@ import muster.proof.merge.Fate;
 import muster.proof.merge.HiddenReports;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Mention;
+import muster.proof.merge.Report;
 
 /**
- * Finds the {@link HiddenReports} of one {@code set} value. It reads the whole series only if a
- * unit's last record cannot speak for all of its earlier ones.
+ * Finds the doubts on one {@code set} value. It reads the whole series only if a unit's last record
+ * cannot speak for all of its earlier ones.
  */
 final class SetDoubts {
+  private final QuerySource whole;
   private final QuerySource source;
   private final Keys keys;
   private final byte[] series;
   private final SeriesReader reader;
   private final Map<Mention, Spot> spots = new HashMap<>();
   private final Map<RecordId, Fate> fates = new HashMap<>();
+  private final List<List<Mention>> branches = new ArrayList<>();
 
-  SetDoubts(QuerySource source, Keys keys, byte[] series, SeriesReader reader) {
-    this.source = source;
+  SetDoubts(QuerySource whole, Keys keys, byte[] series, SeriesReader reader) {
+    this.whole = whole;
+    this.source = whole.withoutSuspects();
     this.keys = keys;
     this.series = series;
     this.reader = reader;
+    readBranches();
   }
 
+  /** See {@link HiddenReports}. */
   List<Spot> hidden() {
-    List<List<Mention>> branches = new ArrayList<>();
+    return new HiddenReports(this::fateOf, this::contentOf)
+        .among(branches).stream().map(this::spotOf).toList();
+  }
+
+  /** Last words that only a thief may have superseded, and withdrawals that a retry has undone. */
+  List<Spot> unsureWithdrawals() {
+    List<Spot> found = new ArrayList<>();
+    for (List<Mention> branch : branches) {
+      Mention last = branch.getLast();
+      if (fateOf(last.id()) == Fate.STANDS) {
+        if (whole.marks().superseded(last.id())) {
+          found.add(spotOf(last));
+        }
+        found.addAll(withdrawnTwinsOf(spotOf(last)));
+      }
+    }
+    return found;
+  }
+
+  private List<Spot> withdrawnTwinsOf(Spot retry) {
+    if (!source.scope().forked(retry.strand())) {
+      return List.of();
+    }
+    Report counted = source.report(retry, false);
+    return source.scope().ownerOf(retry.strand()).standing().stream()
+        .flatMap(span ->
+            source.marks().outranked(series, span.strand(), 0, span.end()).keySet().stream()
+                .map(position -> new Spot(span.strand(), position)))
+        .filter(spot -> fateOf(source.idAt(spot)) == Fate.WITHDRAWN)
+        .filter(spot -> source.report(spot, false).sharesRequestId(counted))
+        .toList();
+  }
+
+  private void readBranches() {
     List<List<Span>> unread = new ArrayList<>();
     Set<Long> unreadUnits = new HashSet<>();
     Fold fold = reader.fold(source.scope()::standingEnd, source.scope().epochGuess());
@@ -54,8 +93,6 @@ final class SetDoubts {
     if (!unread.isEmpty()) {
       branches.addAll(read(unread));
     }
-    return new HiddenReports(this::fateOf, this::contentOf)
-        .among(branches).stream().map(this::spotOf).toList();
   }
 
   private boolean speaksForAll(Tally tally, Mention last) {

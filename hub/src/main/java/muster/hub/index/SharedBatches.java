@@ -3,13 +3,13 @@ package muster.hub.index;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
-import muster.proof.merge.Content;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,14 +40,7 @@ final class SharedBatches {
     if (putIfAbsent(IndexKeys.batch(name, series), unit) != null) {
       return;
     }
-    BatchStart start =
-        new BatchStart(
-            strand.unit(),
-            position,
-            batch,
-            record.valueText(),
-            Content.of(record, false).blobHash(),
-            record.supersedes());
+    BatchStart start = Objects.requireNonNull(BatchStart.of(strand.unit(), position, record));
     byte[] key = IndexKeys.spot(IndexKeys.batchStarts(series), strand.id(), position);
     entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, repeat).encode()));
     boolean doubtful =

@@ -14,11 +14,22 @@ final class Verdicts implements AutoCloseable {
   private final Scope scope;
   private final Seeker superseders;
   private final Seeker rivals;
+  private final boolean heedsSuspects;
 
   Verdicts(BufferedStore store, Scope scope) {
+    this(scope, new Seeker(store.cursor()), new Seeker(store.cursor()), true);
+  }
+
+  private Verdicts(Scope scope, Seeker superseders, Seeker rivals, boolean heedsSuspects) {
     this.scope = scope;
-    this.superseders = new Seeker(store.cursor());
-    this.rivals = new Seeker(store.cursor());
+    this.superseders = superseders;
+    this.rivals = rivals;
+    this.heedsSuspects = heedsSuspects;
+  }
+
+  /** A view in which a unit whose cut-off is lacking supersedes nothing. It closes with this. */
+  Verdicts withoutSuspects() {
+    return new Verdicts(scope, superseders, rivals, false);
   }
 
   /** Whether a counted record supersedes this one. Cheapest when asked in id order. */
@@ -52,6 +63,7 @@ final class Verdicts implements AutoCloseable {
       int strand = IndexKeys.strandAfter(prefix, key);
       long position = IndexKeys.positionAfter(prefix, key);
       if (position < scope.standingEnd(strand)
+          && (heedsSuspects || !scope.lacksCutOff(strand))
           && by.test(scope.unitOf(strand), superseders.value())
           && !outranked(superseders.value(), strand, position)) {
         return true;

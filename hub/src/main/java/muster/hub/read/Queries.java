@@ -35,6 +35,10 @@ final class Queries {
             new Query.Doubts(Keys.one(kind, key), page);
         case Question.DoubtsAmong(String kind, String prefix) ->
             new Query.Doubts(Keys.prefix(kind, prefix), page);
+        case Question.NewestOn(String kind, String key, long untilMillis) ->
+            new Query.Newest(Keys.one(kind, key), untilMillis, page);
+        case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
+            new Query.Requested(Keys.one(kind, key), names.idOf(unit), requestId, page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -28,9 +29,11 @@ import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.FirstUses;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
+import muster.proof.merge.NewestReport;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.RecordBatch;
+import muster.proof.merge.SeenSum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Merkle;
@@ -257,11 +260,14 @@ final class RandomLogs {
   Query query() {
     Keys keys = new Keys(KINDS.getFirst(), pick(KEYS.subList(0, keyCount)), random.nextBoolean());
     Page page = new Page(pick(List.of(1, 2, 7, 40, 1000, 1000)), random.nextInt(4) == 0, null);
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(9)) {
       case 0 -> new Query.Unit(pick(branches).unit(), random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
       case 3, 4 -> new Query.Doubts(keys, page);
+      case 5 -> new Query.Newest(Keys.one(keys.kind(), keys.text()), random.nextInt(5), page);
+      case 6 ->
+          new Query.Requested(keys, pick(branches).unit(), "request-" + random.nextInt(60), page);
       default ->
           random.nextInt(4) == 0 ? new Query.Contested(keys, page) : new Query.Values(keys, page);
     };
@@ -296,12 +302,18 @@ final class RandomLogs {
     if (leastBlobBytes == 0 && random.nextInt(5) == 0) {
       blob = DoubleCounts.undoBlob("%016xab".formatted(random.nextInt(3)));
     }
+    if (leastBlobBytes == 0 && !ids.isEmpty() && random.nextInt(3) == 0) {
+      RecordId seen = pick(ids);
+      blob = new SeenSum(Map.of(seen.unit(), seen.position())).encode();
+    }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {
       supersedes.add(pick(ids));
     }
     return FieldRecord.of(
-        KINDS.get(Math.max(0, random.nextInt(20) - 17)),
+        op == Op.LOG && random.nextInt(3) == 0
+            ? NewestReport.DECISION_KIND
+            : KINDS.get(Math.max(0, random.nextInt(20) - 17)),
         pick(KEYS.subList(0, keyCount)),
         op,
         random.nextInt(5) - 1,

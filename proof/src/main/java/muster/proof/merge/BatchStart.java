@@ -2,12 +2,15 @@ package muster.proof.merge;
 
 import java.util.List;
 import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link DoubleCounts} must know of a unit's first record of a batch in a sum.
  *
  * @param blobHash {@link Hash#ZERO} if it has no blob
+ * @param seen null unless it is a correction that says what it was worked out from
  */
 public record BatchStart(
     long unit,
@@ -15,17 +18,27 @@ public record BatchStart(
     BatchName batch,
     String amount,
     Hash blobHash,
-    List<RecordId> supersedes) {
-  public static BatchStart of(BatchName batch, Report report) {
-    RecordId id = report.id();
-    Content content = report.content();
+    List<RecordId> supersedes,
+    @Nullable SeenSum seen) {
+  /** What the record would start, if it is in a batch. */
+  public static @Nullable BatchStart of(long unit, long position, FieldRecord record) {
+    BatchName batch = BatchName.of(record.op(), record.requestId());
+    if (batch == null) {
+      return null;
+    }
     return new BatchStart(
-        id.unit(),
-        id.position(),
+        unit,
+        position,
         batch,
-        content.valueText(),
-        content.blobHash(),
-        report.supersedes());
+        record.valueText(),
+        Content.of(record, false).blobHash(),
+        record.supersedes(),
+        batch.role() == BatchName.Role.CORRECTION ? SeenSum.decode(record.blob()) : null);
+  }
+
+  /** Whether this is a correction that is known to have been worked out with the other. */
+  boolean saw(BatchStart other) {
+    return seen != null && seen.includes(other);
   }
 
   /** Whether this is an undo of Muster 0.1, which names neither its rows nor their successor. */

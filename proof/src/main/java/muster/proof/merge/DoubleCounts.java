@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName.Role;
@@ -59,6 +60,9 @@ public final class DoubleCounts {
       counts.findUnnamedSheets(imports);
     }
     counts.findCorrectedTwice();
+    counts.all(Role.CORRECTION).stream()
+        .filter(correction -> correction.seen() != null)
+        .forEach(counts::findUnseenBy);
     return counts.doubted;
   }
 
@@ -145,6 +149,23 @@ public final class DoubleCounts {
         }
       }
     }
+  }
+
+  /**
+   * A correction has made up for all that was wrong with the sum as it saw it. Whatever else makes
+   * up for some of that does so again.
+   */
+  private void findUnseenBy(BatchStart correction) {
+    Stream<BatchStart> corrections =
+        all(Role.CORRECTION).stream()
+            .filter(other -> !other.equals(correction) && !other.saw(correction));
+    Stream<BatchStart> undosOfSeenRows =
+        all(Role.IMPORT).stream()
+            .filter(correction::saw)
+            .flatMap(rows -> Stream.ofNullable(undos.get(named(rows))));
+    Stream.concat(corrections, undosOfSeenRows)
+        .filter(other -> !correction.saw(other))
+        .forEach(other -> doubted.addAll(List.of(correction, other)));
   }
 
   /** The test is the dearer step, so it is made only if it can matter. */

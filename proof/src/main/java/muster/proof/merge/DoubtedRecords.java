@@ -12,7 +12,7 @@ sealed interface DoubtedRecords permits FirstDoubts, SecondDoubts {
   }
 
   /** Takes records of one unit in id order, and says whether it alone deals with this one. */
-  boolean add(Report report, List<Integer> branches, boolean clashes);
+  boolean add(Selected record);
 
   /** In no order, and some perhaps twice. */
   List<Report> reports(Supersessions supersessions);

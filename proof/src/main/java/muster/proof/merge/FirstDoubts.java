@@ -26,12 +26,13 @@ final class FirstDoubts implements DoubtedRecords {
   }
 
   @Override
-  public boolean add(Report report, List<Integer> branches, boolean clashes) {
+  public boolean add(Selected record) {
+    Report report = record.report();
     if (!keys.contains(report.series())) {
       return false;
     }
     if (report.status() != Status.EXCLUDED) {
-      addStanding(report, branches, clashes);
+      addStanding(report, record.branches(), record.clashes());
     }
     return true;
   }

@@ -1,8 +1,11 @@
 package muster.proof.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
 
 /** A question about the records at or below a frontier, and which page of its answer is wanted. */
 public sealed interface Query {
@@ -70,6 +73,39 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * The {@link NewestReport} on one key's sum, as a {@link Report}.
+   *
+   * @param untilMillis a record with a later time has a wrong clock, and is passed over
+   */
+  record Newest(Keys keys, long untilMillis, Page page) implements Query {
+    public Newest {
+      MalformedException.require(keys.exact(), "the newest report is that of one key");
+    }
+
+    @Override
+    public Newest with(Page other) {
+      return new Newest(keys, untilMillis, other);
+    }
+  }
+
+  /**
+   * The unit's counted record with this request id, if it is on these keys, as a {@link Report}.
+   */
+  record Requested(Keys keys, long unit, String requestId, Page page) implements Query {
+    public Requested {
+      MalformedException.require(
+          !requestId.isEmpty()
+              && requestId.getBytes(UTF_8).length <= FieldRecord.MAX_REQUEST_ID_BYTES,
+          "a request id has 1 to " + FieldRecord.MAX_REQUEST_ID_BYTES + " bytes");
+    }
+
+    @Override
+    public Requested with(Page other) {
+      return new Requested(keys, unit, requestId, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -104,6 +140,14 @@ public sealed interface Query {
       case Contested contested -> contested.keys().write(out.u8(5));
       case Overruled overruled -> overruled.keys().write(out.u8(3));
       case Doubts doubts -> doubts.keys().write(out.u8(doubts.rules() == DoubtRules.FIRST ? 4 : 6));
+      case Requested one -> {
+        one.keys().write(out.u8(8));
+        out.i64(one.unit()).text(one.requestId());
+      }
+      case Newest newest -> {
+        newest.keys().write(out.u8(7));
+        out.i64(newest.untilMillis());
+      }
     }
     page().write(out);
   }
@@ -118,6 +162,10 @@ public sealed interface Query {
       case 4 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.FIRST);
       case 5 -> new Contested(Keys.read(in), Page.read(in));
       case 6 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.SECOND);
+      case 7 -> new Newest(Keys.read(in), in.i64(), Page.read(in));
+      case 8 ->
+          new Requested(
+              Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

@@ -72,6 +72,13 @@ public record Report(
         blob.toArray());
   }
 
+  /** Whether both have one request id, at one unit. */
+  public boolean sharesRequestId(Report other) {
+    return id.unit() == other.id.unit()
+        && !requestId.isEmpty()
+        && requestId.equals(other.requestId);
+  }
+
   Report marked(Status newStatus, boolean nowSuperseded) {
     return new Report(
         series, id, timeMillis, requestId, supersedes, content, newStatus, nowSuperseded);

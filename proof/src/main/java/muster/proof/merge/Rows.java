@@ -34,17 +34,22 @@ final class Rows {
   private final Set<RecordId> overruled;
 
   private final @Nullable DoubtedRecords doubted;
+  private final NewestReport<Report> newest =
+      new NewestReport<>(Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id));
+  private final Set<RecordId> oldTakes;
 
   Rows(Query query) {
-    this(query, new Supersessions(), new HashSet<>());
+    this(query, new Supersessions(), new HashSet<>(), new HashSet<>());
   }
 
   /** Another page of the same question, which learns from this one what is superseded. */
   Rows beside(Query other) {
-    return new Rows(other, superseded, overruled);
+    return new Rows(other, superseded, overruled, oldTakes);
   }
 
-  private Rows(Query query, Supersessions superseded, Set<RecordId> overruled) {
+  private Rows(
+      Query query, Supersessions superseded, Set<RecordId> overruled, Set<RecordId> oldTakes) {
+    this.oldTakes = oldTakes;
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
@@ -61,6 +66,14 @@ final class Rows {
           keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
+      case Query.Newest(Keys keys, long untilMillis, _) ->
+          record.op() == Op.ADD
+              && record.timeMillis() <= untilMillis
+              && keys.contains(Series.of(record));
+      case Query.Requested one ->
+          one.unit() == unit
+              && one.requestId().equals(record.requestId())
+              && one.keys().contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
   }
@@ -73,6 +86,8 @@ final class Rows {
       case Query.Overruled lost -> lost.keys();
       case Query.Doubts doubts -> doubts.keys();
       case Query.Contested contested -> contested.keys();
+      case Query.Newest one -> one.keys();
+      case Query.Requested one -> one.keys();
       case Query.Unit _ -> null;
     };
   }
@@ -86,33 +101,51 @@ final class Rows {
     return doubted != null;
   }
 
+  boolean passesOverTakes() {
+    return query instanceof Query.Newest;
+  }
+
+  void addOldTake(RecordId id) {
+    oldTakes.add(id);
+  }
+
   Report report(RecordId id, FieldRecord record) {
     return Report.of(id, record, query.page().blobs(), Report.Status.COUNTED, false);
   }
 
-  /** Takes what a counted record supersedes, and whether the query selects that record. */
-  void supersede(long byUnit, boolean selected, List<RecordId> ids) {
+  /**
+   * Takes what a counted record supersedes.
+   *
+   * @param selected whether the query selects that record
+   * @param suspect whether its unit is revoked at a cut-off that the frontier lacks
+   */
+  void supersede(long byUnit, boolean selected, boolean suspect, List<RecordId> ids) {
+    if (suspect && doubted instanceof SecondDoubts) {
+      ids.forEach(superseded::addSuspect);
+      return;
+    }
     ids.forEach(id -> superseded.add(id, Fate.under(id.unit() == byUnit, selected)));
     if (query instanceof Query.Overruled) {
       ids.stream().filter(id -> id.unit() != byUnit).forEach(overruled::add);
     }
   }
 
-  /**
-   * Takes a selected record. Those of one unit come in id order.
-   *
-   * @param clashes whether it loses its request id to a different record
-   */
-  void add(Report report, List<Integer> branches, boolean clashes) {
-    if (doubted != null && doubted.add(report, branches, clashes)) {
+  /** Those of one unit come in id order. */
+  void add(Selected record) {
+    Report report = record.report();
+    if (doubted != null && doubted.add(record)) {
       return;
     }
     boolean merging = !(query instanceof Query.History || query instanceof Query.Unit);
     if (merging && report.status() != Report.Status.COUNTED) {
       return;
     }
+    if (query instanceof Query.Newest) {
+      newest.add(report);
+      return;
+    }
     Series series = report.series();
-    boolean listed = !merging || series.op() == Op.LOG;
+    boolean listed = !merging || query instanceof Query.Requested || series.op() == Op.LOG;
     Place place = listed ? page.placeOf(series, report.id()) : new Place(series, null);
     if (!page.wants(place)) {
       return;
@@ -123,7 +156,9 @@ final class Rows {
       parts.byUnit().merge(id.unit(), Part.of(report), Part::plus);
     } else if (row instanceof Tips tips) {
       Candidate candidate = new Candidate(id, report.timeMillis(), report.content());
-      branches.forEach(index -> tips.byBranch().put(new BranchOf(id.unit(), index), candidate));
+      record
+          .branches()
+          .forEach(index -> tips.byBranch().put(new BranchOf(id.unit(), index), candidate));
     }
     if (rows.size() > page.rowsWanted()) {
       rows.pollLastEntry();
@@ -137,10 +172,16 @@ final class Rows {
       }
       doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
+    Report found = newest.first(this::isReport);
+    if (found != null) {
+      page.add(found);
+    }
     for (Row row : rows.values()) {
       switch (row) {
         case Listed(Report report) ->
-            page.add(report.marked(report.status(), superseded.contains(report.id())));
+            page.add(
+                report.marked(
+                    report.status(), report.superseded() || superseded.contains(report.id())));
         case Parts parts ->
             page.add(new Result.Sum(parts.series(), List.copyOf(parts.byUnit().values())));
         case Whole(Result.Sum sum) -> page.add(sum);
@@ -148,6 +189,12 @@ final class Rows {
       }
     }
     return page.build();
+  }
+
+  private boolean isReport(Report record) {
+    return !NewestReport.namesNoReport(record.requestId())
+        && !oldTakes.contains(record.id())
+        && !superseded.contains(record.id());
   }
 
   private static Row empty(Series series) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report.Status;
@@ -25,8 +26,11 @@ final class SecondDoubts implements DoubtedRecords {
   /** The counted records on the one exact key's {@code set} value. */
   private final Map<RecordId, Report> words = new HashMap<>();
 
+  /** Its records that lose their request ids to another branch. */
+  private final List<Report> outranked = new ArrayList<>();
+
   private final Map<BranchOf, List<Mention>> branches = new HashMap<>();
-  private final Map<Series, Map<UnitBatch, Report>> firstOfBatch = new HashMap<>();
+  private final Map<Series, Map<UnitBatch, Selected>> firstOfBatch = new HashMap<>();
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
 
   SecondDoubts(Keys keys) {
@@ -34,21 +38,25 @@ final class SecondDoubts implements DoubtedRecords {
   }
 
   @Override
-  public boolean add(Report report, List<Integer> onBranches, boolean clashes) {
+  public boolean add(Selected record) {
+    Report report = record.report();
     Series series = report.series();
     boolean own = keys.contains(series);
     boolean counted = report.status() == Status.COUNTED;
-    if (own ? clashes : (counted && series.op() == Op.LOG)) {
+    if (own ? record.clashes() : (counted && series.op() == Op.LOG)) {
       listed.add(report);
     }
-    BatchName batch = BatchName.of(series.op(), report.requestId());
-    if (own && batch != null && report.status() != Status.EXCLUDED) {
+    if (own && record.outranked() && series.op() == Op.SET && keys.exact()) {
+      outranked.add(report);
+    }
+    BatchStart start = record.start();
+    if (own && start != null && report.status() != Status.EXCLUDED) {
       firstOfBatch
           .computeIfAbsent(series, _ -> new HashMap<>())
-          .putIfAbsent(new UnitBatch(report.id().unit(), batch), report);
+          .putIfAbsent(new UnitBatch(start.unit(), start.batch()), record);
     }
     if (own && counted) {
-      addCounted(report, onBranches);
+      addCounted(report, record.branches());
     }
     return own || series.op() == Op.LOG;
   }
@@ -83,7 +91,28 @@ final class SecondDoubts implements DoubtedRecords {
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
     found.removeIf(report -> supersessions.contains(report.id()));
+    found.addAll(unsureWithdrawals(supersessions));
+    found.replaceAll(report ->
+        report.marked(
+            report.status(),
+            keys.contains(report.series()) && supersessions.anyNames(report.id())));
     return found;
+  }
+
+  /** Last words that only a thief may have superseded, and withdrawals that a retry has undone. */
+  private List<Report> unsureWithdrawals(Supersessions supersessions) {
+    List<Report> standing =
+        branches.values().stream()
+            .map(branch -> wordOf(branch.getLast()))
+            .filter(last -> !supersessions.contains(last.id()))
+            .toList();
+    Stream<Report> retried =
+        outranked.stream()
+            .filter(report -> supersessions.fateOf(report.id()) == Fate.WITHDRAWN)
+            .filter(report -> standing.stream().anyMatch(report::sharesRequestId));
+    return Stream.concat(
+            standing.stream().filter(last -> supersessions.anyNames(last.id())), retried)
+        .toList();
   }
 
   @Override
@@ -101,9 +130,10 @@ final class SecondDoubts implements DoubtedRecords {
     Map<BatchStart, Report> starts = new HashMap<>();
     firstOfBatch
         .getOrDefault(series, Map.of())
-        .forEach((of, first) -> {
-          if (first.status() == Status.COUNTED) {
-            starts.put(BatchStart.of(of.batch(), first), first);
+        .values()
+        .forEach(first -> {
+          if (first.report().status() == Status.COUNTED) {
+            starts.put(Objects.requireNonNull(first.start()), first.report());
           }
         });
     return starts;

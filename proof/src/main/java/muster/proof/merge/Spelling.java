@@ -2,18 +2,25 @@ package muster.proof.merge;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UProperty;
+import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.SpoofChecker;
+import com.ibm.icu.text.UnicodeSet;
+import java.util.Comparator;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Says which texts a person would take for the same: those that differ only in Unicode form,
  * spacing, case, the style of a dash or apostrophe, or the script of a letter or digit.
  *
- * <p>ASCII letters and digits are never joined with each other, although UTS 39 joins 1 with l and
- * m with rn. Keys such as {@code B1} and {@code BL} could otherwise not both be used.
+ * <p>Two letters of one script are never joined, although UTS 39 joins 1 with l and sigma with
+ * omicron. Keys such as {@code B1} and {@code BL} could otherwise not both be used.
  */
 public final class Spelling {
   private static final int DROPPED = -1;
@@ -42,11 +49,17 @@ public final class Spelling {
     private static final SpoofChecker CONFUSABLES = new SpoofChecker.Builder().build();
     private static final Pattern DOTTED_I = Pattern.compile("i\\x{307}+");
 
+    /** The yeh and kaf of a Persian keyboard, and those of an Arabic one. */
+    private static final Map<Integer, Integer> SAME_LETTER = Map.of(0x6cc, 0x64a, 0x6a9, 0x643);
+
+    /** By script, the letters that pass for a character of another, and that character. */
+    private static final Map<Integer, Map<Integer, Integer>> PASSING = new ConcurrentHashMap<>();
+
     static String fold(String text) {
       // Marks come first, as NFKC would take an acute accent apart.
       String folded = Normalizer2.getNFKCCasefoldInstance().normalize(map(text, Unicode::plain));
       String letters = Normalizer2.getNFDInstance().normalize(map(folded, Unicode::plain));
-      return DOTTED_I.matcher(map(letters, Unicode::prototype)).replaceAll("i");
+      return DOTTED_I.matcher(map(letters, Unicode::common)).replaceAll("i");
     }
 
     /** Drops what cannot be seen, and leaves one kind of dash, of apostrophe and of digit. */
@@ -67,12 +80,51 @@ public final class Spelling {
       return skeleton(c) == '\'' ? '\'' : c;
     }
 
+    private static int common(int c) {
+      int small = smallOf(c);
+      int script = UScript.getScript(small);
+      int prototype = prototype(small);
+      if (script == UScript.COMMON || script == UScript.INHERITED) {
+        return prototype;
+      }
+      return UScript.getScript(prototype) == script
+          ? SAME_LETTER.getOrDefault(small, small)
+          : PASSING.computeIfAbsent(script, Unicode::passing).getOrDefault(small, small);
+    }
+
+    /** Of the letters of a script that have one prototype, only the first takes it. */
+    private static Map<Integer, Integer> passing(int script) {
+      Comparator<Integer> precedence =
+          Comparator.comparing((Integer c) -> !SpoofChecker.RECOMMENDED.contains(c))
+              .thenComparing(c -> prototype(c) != ofCapital(c))
+              .thenComparing(Comparator.naturalOrder());
+      Map<Integer, Integer> letters =
+          new UnicodeSet()
+              .applyIntPropertyValue(UProperty.SCRIPT, script)
+              .codePointStream()
+              .filter(c -> c == smallOf(c) && UScript.getScript(prototype(c)) != script)
+              .filter(
+                  c -> Normalizer2.getNFKCCasefoldInstance().isNormalized(Character.toString(c)))
+              .boxed()
+              .collect(
+                  Collectors.toMap(Unicode::prototype, c -> c, BinaryOperator.minBy(precedence)));
+      return letters.values().stream().collect(Collectors.toMap(c -> c, Unicode::prototype));
+    }
+
+    private static int smallOf(int c) {
+      return UCharacter.foldCase(UCharacter.toUpperCase(c), true);
+    }
+
+    private static int ofCapital(int small) {
+      return UCharacter.foldCase(skeleton(UCharacter.toUpperCase(small)), true);
+    }
+
     /**
      * A letter and its capital must come out alike, though each has a skeleton of its own. The
      * capital's is taken, unless only the small letter passes for a Latin one.
      */
     private static int prototype(int small) {
-      int ofCapital = UCharacter.foldCase(skeleton(UCharacter.toUpperCase(small)), true);
+      int ofCapital = ofCapital(small);
       int ofSmall = UCharacter.foldCase(skeleton(small), true);
       return ofCapital >= 0x80 && ofSmall >= 'a' && ofSmall <= 'z' ? ofSmall : ofCapital;
     }

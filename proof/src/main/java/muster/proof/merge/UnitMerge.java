@@ -27,6 +27,7 @@ final class UnitMerge {
       long digest,
       List<RecordId> supersedes,
       @Nullable Report selected,
+      @Nullable BatchStart start,
       List<Integer> branches) {}
 
   private final long unit;
@@ -41,6 +42,7 @@ final class UnitMerge {
   private final Set<Entry> includingCutOff = new HashSet<>();
   private final TreeMap<RecordId, Seen> undecided = new TreeMap<>();
   private final Map<Entry, FirstUses> firstUses = new HashMap<>();
+  private final Map<Entry, OldTakes> oldTakes = new HashMap<>();
 
   UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, List<Rows> pages) {
     this.unit = unit;
@@ -82,9 +84,21 @@ final class UnitMerge {
         includingCutOff.add(entry);
       }
     }
+    if (rows.passesOverTakes()) {
+      findOldTakes(oldTakes.computeIfAbsent(entry, _ -> new OldTakes()), batch, count);
+    }
     batch
         .bearingOn(rows.keys(), rows.rules(), count)
         .forEach(i -> see(branch, batch.get(i), batch.after(i + 1)));
+  }
+
+  private void findOldTakes(OldTakes takes, RecordBatch batch, int count) {
+    for (int i = 0; i < count; i++) {
+      if (takes.next(batch.get(i))) {
+        Peaks after = batch.after(i + 1);
+        rows.addOldTake(new RecordId(unit, after.size() - 1, after.root()));
+      }
+    }
   }
 
   private void see(int branch, FieldRecord record, Peaks after) {
@@ -95,8 +109,11 @@ final class UnitMerge {
     RecordId id = new RecordId(unit, after.size() - 1, after.root());
     Report report = selected ? rows.report(id, record) : null;
     long digest = rows.listsClashes() && !record.requestId().isEmpty() ? Retries.digest(record) : 0;
+    BatchStart start =
+        selected && rows.listsClashes() ? BatchStart.of(unit, id.position(), record) : null;
     Seen seen =
-        new Seen(id, record.requestId(), digest, record.supersedes(), report, new ArrayList<>(1));
+        new Seen(
+            id, record.requestId(), digest, record.supersedes(), report, start, new ArrayList<>(1));
     undecided.computeIfAbsent(id, _ -> seen).branches().add(branch);
     if (revocation == null && entries.size() == 1) {
       // Nothing that comes later can change what a lone, unrevoked branch has counted so far.
@@ -116,16 +133,23 @@ final class UnitMerge {
 
   private void decide() {
     long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
+    boolean suspect = revocation != null && includingCutOff.isEmpty();
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
       Status status = statusOf(seen, standing);
       if (status == Status.COUNTED) {
-        rows.supersede(unit, seen.selected() != null, seen.supersedes());
+        rows.supersede(unit, seen.selected() != null, suspect, seen.supersedes());
       }
       if (seen.selected() != null) {
-        Report report = seen.selected().marked(status, false);
-        boolean clashes = status == Status.REPEAT && rows.listsClashes() && clashes(seen, standing);
-        pages.forEach(page -> page.add(report, seen.branches(), clashes));
+        boolean repeat = status == Status.REPEAT;
+        Selected record =
+            new Selected(
+                seen.selected().marked(status, false),
+                seen.branches(),
+                repeat && rows.listsClashes() && clashes(seen, standing),
+                repeat && firstOwnUse(seen, standing).position() == seen.id().position(),
+                seen.start());
+        pages.forEach(page -> page.add(record));
       }
     }
     undecided.clear();
@@ -144,9 +168,13 @@ final class UnitMerge {
    * use on its own branch or, if it is that, with the lower first uses on other branches.
    */
   private boolean clashes(Seen seen, long[] standing) {
-    FirstUse own = Objects.requireNonNull(firstUse(seen, seen.branches().getFirst(), standing));
+    FirstUse own = firstOwnUse(seen, standing);
     return (own.position() < seen.id().position() ? Stream.of(own) : lowerUses(seen, standing))
         .anyMatch(use -> use.digest() != seen.digest());
+  }
+
+  private FirstUse firstOwnUse(Seen seen, long[] standing) {
+    return Objects.requireNonNull(firstUse(seen, seen.branches().getFirst(), standing));
   }
 
   /** Each branch's first use of the record's request id, if it stands and has a lower id. */

@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
@@ -24,6 +26,7 @@ class DoubtRulesTest {
   private static final TestLog U1 = CLUSTER.log(1);
   private static final TestLog U2 = CLUSTER.log(2);
 
+  private Roster roster = CLUSTER.roster;
   private final TestLog first = log(U0, rows(SHEET, 100));
   private final TestLog second = log(U1, rows(SHEET, 100));
 
@@ -89,26 +92,59 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/opposite-resolves-of-look-alike-sums.md")
   void lookAlikeSumsThatAreResolvedInOppositeDirectionsAreInDoubt() {
-    String one = "resolve:" + "1".repeat(16);
-    String other = "resolve:" + "2".repeat(16);
-    TestLog toCapital =
-        log(
-            U0,
-            record("A", Op.ADD, "100", 7, ""),
-            record("A", Op.ADD, "0", 8, one + ":0"),
-            record("a", Op.ADD, "-50", 8, one + ":1"));
-    TestLog toSmall =
-        log(
-            U1,
-            record("a", Op.ADD, "50", 7, ""),
-            record("a", Op.ADD, "50", 8, other + ":0"),
-            record("A", Op.ADD, "-100", 8, other + ":1"));
+    TestLog capital = log(U0, record("A", Op.ADD, "100", 7, ""));
+    TestLog small = log(U1, record("a", Op.ADD, "50", 7, ""));
+    TestLog toCapital = log(capital, record("A", Op.ADD, "0", 8, ""), seeing(1, -50, small));
+    TestLog toSmall = log(small, seeing(2, 50, small), record("A", Op.ADD, "-100", 8, ""));
 
-    assertThat(doubts(DoubtRules.SECOND, toCapital, toSmall))
-        .as("more than the sum of zero under A")
-        .isNotEqualTo("0");
+    expect("0", "-50 0 50", toCapital, toSmall);
+  }
+
+  @Test
+  void correctionsAreInDoubtUnlessOneSawTheOther() {
+    TestLog one = log(U1, seeing(1, 5, first));
+
+    expect(NONE, NONE, first, one, log(U2, seeing(2, 6, first, one)));
+    expect(NONE, "5 6", first, one, log(U2, seeing(2, 6, first)));
+    expect(NONE, "5 6", first, one, log(U2, correction(2, 6)));
+    expect(NONE, NONE, log(U1, correction(1, 5)), log(U2, correction(2, 6)));
+  }
+
+  @Test
+  void anUndoOfRowsThatACorrectionSawIsInDoubt() {
+    TestLog undone = log(first, undo(SHEET, -100, "0", lastId(first)));
+
+    expect(NONE, "-100 5", undone, log(U1, seeing(1, 5, first)));
+    expect(NONE, NONE, undone, log(U1, seeing(1, 5, undone)));
+    expect(NONE, NONE, undone, log(U1, seeing(1, 5)));
+  }
+
+  @Test
+  void aWithdrawnReportThatARetryOnAnotherBranchBringsBackIsInDoubt() {
+    FieldRecord open = record("a", Op.SET, "open", 7, "x");
+    TestLog reported = log(U0, record("b", Op.SET, "1", 7, ""), open);
+    TestLog withdrawn = log(reported, record("b", Op.SET, "open", 8, "", lastId(reported)));
+    TestLog retried = log(U0, open);
+
+    expect(NONE, "open", withdrawn, retried);
+    expect(NONE, NONE, reported, retried);
+    expect(NONE, NONE, withdrawn, retried, log(U1, set("closed", 9, lastId(retried))));
+  }
+
+  @Test
+  void whatAThiefMayHaveWithdrawnIsInDoubtWhileTheCutOffIsLacking() {
+    TestLog closed = log(U0, set("closed", 5));
+    TestLog withdrawn = log(closed, record("b", Op.SET, "1", 6, "", lastId(closed)));
+    TestLog lookAlike = log(U1, record("A", Op.SET, "shut", 5, ""));
+    TestLog buried = log(U0, record("b", Op.SET, "1", 6, "", lastId(lookAlike)));
+
+    revoke(withdrawn);
+    expect(NONE, NONE, withdrawn);
+    revoke(log(withdrawn, set("lost", 7)));
+    expect(NONE, "closed", withdrawn);
+    expect(NONE, NONE, withdrawn, log(U1, set("open", 9, lastId(closed))));
+    expect(NONE, "shut", buried, lookAlike);
   }
 
   @Test
@@ -194,7 +230,7 @@ class DoubtRulesTest {
   /** The values of the rows, sorted. */
   private String doubts(DoubtRules rules, TestLog... logs) {
     Query query = new Query.Doubts(Keys.one("k", "a"), Page.FIRST, rules);
-    Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), CLUSTER.roster);
+    Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), roster);
     for (TestLog log : logs) {
       log.records().forEach(record -> merge.add(log.entry(), record));
     }
@@ -202,11 +238,27 @@ class DoubtRulesTest {
         " ",
         merge.finish().results().stream()
             .map(row ->
-                row instanceof Report report
-                    ? report.content().valueText()
-                    : ((Result.Sum) row).total().toString())
+                switch (row) {
+                  case Report report -> report.content().valueText();
+                  case Result.Latest latest -> latest.winner().content().valueText();
+                  default -> ((Result.Sum) row).total().toString();
+                })
             .sorted()
             .toList());
+  }
+
+  private void revoke(TestLog cutOff) {
+    roster = CLUSTER.roster.apply(new RosterChange.Revoke(cutOff.entry()).toRecord(0));
+  }
+
+  /** A correction that was worked out from these logs. */
+  private static FieldRecord seeing(int name, int amount, TestLog... logs) {
+    FieldRecord bare = correction(name, amount);
+    SeenSum seen =
+        new SeenSum(
+            Arrays.stream(logs).collect(Collectors.toMap(TestLog::unit, log -> log.size() - 1L)));
+    return FieldRecord.of(
+        "k", "a", Op.ADD, 7, bare.requestId(), List.of(), bare.value(), seen.encode());
   }
 
   private static TestLog log(TestLog base, FieldRecord... records) {

@@ -1,0 +1,76 @@
+package muster.hub.index;
+
+import java.util.Comparator;
+import java.util.Optional;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.NewestReport;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+
+/** Answers a {@link Query.Newest} from all postings of the sum, and a few of its records. */
+final class NewestReader {
+  private record Dated(long timeMillis, long unit, Spot spot) {}
+
+  private final QuerySource source;
+
+  private NewestReader(QuerySource source) {
+    this.source = source;
+  }
+
+  static Optional<Report> find(QuerySource source, Query.Newest query) {
+    NewestReader reader = new NewestReader(source);
+    return Optional.ofNullable(reader.newestRecords(query).first(reader::isReport))
+        .map(found -> source.report(found.spot(), query.page().blobs()));
+  }
+
+  private NewestReport<Dated> newestRecords(Query.Newest query) {
+    NewestReport<Dated> newest =
+        new NewestReport<>(
+            Comparator.comparingLong(Dated::timeMillis)
+                .thenComparingLong(Dated::unit)
+                .thenComparingLong(dated -> dated.spot().position())
+                .thenComparing(dated -> source.idAt(dated.spot())));
+    byte[] series = IndexKeys.series(new Series(query.keys().kind(), query.keys().text(), Op.ADD));
+    try (StoreView view = source.store().view()) {
+      source
+          .store()
+          .read(view, series)
+          .visitAll(posting -> {
+            Spot spot = new Spot(posting.strand(), posting.position());
+            if (source.stands(spot)
+                && !posting.repeat()
+                && !source.marks().outranked(series, spot.strand(), spot.position())) {
+              long timeMillis = posting.body().i64();
+              if (timeMillis <= query.untilMillis()) {
+                newest.add(new Dated(timeMillis, source.scope().unitOf(spot.strand()), spot));
+              }
+            }
+          });
+    }
+    return newest;
+  }
+
+  private boolean isReport(Dated dated) {
+    FieldRecord record = read(dated, dated.spot().position());
+    return !NewestReport.namesNoReport(record.requestId())
+        && !source.marks().superseded(source.idAt(dated.spot()))
+        && !(NewestReport.mayBeOldTake(record, dated.timeMillis()) && followsDecision(dated));
+  }
+
+  private boolean followsDecision(Dated take) {
+    long first = Math.max(0, take.spot().position() - NewestReport.MAX_OLD_TAKES);
+    for (long position = take.spot().position() - 1; position >= first; position--) {
+      FieldRecord before = read(take, position);
+      if (!NewestReport.mayBeOldTake(before, take.timeMillis())) {
+        return NewestReport.isDecision(before) && before.timeMillis() == take.timeMillis();
+      }
+    }
+    return false;
+  }
+
+  private FieldRecord read(Dated onBranchOf, long position) {
+    return source.read(onBranchOf.unit(), onBranchOf.spot().strand(), position);
+  }
+}
