@@ -77,7 +77,8 @@ function checkRoster({ cluster, entries, branches }, logs) {
   const chosen = folded.find((one) => folded.every((other) => other === one || abandons(one, other)));
   const hasTheUnits = ({ roster: { units } }) =>
     units.size + 1 === logs.size && [...units.keys()].every((id) => logs.has(id));
-  const taken = (chosen ? [chosen] : folded).find(hasTheUnits);
+  const isLeftBehind = (one) => folded.some((other) => other.roster.hasSecondForkRule && abandons(other, one));
+  const taken = (chosen ? [chosen] : folded.toSorted((a, b) => isLeftBehind(a) - isLeftBehind(b))).find(hasTheUnits);
   demand(taken, "the frontier's units are not those of the roster");
   const signers = (chosen ? [chosen] : folded).map(({ carried }) => carried);
   return { roster: taken.roster, hubs: taken.carried.hubs, folded, signers, forked: !chosen };

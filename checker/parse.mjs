@@ -29,7 +29,7 @@ function record(r) {
   const body = r.keeping(() => ({ value: r.bytes(), blob: r.bytes() }));
   const isWhole = /^(0|-?[1-9][0-9]{0,99})$/.test(body.value.toString('latin1'));
   demand(header.op !== 1 || isWhole, 'the value of an add is not a whole number');
-  return { kind: header.kind, blob: body.blob, leaf: leaf(header.encoded, sha256(body.encoded)) };
+  return { kind: header.kind, value: body.value, blob: body.blob, leaf: leaf(header.encoded, sha256(body.encoded)) };
 }
 
 function standing(r) {

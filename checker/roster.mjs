@@ -36,12 +36,14 @@ export class Roster {
   /** Each has `since`, the size of the log at which it begins. */
   epochs = [];
   abandoned = [];
+  hasSecondForkRule = false;
   #keys = new Set();
   #lastToTakeName = new Map();
 
   constructor(records) {
     for (const record of records) {
       this.leaves.push(record.leaf);
+      this.hasSecondForkRule ||= record.value.toString('latin1') === '3';
       try {
         this.#apply(record);
       } catch (error) {

@@ -42,6 +42,18 @@ const RETIRE_H3 = changeHubs({ add: ['h4'], retire: [3] });
 const pinned = (...changes) => (p) => (p.pin = entryOf('authority', leavesOf([...ROSTER, ...changes])));
 const signedByRetired = both(grow(RETIRE_H3), settle(1), read({ hub: 3 }));
 
+/** The abandoned branch has the lowest root, and a cut-off that both checkers must report alike. */
+function secondFork(value) {
+  const rootOf = (changes) => entryOf('authority', leavesOf([...ROSTER, ...changes])).root;
+  for (let age = 1; ; age++) {
+    const abandoned = [revoke(entryOf('u1', log('xyq'))), setMaxAge(age)];
+    const live = [8, 9].map((each) => [resolveFork([...ROSTER, ...abandoned], value), setMaxAge(each)]);
+    if (live.every((changes) => rootOf(abandoned).compare(rootOf(changes)) < 0)) {
+      return both(grow(...abandoned), ...live.map((changes) => fork(...changes)), provisional);
+    }
+  }
+}
+
 export const CHALLENGE = sha256('challenge');
 
 /** h0 takes the challenge, its next inventory is its witness, and the others echo the first. */
@@ -97,6 +109,8 @@ export const CASES = [
   ['a forked roster, signed by a hub of one branch', 'provisional', both(grow(enrol('u3')), addLog('u3', ''), fork(ADD_HUB), read({ hub: 4, label: 1 }))],
   ['a resolved fork', 'complete', both(grow(setMaxAge(8), resolveFork([...ROSTER, ADD_HUB])), cutBranchAt(5), fork(ADD_HUB))],
   ['a resolved fork, signed by a hub of the abandoned branch', /one enrolled hub/, both(grow(setMaxAge(8), resolveFork([...ROSTER, ADD_HUB])), cutBranchAt(5), fork(ADD_HUB), read({ hub: 4, label: 1 }))],
+  ['a second fork', 'provisional', secondFork('3')],
+  ['a second fork, after one that 0.2 resolved', 'provisional', secondFork('null')],
   ['a signer that was enrolled since', 'historical', both(rosterAhead(ADD_HUB), read({ hub: 4, label: 2 }))],
   ['a witness that was enrolled since is ignored', 'complete', both(rosterAhead(ADD_HUB), (p) => p.witnesses.push({ ...p.witnesses[0], hub: 4, signer: 'h0' }))],
 

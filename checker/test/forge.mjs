@@ -22,9 +22,11 @@ export const entryOf = (name, log) => ({ unit: unitId(name), size: BigInt(log.le
 const entryBytes = ({ unit, size, root }) => join(i64(unit), varint(size), root);
 export const leavesOf = (records) => records.map((record) => record.leaf);
 
-function change(type, ...fields) {
+const change = (type, ...fields) => changeWithValue('null', type, fields);
+
+function changeWithValue(value, type, fields) {
   const header = join([1, 2], bytes('roster'), bytes(''), i64(0), bytes(''), list([]));
-  const body = join(bytes('null'), bytes(join([1, type], ...fields)));
+  const body = join(bytes(value), bytes(join([1, type], ...fields)));
   return { encoded: join(header, body), leaf: leaf(header, sha256(body)) };
 }
 
@@ -38,7 +40,8 @@ export const changeHubs = ({ add = [], retire = [], crashes = 1, forced = false 
   change(2, list(add.map(hub)), list(retire.map(varint)), [crashes, 0, Number(forced)]);
 export const setMaxAge = (millis) => change(5, varint(millis));
 export const revoke = (cutOff) => change(6, entryBytes(cutOff));
-export const resolveFork = (records) => change(7, list([entryBytes(entryOf('authority', leavesOf(records)))]));
+export const resolveFork = (records, value = 'null') =>
+  changeWithValue(value, 7, [list([entryBytes(entryOf('authority', leavesOf(records)))])]);
 
 const signature = (kind, signer, fields) => sign(null, join(tag(kind), GENESIS.leaf, fields), privateKey(signer));
 const signed = (kind, signer, fields) => join(fields, signature(kind, signer, fields));

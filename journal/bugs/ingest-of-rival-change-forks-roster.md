@@ -2,7 +2,8 @@
 
 Status: fixed
 
-**Found by** a review of [the fix for backups](ingest-of-backup-forks-roster.md).
+**Found by** a review of [the fix for backups](ingest-of-backup-forks-roster.md). The independent test of the runbooks
+also found the damaged backup, as `damaged-backup-forks-roster`, whose script now exits with 0.
 
 **How it showed.** A change that `submit` refuses went in with exit code 0, and saving stopped. So did the readable part of a rival roster in a backup with one bad bit.
 

@@ -11,6 +11,7 @@ Status: fixed
 **Fix.** Peers whose inventories it has lately passed on do not count, since it cannot know that they have another
 way.
 
-**Test.** None in the repo. The script `only-relay-says-safe` now exits with 0.
+**Test.** `SafeToStopTest.notWhileTheyReachEachOtherOnlyThroughIt`, which fails without the fix.
+The script `only-relay-says-safe` now exits with 0.
 
 **Cost.** In a small cluster with a link down, the relay objects even if another hub could take its place.

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,18 +103,25 @@ public record HubStatus(
     return 1 + peers.stream().filter(Peer::inReach).count();
   }
 
-  /** Those of them that are not lost, and so can hand records over. */
+  /** Those of them whose disks take writes. */
+  public long hubsWritable() {
+    return (disk.writable() ? 1 : 0) + writablePeers().count();
+  }
+
+  /** Those of the writable ones that are not lost, and so can hand records over. */
   public long hubsSound() {
-    return (lost ? 0 : 1) + peers.stream().filter(peer -> peer.inReach() && !peer.lost()).count();
+    return (disk.writable() && !lost ? 1 : 0)
+        + writablePeers().filter(peer -> !peer.lost()).count();
+  }
+
+  private Stream<Peer> writablePeers() {
+    return peers.stream().filter(peer -> peer.inReach() && !peer.refusesWrites());
   }
 
   /** Those in reach whose receipts can save a record. */
   public long hubsSaving() {
     return (disk.writable() && !lost && !uncounted ? 1 : 0)
-        + peers.stream()
-            .filter(peer ->
-                peer.inReach() && !peer.refusesWrites() && !peer.lost() && !peer.uncounted())
-            .count();
+        + writablePeers().filter(peer -> !peer.lost() && !peer.uncounted()).count();
   }
 
   /** The fault budget: how many receipts save a record, and how many witnesses prove a hub. */

@@ -114,7 +114,7 @@ public final class ForkResolution {
   /** Only a branch's last word on each unit counts, since it corrects those before. */
   private void carryCutOffs(Roster tip) {
     Roster fork = kept.at(kept.sharedSize(tip));
-    boolean abandonedBefore = tips.stream().anyMatch(other -> other.abandons(tip.entry()));
+    boolean abandonedBefore = tip.isAbandonedByAny(tips);
     for (UnitInfo unit : tip.units()) {
       Entry theirs = unit.cutOff();
       UnitInfo ours = carrying.unit(unit.id());

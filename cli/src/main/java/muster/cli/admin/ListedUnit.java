@@ -13,6 +13,7 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.io.transfer.SignedRoster;
 import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
@@ -21,6 +22,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +39,7 @@ interface ListedUnit {
       return (from, action) ->
           Hubs.use(
               hub,
-              client ->
-                  page(
-                      client,
-                      Question.ofUnit(
-                          new Names(client.roster().getFirst().roster()).unit(unit.id()), from),
-                      unit,
-                      action));
+              client -> page(client, Question.ofUnit(nameAt(client, unit), from), unit, action));
     }
     for (ProofFile proof : sources.proofs(cluster)) {
       List<Attested> pages = proof.reads();
@@ -58,14 +54,31 @@ interface ListedUnit {
     return null;
   }
 
+  /** The hub may be behind on the roster, and one of 0.1 knows no {@code NAME@ORDINAL}. */
+  private static String nameAt(HubClient hub, UnitInfo unit) throws IOException {
+    Roster chosen = Roster.choose(hub.roster().stream().map(SignedRoster::roster).toList());
+    if (chosen == null) {
+      throw cannotList();
+    }
+    return new Names(chosen).unit(unit.id());
+  }
+
+  private static CommandFailure cannotList() {
+    return CommandFailure.failed(
+        "The hub cannot list the unit's records.", "Try again, or ask another hub.");
+  }
+
   private static Reading page(HubClient hub, Question first, UnitInfo unit, Consumer<Report> action)
       throws IOException {
     Question question = first.withLimit(Page.MAX_LIMIT).canonicalOnly();
     while (true) {
       Reading reading = hub.query(question, ReadOptions.RECENT);
       Evidence evidence = reading.evidence();
-      if (evidence == null || evidence.answer() == null) {
-        throw CommandFailure.failed("The hub cannot list the unit's records.", "Ask another hub.");
+      // The name may have passed to another unit meanwhile.
+      if (evidence == null
+          || evidence.answer() == null
+          || queryOf(evidence.attested(), unit) == null) {
+        throw cannotList();
       }
       reports(evidence.answer(), unit).forEach(action);
       if (reading.cursor() == null) {
@@ -76,11 +89,18 @@ interface ListedUnit {
   }
 
   private static boolean listsFromStart(Attested page, UnitInfo unit) {
+    Query.Unit query = queryOf(page, unit);
+    return query != null && query.from() == 0;
+  }
+
+  /** Null unless the page lists that unit. */
+  private static Query.@Nullable Unit queryOf(Attested page, UnitInfo unit) {
     return page.attestation().hasQuery()
-        && Decoder.whole(page.attestation().query().toArray(), Query::read)
-            instanceof Query.Unit query
-        && query.unit() == unit.id()
-        && query.from() == 0;
+            && Decoder.whole(page.attestation().query().toArray(), Query::read)
+                instanceof Query.Unit query
+            && query.unit() == unit.id()
+        ? query
+        : null;
   }
 
   private static Stream<Report> reports(byte[] answer, UnitInfo unit) {

@@ -51,20 +51,24 @@ final class SubmissionCheck {
     }
     Quorum old = change.quorum(epoch);
     long startNanos = System.nanoTime();
-    for (HubStatus status = client.status();
-        status.hubsInReach() < old.receipts() || status.hubsSound() < old.witnesses();
-        status = client.status()) {
+    for (HubStatus status = client.status(); !canHandOver(status, old); status = client.status()) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
-            "This change of hubs needs a hand-over by %d of the present hubs, and only %d are in reach%s. It would stop both saving and proving, so it was not submitted."
+            ("This change of hubs needs a hand-over by %d present hubs whose disks take writes, and"
+                    + " by %d such that are not lost. Only %d and %d are in reach. It would stop"
+                    + " both saving and proving, so it was not submitted.")
                 .formatted(
-                    status.hubsSound() < old.witnesses() ? old.witnesses() : old.receipts(),
-                    status.hubsSound(),
-                    status.hubsSound() < status.hubsInReach() ? " and not lost" : ""),
-            "Bring hubs back, or submit at a hub that reaches more. If they are gone for good, add"
-                + " `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
+                    old.receipts(), old.witnesses(), status.hubsWritable(), status.hubsSound()),
+            "Bring hubs back, make room on full ones, or submit at a hub that reaches more. If they"
+                + " are gone for good, add `muster roster set AUTHDIR --force --hub HUB -o CHANGE`,"
+                + " and submit that.");
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
+  }
+
+  /** A hub hands nothing over until it has stored the change. */
+  private static boolean canHandOver(HubStatus status, Quorum old) {
+    return status.hubsWritable() >= old.receipts() && status.hubsSound() >= old.witnesses();
   }
 }

@@ -117,11 +117,14 @@ class BackupTest {
     site.stop("h2");
     site.start("h0").sign("set", "u1", "--region", "north").exitedWith(0);
     muster("ingest", site.dir("h0"), site.change).exitedWith(0);
-    byte[] damaged = Files.readAllBytes(backup);
-    damaged[frameStarts().get(3) + 10] ^= 1;
 
-    muster("ingest", site.dir("h0"), Files.write(backup, damaged)).exitedWith(1);
-    assertThat(HubClient.open(site.dir("h0")).roster()).hasSize(1);
+    // The roster's last frame, and the one after it.
+    for (int start : frameStarts().subList(3, 5)) {
+      byte[] damaged = Files.readAllBytes(backup);
+      damaged[start + 5] ^= 1;
+      muster("ingest", site.dir("h0"), Files.write(root.resolve("bad"), damaged)).exitedWith(1);
+      assertThat(HubClient.open(site.dir("h0")).roster()).hasSize(1);
+    }
     assertThat(muster("ingest", site.dir("h0"), rival).exitedWith(1).err())
         .contains("resolve-fork");
     assertThat(HubClient.open(site.dir("h0")).roster()).hasSize(1);

@@ -109,6 +109,28 @@ class SigningTest {
     assertThat(asked).anyMatch(one -> one.contains("u0")).noneMatch(one -> one.contains("@"));
   }
 
+  @Test
+  void aRevocationFindsItsUnitOnTheBranchThatWasKept() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 5, 900).exitedWith(0);
+    Path second = site.copy("authority", "second");
+    Path rival = root.resolve("rival");
+    muster("roster", "set", second, "u1", "--region", "south", "-o", rival).exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), rival).exitedWith(0);
+    var set = site.sign("set", "u1", "--region", "north", "--json");
+    site.sign("resolve-fork", "--seen", rival, "--keep", set.json().path("root").asText())
+        .exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.total("h0");
+    site.sign("revoke", "u0", "--keep", 2, "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.total("h0");
+
+    var ran = site.sign("revoke", "u0@1", "--keep", 0, "--hub", site.dir("h0"), "--dry-run");
+
+    assertThat(ran.exitedWith(0).out()).contains("2 records would stop counting");
+  }
+
   private long rosterSize() throws IOException {
     return NodeFolder.open(site.authority).roster().size();
   }

@@ -1,11 +1,13 @@
 package muster.cli.read;
 
 import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.hub.Hub;
@@ -18,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FullDiskTest {
   @Test
-  void aPeerWhoseDiskIsFullStandsInForNobody(@TempDir Path temp) throws Exception {
+  void aPeerWhoseDiskIsFullStandsInForNobodyAndHandsNothingOver(@TempDir Path temp)
+      throws Exception {
     AtomicBoolean full = new AtomicBoolean();
     try (RunningCluster cluster = new RunningCluster(temp)) {
       cluster.hub(2).close();
@@ -34,6 +37,15 @@ class FullDiskTest {
         assertThat(status.hubsInReach()).isEqualTo(3);
         assertThat(status.hubsSaving()).isEqualTo(2);
 
+        cluster.hub(1).close();
+        eventually(peer::status, now -> now.hubsInReach() == 2);
+        Path change = temp.resolve("change");
+        muster("roster", "retire-hub", cluster.folder.authority(), "h2", "-o", change)
+            .exitedWith(0);
+        var ran = muster("roster", "submit", cluster.folder.hub(0), change, "--wait", "0s");
+        assertThat(ran.exitedWith(1).err()).contains("not submitted", "disk");
+
+        cluster.start(1, UnaryOperator.identity());
         full.set(false);
         eventually(peer::status, HubStatus::safeToStop);
       }

@@ -17,6 +17,7 @@ import muster.proof.roster.HubInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class PeerVersionsTest {
@@ -30,8 +31,8 @@ class PeerVersionsTest {
       HubClient h0 = cluster.client(0);
       eventually(h0::status, status -> status.hubsInReach() == 3);
       cluster.hub(2).close();
-      dialAsFirstRelease(cluster.folder.hub(2), "muster/1/live");
-      dialAsFirstRelease(cluster.folder.unit(0), "muster/1/unit");
+      dialAsOldRelease(cluster.folder.hub(2), "muster/1/live");
+      dialAsOldRelease(cluster.folder.unit(0), "muster/1/unit");
 
       HubStatus mixed = h0.rollCall();
       assertThat(mixed.needUpgrade()).containsExactly("h2", "u0");
@@ -50,8 +51,22 @@ class PeerVersionsTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("journal/bugs/j34-mixed-releases-do-not-link.md")
+  void aHubOfTheReleaseBeforeIsNotRefused() throws Exception {
+    try (RunningCluster cluster = new RunningCluster(temp)) {
+      HubClient h0 = cluster.client(0);
+      eventually(h0::status, status -> status.hubsInReach() == 3);
+      cluster.hub(2).close();
+
+      dialAsOldRelease(cluster.folder.hub(2), "muster/2/hub");
+
+      assertThat(h0.status().needUpgrade()).isEmpty();
+    }
+  }
+
   /** Speaks that release's protocol to the first hub, with this release's certificate. */
-  private static void dialAsFirstRelease(Path folder, String protocol) throws IOException {
+  private static void dialAsOldRelease(Path folder, String protocol) throws IOException {
     NodeFolder node = NodeFolder.open(folder);
     HubInfo hub = node.roster().hub(0);
     try (Socket socket = new Socket(hub.host(), hub.port())) {

@@ -198,6 +198,11 @@ public final class QueryIndex implements AutoCloseable {
     return held == null ? 0 : index.backlogRecords(held);
   }
 
+  /** Whether it is too far behind for a query to wait, or is behind and cannot go on. */
+  public boolean isOutOfReach() {
+    return backlogRecords() > (trouble == null ? MAX_AWAITED_RECORDS : 0);
+  }
+
   /** Stops the thread, and writes out what is in memory so that the next start is quick. */
   @Override
   public void close() {

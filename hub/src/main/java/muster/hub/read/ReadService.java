@@ -114,8 +114,7 @@ public final class ReadService implements Reads, AutoCloseable {
     HubView before = state().view();
     Basis basis = picker.recent(before, clock.get(), before.roster().maxAgeMillis());
     Published state = state();
-    if (index.backlogRecords() > QueryIndex.MAX_AWAITED_RECORDS) {
-      // No query waits for an index that is so far behind.
+    if (index.isOutOfReach()) {
       basis = picker.indexed(basis, index::reflected, state);
     }
     Moment now = clock.get();

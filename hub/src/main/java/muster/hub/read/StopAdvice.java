@@ -9,14 +9,14 @@ import muster.protocol.view.SyncStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Whether saving and proving would go on without this hub, and nothing is held by it alone. */
-final class StopAdvice {
+public final class StopAdvice {
   /** A peer heard longer ago than this is not relied on to stand in for this hub. */
   private static final long RECENTLY_MILLIS = 10_000;
 
   private StopAdvice() {}
 
   /** Why the hub must not be stopped, or null. */
-  static @Nullable String objection(HubView view, Moment now) {
+  public static @Nullable String objection(HubView view, Moment now) {
     Quorum quorum = view.roster().quorum();
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
     List<SyncStatus.Peer> counting =

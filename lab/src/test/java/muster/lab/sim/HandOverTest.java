@@ -215,6 +215,28 @@ class HandOverTest {
     stage.throughout(() -> stage.view(0).standing().lost() && !stage.isComplete(3));
   }
 
+  @Test
+  void aHubThatRestartsInASecondForkDoesNotGoBackToTheAbandonedBranch() {
+    long shared = authority.roster().size();
+    IntStream.range(0, 8).forEach(_ -> authority.edit());
+    stage.settle();
+    authority.forkAt(shared);
+    authority.resolve(authority.roster());
+    authority.enrolUnit();
+    stage.add(stage.unit(3), 7);
+    authority.edit();
+    stage.settle();
+    authority.forkAt(authority.roster().size() - 1);
+    authority.submit(authority.roster(), stage.hub(0));
+    stage.until(() -> stage.view(0).holdings().rosterForked());
+
+    stage.hub(0).restart();
+    stage.run(1_000);
+
+    assertThat(stage.isComplete(0)).isFalse();
+    assertThat(stage.total(0)).isEqualTo(7);
+  }
+
   /** More than the budget allows. */
   private void loseDisks(int count) {
     for (SimHub hub : world.hubs.subList(0, count)) {

@@ -91,18 +91,23 @@ public final class Roster {
 
   /**
    * The branch whose units and cut-offs hold at a frontier: the chosen one, or while the roster is
-   * forked, the one with the lowest root among those whose units are the frontier's.
+   * forked, the one with the lowest root among those whose units are the frontier's. Those that an
+   * earlier fork left behind come last, unless they were left under the first rule.
    *
    * @throws MalformedException if the frontier's units are not that branch's
    */
   public static Roster governing(List<Roster> branches, Frontier frontier) {
     Roster chosen = choose(branches);
     long[] listed = frontier.entries().stream().mapToLong(Entry::unit).distinct().skip(1).toArray();
+    List<Roster> ruling =
+        chosen == null ? branches.stream().filter(Roster::hasSecondForkRule).toList() : List.of();
     return (chosen == null ? branches : List.of(chosen))
         .stream()
             .filter(
                 b -> Arrays.equals(listed, b.units().stream().mapToLong(UnitInfo::id).toArray()))
-            .min(Comparator.comparing(Roster::entry))
+            .min(
+                Comparator.comparing((Roster b) -> b.isAbandonedByAny(ruling))
+                    .thenComparing(Roster::entry))
             .orElseThrow(() ->
                 new MalformedException("the frontier does not list exactly the roster's units"));
   }
@@ -309,6 +314,14 @@ public final class Roster {
   /** Whether the authority has given up the branch with that tip in favour of this one. */
   public boolean abandons(Entry tip) {
     return members.abandoned.contains(tip);
+  }
+
+  public boolean isAbandonedByAny(List<Roster> branches) {
+    return branches.stream().anyMatch(other -> other.abandons(entry));
+  }
+
+  private boolean hasSecondForkRule() {
+    return records.stream().anyMatch(RosterChange::namesSecondForkRule);
   }
 
   private Step step(long rosterSize) {

@@ -19,6 +19,9 @@ public sealed interface RosterChange {
   /** The value of a revocation's record. Those of the first rule have {@code null}. */
   String SECOND_CUT_OFF_RULE = "2";
 
+  /** The value of a record that resolves a fork, since 0.3. See {@link Roster#governing}. */
+  String SECOND_FORK_RULE = "3";
+
   /** A hub to enrol. It gets the next id. */
   record NewHub(String name, String region, VerifyingKey key, String host, int port) {}
 
@@ -74,6 +77,10 @@ public sealed interface RosterChange {
     return SECOND_CUT_OFF_RULE.equals(new String(record.value(), StandardCharsets.UTF_8));
   }
 
+  static boolean namesSecondForkRule(FieldRecord record) {
+    return SECOND_FORK_RULE.equals(new String(record.value(), StandardCharsets.UTF_8));
+  }
+
   static RosterChange read(Decoder in) {
     return ChangeFormat.read(in);
   }
@@ -86,8 +93,13 @@ public sealed interface RosterChange {
   default FieldRecord toRecord(long timeMillis) {
     Encoder blob = new Encoder();
     write(blob);
-    byte[] value =
-        (this instanceof Revoke ? SECOND_CUT_OFF_RULE : "null").getBytes(StandardCharsets.UTF_8);
+    String rule =
+        switch (this) {
+          case Revoke _ -> SECOND_CUT_OFF_RULE;
+          case ResolveFork _ -> SECOND_FORK_RULE;
+          default -> "null";
+        };
+    byte[] value = rule.getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(KIND, "", Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
   }
 }

@@ -1,16 +1,22 @@
 package muster.proof.roster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.proof.TestCluster.newHub;
 import static muster.proof.TestCluster.newUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
@@ -24,6 +30,8 @@ import muster.proof.roster.RosterChange.SetUnit;
 import org.junit.jupiter.api.Test;
 
 class RosterTest {
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+
   private final TestCluster cluster = TestCluster.small();
   private final Roster roster = cluster.roster;
   private final long unit = cluster.log(0).unit();
@@ -124,6 +132,33 @@ class RosterTest {
         .hasMessageContaining("genesis");
     assertThatThrownBy(() -> new TestCluster("tight", 3, 0, 1, 1))
         .hasMessageContaining("need 4 hubs");
+  }
+
+  @Test
+  void aSecondForkIsNotGovernedByTheBranchThatTheFirstAbandoned() {
+    assertThat(IntStream.range(1, 20).filter(n -> abandonedGoverns(n, UnaryOperator.identity())))
+        .isEmpty();
+  }
+
+  /** Their proofs were signed under the rule of the lowest root alone. */
+  @Test
+  void unlessAnEarlierReleaseAbandonedIt() {
+    UnaryOperator<FieldRecord> asOfOld =
+        now -> FieldRecord.of(now.kind(), "", Op.LOG, 0, "", List.of(), NULL, now.blob());
+
+    assertThat(IntStream.range(1, 20).filter(n -> abandonedGoverns(n, asOfOld))).isNotEmpty();
+  }
+
+  private boolean abandonedGoverns(int salt, UnaryOperator<FieldRecord> written) {
+    Roster abandoned = after(roster, new SetMaxAge(salt));
+    Roster kept =
+        roster.apply(written.apply(new ResolveFork(List.of(abandoned.entry())).toRecord(0)));
+    List<Roster> branches =
+        List.of(abandoned, after(kept, new SetMaxAge(1)), after(kept, new SetMaxAge(2)));
+    Stream<Entry> logs = roster.units().stream().map(each -> Entry.empty(each.id()));
+    Frontier frontier =
+        Frontier.of(Stream.concat(branches.stream().map(Roster::entry), logs).toList());
+    return Roster.governing(branches, frontier).equals(abandoned);
   }
 
   @Test

@@ -370,9 +370,11 @@ public final class Ledger {
 
   /** While the authority has not chosen, keeps to the branch in force, so no unit drops out. */
   private static Roster stayingOn(@Nullable Roster last, List<Roster> branches) {
-    Comparator<Roster> continues =
-        Comparator.comparing(branch -> last != null && branch.hasPrefix(last.entry()));
-    return Collections.max(branches, continues.thenComparingLong(Roster::size));
+    return Collections.max(
+        branches,
+        Comparator.comparing((Roster branch) -> !branch.isAbandonedByAny(branches))
+            .thenComparing(branch -> last != null && branch.hasPrefix(last.entry()))
+            .thenComparingLong(Roster::size));
   }
 
   private List<Branch> durableOf(long unit) {
