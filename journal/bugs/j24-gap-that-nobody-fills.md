@@ -8,8 +8,9 @@ Found by the repo's own journal.
 
 **Cause.** A log has no holes: a receipt covers every earlier record, and a proof covers a whole prefix.
 
-**Where it stands.** Saving past a gap needs signed gaps in logs, receipts and proofs, which is a new feature
-and was not attempted. No queued record is lost: `carry` moves them to a new key. That way out now works for
-restored units too, and `flush` says when it is needed.
+**Why it stays.** A hub that signed across the gap would vouch for records that it lacks. A unit that forked at the gap and wrote
+its later records again would count them twice if the gap were ever filled. Only the authority can say that it never will be, and
+a revocation says that: see [forced changes](../forced-changes.md). No queued record is lost: `carry` moves them to a new key, and
+`flush` says when that is needed.
 
-**Test.** `GapTest`, and the carries of `ExportIngestTest`, show the present behaviour.
+**Test.** `DeclaredLossTest.andStillSavesUnderItsKey`, expected to fail. The other two tests there are its controls.

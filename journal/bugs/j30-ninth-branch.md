@@ -12,4 +12,6 @@ Found by the repo's own journal.
 `ingest`, which [now works after a change of roster](unit-export-breaks-after-roster-change.md). Forks should be
 rarer, since [`flush` no longer ends early](../settling-a-unit.md).
 
-**Test.** `ForkLimitTest` shows the present behaviour.
+A hub cannot tell a ninth honest copy from a thief's, since both hold the key. Any bound has a first copy that it refuses.
+
+**Test.** `ForkLimitTest.aNinthCloneSavesToo`, expected to fail.

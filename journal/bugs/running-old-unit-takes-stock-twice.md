@@ -10,6 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** `api.json` has a version, and a command refuses to write through a unit of another: "Restart it".
 
-**Test.** None in the repo, which has no old release to run. The script exits with 0.
+**Test.** `UnitServerTest.aCommandWritesNothingThroughAUnitOfAnEarlierRelease` gives a running unit the `api.json` of 0.2. It
+was seen to fail without the check. The script exits with 0.
 
 **Cost.** After an upgrade, restart `muster unit` before other commands write in its folder.

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** CSV cannot tell that from a note with line breaks.
 
 **Fix.** A cell that, taken as plain text, falls into whole rows of the right width is refused. Other notes of
-several lines pass.
+several lines pass. The rule was [later replaced](stray-quote-in-uneven-rows.md).
 
 **Test.** `CheckedRowsTest.anUnclearFileIsRefused`, with `anOrdinaryFileGivesItsRows` for the files that must still
 pass.

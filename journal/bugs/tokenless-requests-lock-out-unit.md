@@ -10,5 +10,5 @@ Status: fixed
 
 **Fix.** The unit's server uses the hub's `Strangers`. See [strangers at the API](../strangers.md).
 
-**Test.** `StrangersTest` covers the shared class, and not its use in the unit. The script
+**Test.** `UnitServerTest.unfinishedRequestsWithNoTokenKeepNoAppOut`, seen to fail without `Strangers`. The script
 `tokenless-requests-lock-out-unit` now exits with 0.

@@ -23,5 +23,6 @@ Neither was tried.
 
 The control leaves out step 2.
 
-**Fix.** Each walk that makes records checks its own reach, and asks for `--hub` if that falls short. No test in the
-repo trims between two walks.
+**Fix.** Each walk that makes records checks its own reach, and asks for `--hub` if that falls short.
+
+**Test.** `PartOfTheLogTest.anUndoNoticesRowsThatAreTrimmedWhileItRuns`, seen to fail without that check.

@@ -25,5 +25,5 @@ trimmed record should do the same, which was not tried.
 The control leaves out step 4.
 
 **Fix.** An import that has only been trimmed is not appended again, and rows that repeat ones in a hole are passed
-over. An app's retry of a trimmed record can still pass for the last word.
+over. An app's retry has [its own entry](undo-revives-retry-of-trimmed-record.md).
 `ImportHistoryTest.anImportThatWasTrimmedIsNotSentAgainAndIsUndoneOnlyWithAHub` shows it.

@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,17 @@ public final class CsvLines implements Closeable {
   /** Read after the file. The parser lets an open quote swallow all the rest, and so this too. */
   private static final String END = "\uFFFF";
 
+  /** Marks that more likely belong to a sentence or a number than stand between cells. */
+  private static final Pattern PROSE =
+      Pattern.compile("[,;|] |(?<=\\d),(?=\\d{3}(?:,\\d{3})*+(?:[ )]|\\.(?!\\d)))");
+
   private final Reader text;
   private final Iterator<CsvRecord> records;
   private final char delimiter;
   private long lineNumber;
+
+  /** Whether the last row had a space after each delimiter. */
+  private boolean spaced;
 
   public record Line(long number, List<String> cells) {}
 
@@ -64,6 +72,9 @@ public final class CsvLines implements Closeable {
         for (int i = 0; i < record.getFieldCount(); i++) {
           requireNoRowsIn(record.getField(i), i, record.getFieldCount());
         }
+        spaced =
+            record.getFieldCount() > 1
+                && record.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
         List<String> cells = record.getFields().stream().map(Table::tidy).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
           return new Line(lineNumber, cells);
@@ -83,28 +94,28 @@ public final class CsvLines implements Closeable {
     text.close();
   }
 
-  /**
-   * A stray quote, such as an inch mark or a ditto, opens a cell that runs to the next one. Taken
-   * as plain text, such a cell falls into whole rows.
-   */
+  /** A stray quote, such as an inch mark or a ditto, opens a cell that runs to the next one. */
   private void requireNoRowsIn(String cell, int column, int width) {
-    if (width == 1 || (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0)) {
-      return;
+    boolean hasLines = cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
+    if (width > 1 && hasLines && fallsIntoRows(cell, column, width)) {
+      throw new MalformedException(
+          ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if that"
+                  + " is one cell, its line breaks")
+              .formatted(lineNumber));
     }
-    String marks = String.valueOf(delimiter);
-    String text = marks.repeat(column) + cell + marks.repeat(width - column - 1);
-    List<String> rows = text.lines().filter(row -> !row.isBlank()).toList();
-    // In the first or last column, a comma on one line of an address would be enough.
-    boolean ditto = cell.lines().findFirst().orElse("").isBlank() || cell.startsWith(marks);
-    boolean suspect =
-        ditto || (width > 2 && (rows.size() > 2 || (column > 0 && column < width - 1)));
-    MalformedException.require(
-        rows.size() < 2
-            || !suspect
-            || rows.stream()
-                .anyMatch(row -> row.chars().filter(c -> c == delimiter).count() != width - 1),
-        ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if that"
-                + " is one cell, its line breaks")
-            .formatted(lineNumber));
+  }
+
+  /** Whether two of a cell's lines, taken as plain text between its neighbours, read as rows. */
+  private boolean fallsIntoRows(String cell, int column, int width) {
+    String mark = String.valueOf(delimiter);
+    boolean ditto = cell.lines().findFirst().orElse("").isBlank() || cell.startsWith(mark);
+    String text = mark.repeat(column) + cell + mark.repeat(width - column - 1);
+    long rows =
+        text.lines()
+            .map(line -> spaced ? line : PROSE.matcher(line).replaceAll(""))
+            .filter(line -> line.chars().filter(c -> c == delimiter).count() >= width - 1)
+            .count();
+    // With two columns, any one mark would make a row.
+    return rows > 1 && (width > 2 || ditto);
   }
 }

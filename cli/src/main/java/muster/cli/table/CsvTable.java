@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import muster.cli.table.CsvLines.Line;
 import muster.cli.table.Table.Row;
 import muster.io.json.CanonicalJson;
@@ -29,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class CsvTable implements Table {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROWS_TO_HEADER = 30;
+  private static final int MAX_EARLIER_CELLS = 10_000;
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
   private static final Pattern SPLIT_NUMBER = Pattern.compile("-?[1-9][0-9]{0,2},[0-9]{3}");
 
   private final CsvLines lines;
@@ -37,6 +41,8 @@ final class CsvTable implements Table {
 
   /** The first column of the key. */
   private final int keyIndex;
+
+  private final Set<Map.Entry<Integer, String>> earlierCells = new HashSet<>();
 
   /** The first row under the latest header. */
   private @Nullable Line firstRow;
@@ -70,7 +76,11 @@ final class CsvTable implements Table {
         firstRow = null;
       } else {
         firstRow = firstRow == null ? line : firstRow;
-        return new CsvRow(line, problemOf(line.cells(), firstRow));
+        Row row = new CsvRow(line, problemOf(line.cells(), firstRow));
+        for (int i = 0; i < line.cells().size() && earlierCells.size() < MAX_EARLIER_CELLS; i++) {
+          earlierCells.add(Map.entry(i, line.cells().get(i)));
+        }
+        return row;
       }
     }
     return null;
@@ -89,17 +99,19 @@ final class CsvTable implements Table {
   /** Why a row's cells may be under the wrong headings, or null. */
   private @Nullable String problemOf(List<String> cells, Line first) {
     List<String> headings = header.columns.headings();
-    if (header.columns.resembles(cells) || repeatsHeading(cells, keyIndex)) {
-      return "it is the header of another table; import each table by itself";
+    if (header.columns.resembles(cells) || headsKeys(cells)) {
+      return "it is the header of another table; import each table by itself, or if it is a row, rename the columns";
     }
     List<String> longer = cells.size() > headings.size() ? cells : headings;
     int shared = Math.min(cells.size(), headings.size());
     if (!longer.subList(shared, longer.size()).stream().allMatch(String::isEmpty)) {
       return "it has %d cells, and the header has %d".formatted(cells.size(), headings.size());
     }
-    // Blank cells past the header are harmless only if every row has them.
+    // A stray delimiter pushes a blank last cell past the header. That is not the cause if every
+    // row has such cells, or if the last column is a named one, which would not be left blank.
     int width = Math.max(cells.size(), headings.size());
-    if (width != Math.max(first.cells().size(), headings.size())) {
+    if (width != Math.max(first.cells().size(), headings.size())
+        && !indexes.containsValue(headings.size() - 1)) {
       return "it has %d cells, line %d has %d and the header has %d; quote any cell with a \"%s\" in it"
           .formatted(
               cells.size(),
@@ -119,9 +131,20 @@ final class CsvTable implements Table {
     return null;
   }
 
-  private boolean repeatsHeading(List<String> cells, int index) {
-    String heading = cellAt(header.columns.headings(), index);
-    return !heading.isEmpty() && heading.equals(cellAt(cells, index));
+  /** Whether a row's key is its column's heading, and no other cell shows it to be data. */
+  private boolean headsKeys(List<String> cells) {
+    String heading = cellAt(header.columns.headings(), keyIndex);
+    return !heading.isEmpty()
+        && heading.equals(cellAt(cells, keyIndex))
+        && IntStream.range(0, cells.size())
+            .noneMatch(i -> i != keyIndex && isData(i, cells.get(i)));
+  }
+
+  /** A number is data unless it may be a heading like its column's own, such as a year. */
+  private boolean isData(int index, String cell) {
+    return NUMBER.matcher(cell).matches()
+        ? !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
+        : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
   }
 
   private static Header findHeader(Path file, Charset encoding, List<String> wanted)

@@ -30,12 +30,14 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     }
     if (imports.hasUnreadHole() && !separate) {
       throw CommandFailure.badInput(
-          "This unit was restored, and cannot tell whether it has imported these rows since its backup.",
+          "This unit was restored or copied, and cannot tell whether its other copy imported these rows.",
           "Nothing was written. Give --hub once, so that it reads its log there. If all the rows are new, give --separate.");
     }
     // A new report must count even if the same rows lie in a part of the log that cannot be seen.
     boolean mayReturn = sheet.isReport() && imports.hasUnreadHole();
-    return fresh(sheet, mayReturn ? sheet.occasion() : "", null);
+    String plainId = ImportEntry.idOf(sheet.content());
+    String suffix = imports.hasUndone(plainId) ? ImportEntry.suffixOf(plainId) : "";
+    return fresh(sheet, mayReturn ? sheet.occasion() : suffix, null);
   }
 
   private static ImportPlan replacing(

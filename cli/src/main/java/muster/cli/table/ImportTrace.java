@@ -11,12 +11,14 @@ final class ImportTrace {
   private final BitSet undoings = new BitSet();
   private @Nullable FieldRecord firstRow;
   private boolean timesDiffer;
+  private boolean someRowStands;
   private long from = Long.MAX_VALUE;
   private long to;
   private long takenBack;
   private long takenBackTo;
 
-  void note(FieldRecord record, RowId id, long position) {
+  /** {@code stands} is whether the record is known not to be superseded. */
+  void note(FieldRecord record, RowId id, long position, boolean stands) {
     BitSet seen = id.undoes() ? undoings : rows;
     if (seen.get(id.index())) {
       return;
@@ -28,6 +30,7 @@ final class ImportTrace {
     } else {
       firstRow = firstRow == null ? record : firstRow;
       timesDiffer |= record.timeMillis() != firstRow.timeMillis();
+      someRowStands |= stands && record.op() != Op.ADD;
       from = Math.min(from, position);
       to = Math.max(to, position + 1);
     }
@@ -46,8 +49,9 @@ final class ImportTrace {
     return !rows.isEmpty();
   }
 
+  /** What an undo superseded may have been only repeats of another branch's rows. */
   boolean isWithdrawn() {
-    return !undoings.isEmpty() && takenBack >= rows.cardinality();
+    return !undoings.isEmpty() && !someRowStands && takenBack >= rows.cardinality();
   }
 
   /** How many records that take it back have been written. */

@@ -32,19 +32,19 @@ final class Imports {
     this.book = book;
     this.history = history;
     reach =
-        history.visit((record, id, _) -> {
+        history.visit((record, id, superseded) -> {
           RowId row = RowId.of(record);
           if (row != null) {
             traces
                 .computeIfAbsent(row.importId(), _ -> new ImportTrace())
-                .note(record, row, id.position());
+                .note(record, row, id.position(), history.hasHub() && !superseded);
           }
         });
     book.entries().forEach(entry -> noted.put(entry.id(), entry));
     noteRows();
     noteWithdrawals();
     if (history.hasHub()) {
-      book.markChecked(history.size());
+      book.markChecked(history.extent());
     }
     hasUnreadHole = reach.holeEnd() > book.checkedSize();
   }
@@ -109,6 +109,11 @@ final class Imports {
 
   ImportTrace traceOf(ImportEntry entry) {
     return traces.getOrDefault(entry.id(), new ImportTrace());
+  }
+
+  /** Whether the log has records that take back rows of this id, as a carried log may. */
+  boolean hasUndone(String id) {
+    return traces.getOrDefault(id, new ImportTrace()).undoings() > 0;
   }
 
   private boolean tookEffect(ImportEntry undo) {

@@ -2,36 +2,26 @@ package muster.cli.table;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import muster.cli.CommandFailure;
-import muster.cli.read.Hubs;
+import muster.cli.write.LogAtHub;
 import muster.cli.write.Spool;
 import muster.client.outbox.KeptRecords;
-import muster.client.read.Evidence;
-import muster.client.read.HubClient;
-import muster.client.read.Question;
-import muster.client.read.ReadOptions;
-import muster.client.read.Reading;
+import muster.client.outbox.OtherCopies;
+import muster.client.outbox.Outbox;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Page;
 import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** What a unit has written: all that its outbox keeps, and with a hub the rest too. */
 final class OwnHistory {
-  private static final Duration FRESH = Duration.ofSeconds(30);
-
   /** Takes records in the log's order. */
   interface Visitor {
-    /** {@code superseded} is what a hub said, and is false for a record from the outbox. */
+    /** {@code superseded} is known only with a hub, and is false without one. */
     void visit(FieldRecord record, RecordId id, boolean superseded) throws IOException;
   }
 
@@ -39,7 +29,7 @@ final class OwnHistory {
    * How much of the log could be seen.
    *
    * @param from every record from this position on was seen
-   * @param holeEnd the end of the last stretch that a restore skipped, or 0
+   * @param holeEnd the end of what other copies of the unit wrote, on this branch or another, or 0
    */
   record Reach(long from, long holeEnd) {
     static final Reach ALL = new Reach(0, 0);
@@ -73,17 +63,46 @@ final class OwnHistory {
     return new Spool(unit.path());
   }
 
+  /** The size of the log, or of a longer branch that is known. */
+  long extent() throws IOException {
+    return Math.max(size(), OtherCopies.end(unit.disk()));
+  }
+
+  /** Whether the unit knows of an earlier record with this one's request id, kept or not. */
+  boolean isRepeat(FieldRecord record, RecordId id) throws IOException {
+    Outbox.FirstUse first = Outbox.firstUse(unit.disk(), record.requestId());
+    return first != null && first.position() < id.position();
+  }
+
   Reach visit(Visitor visitor) throws IOException {
     if (hub == null) {
-      return visitKept(visitor);
+      Reach kept = visitKept(visitor);
+      long others = OtherCopies.end(unit.disk());
+      return new Reach(Math.max(kept.from(), others), Math.max(kept.holeEnd(), others));
     }
     // A complete read has all that is saved, and the outbox all that is not.
     long saved = status.saved();
-    Set<RecordId> alsoKept = Hubs.use(hub, client -> visitAt(client, saved, visitor));
+    Set<RecordId> supersededHere = new HashSet<>();
+    KeptRecords.visit(
+        unit.disk(), saved, size(), (record, _) -> supersededHere.addAll(record.supersedes()));
+    Set<RecordId> alsoKept = new HashSet<>();
+    LogAtHub.visit(
+        hub,
+        unit,
+        report -> {
+          RecordId id = report.id();
+          if (id.position() >= saved) {
+            alsoKept.add(id);
+          }
+          if (report.status() == Report.Status.COUNTED) {
+            visitor.visit(
+                report.toRecord(), id, report.superseded() || supersededHere.contains(id));
+          }
+        });
     Reach kept =
         visitKept((record, id, _) -> {
           if (id.position() >= saved && !alsoKept.contains(id)) {
-            visitor.visit(record, id, false);
+            visitor.visit(record, id, supersededHere.contains(id));
           }
         });
     if (kept.from() > saved) {
@@ -91,46 +110,6 @@ final class OwnHistory {
           "The outbox was trimmed while it was read. Nothing was written; try again.");
     }
     return Reach.ALL;
-  }
-
-  /** Visits the counted records of every branch, and returns the ids from {@code saved} on. */
-  private Set<RecordId> visitAt(HubClient client, long saved, Visitor visitor) throws IOException {
-    if (!client.status().cluster().equals(unit.roster().cluster().hex())) {
-      throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
-    }
-    Set<RecordId> unsaved = new HashSet<>();
-    Question question =
-        Question.ofUnit(unit.self().name() + "@" + UnitId.ordinal(unit.self().id()), 0)
-            .withLimit(Page.MAX_LIMIT)
-            .withBlobs()
-            .canonicalOnly();
-    Reading page = client.query(question, ReadOptions.RECENT.withFresh(FRESH));
-    if (!page.complete()) {
-      throw CommandFailure.failed(
-          "The read at " + page.hub() + " was PROVISIONAL, so it may lack some of this unit's log.",
-          "Nothing was written. Try again, or ask another hub.");
-    }
-    while (true) {
-      Evidence evidence = page.evidence();
-      if (evidence == null) {
-        throw new IOException(String.join(" ", page.reasons()) + " Nothing was written.");
-      }
-      for (Result result : Answer.decode(evidence.attested().answer().toArray()).results()) {
-        if (result instanceof Report report) {
-          if (report.id().position() >= saved) {
-            unsaved.add(report.id());
-          }
-          if (report.status() == Report.Status.COUNTED) {
-            visitor.visit(report.toRecord(), report.id(), report.superseded());
-          }
-        }
-      }
-      String cursor = page.cursor();
-      if (cursor == null) {
-        return unsaved;
-      }
-      page = client.query(question.withCursor(cursor), ReadOptions.RECENT);
-    }
   }
 
   private Reach visitKept(Visitor visitor) throws IOException {

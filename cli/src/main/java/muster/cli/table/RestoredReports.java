@@ -23,6 +23,9 @@ final class RestoredReports {
     private final RecordId id;
     private boolean superseded;
 
+    /** Whether it may be a retry of a record that another copy of the unit wrote. */
+    private boolean mayBeRepeat;
+
     /** Whether a row of the import that is being taken back came after it. */
     private boolean hidden;
 
@@ -90,9 +93,11 @@ final class RestoredReports {
               .history()
               .visit((record, id, superseded) -> note(record, id, superseded, held))
               .from();
-      if (seenFrom > 0
-          && words.values().stream().filter(word -> word.id.position() >= seenFrom).count()
-              < orphans.size()) {
+      long sure =
+          words.values().stream()
+              .filter(word -> word.id.position() >= seenFrom && !word.mayBeRepeat)
+              .count();
+      if (seenFrom > 0 && sure < orphans.size()) {
         throw OwnHistory.hubNeeded("what it had reported before import " + withdrawn.id());
       }
       for (Word word : words.values()) {
@@ -120,13 +125,16 @@ final class RestoredReports {
       return;
     }
     String origin = RowId.importOf(record);
-    if (firstUsedInHole.contains(origin) && id.position() >= imports.reach().holeEnd()) {
+    boolean hasAppsId = origin.isEmpty() && !record.requestId().isEmpty();
+    if ((firstUsedInHole.contains(origin) && id.position() >= imports.reach().holeEnd())
+        || (hasAppsId && imports.reach().from() > 0 && imports.history().isRepeat(record, id))) {
       return;
     }
     boolean isWithdrawn = ofWithdrawn.isOrRestates(record, origin.equals(withdrawn.id()));
     Word last = words.get(key);
     if (!ofVoid.isOrRestates(record, voidImports.contains(origin))) {
       Word word = new Word(held.add(record), id, superseded);
+      word.mayBeRepeat = hasAppsId && imports.reach().holeEnd() > 0;
       words.put(key, word);
       wordsById.put(id, word);
       if (last != null) {

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.cli.read.Hubs;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
@@ -18,10 +20,14 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderLock;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster carry}. */
@@ -37,6 +43,12 @@ public final class CarryCommand implements Callable<Integer> {
 
   @Parameters(index = "1", paramLabel = "NEWDIR", description = "The folder of its successor.")
   private Path newFolder;
+
+  @Option(
+      names = "--hub",
+      paramLabel = "HUB",
+      description = "Where to read what a restore of the old unit skipped. " + Hubs.DESCRIPTION)
+  private @Nullable Path hub;
 
   @Mixin private Delivery delivery;
   @Mixin private Output output;
@@ -115,8 +127,30 @@ public final class CarryCommand implements Callable<Integer> {
               "The log in " + oldFolder + " does not go on from the cut-off.",
               "Nothing was written. Name the copy of the folder that wrote the records which stand.");
         }
-        new CarriedLog(old.disk(), outbox, cutOff, output::progress).copyTo(spool::add, newUnit);
+        new CarriedLog(old.disk(), outbox, cutOff, output::progress)
+            .copyTo(spool::add, newUnit, firstUses -> readStanding(old, cutOff, firstUses));
       }
     }
+  }
+
+  private void readStanding(UnitFolder old, Entry cutOff, Consumer<FieldRecord> firstUses)
+      throws IOException {
+    if (hub == null) {
+      throw CommandFailure.badInput(
+          "The unit in "
+              + old
+              + " was restored, and cannot tell which of its records are retries of ones that stand.",
+          "Nothing was written. Give --hub, so that those are read there.");
+    }
+    LogAtHub.visit(
+        hub,
+        old,
+        report -> {
+          if (report.status() == Report.Status.COUNTED
+              && report.id().position() < cutOff.size()
+              && !report.requestId().isEmpty()) {
+            firstUses.accept(report.toRecord());
+          }
+        });
   }
 }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one hub runs at a time, so whatever the next one holds came by file. */
 class ExportIngestTest {
@@ -385,7 +384,6 @@ class ExportIngestTest {
     assertThat(site.total("h0")).isEqualTo(12);
   }
 
-  @ExpectedToFail("journal/bugs/carry-doubles-retry-of-skipped-record.md")
   @Test
   void aRetryOfARecordThatARestoreSkippedIsNotCarried() throws Exception {
     site.start("h1");
@@ -394,9 +392,13 @@ class ExportIngestTest {
     muster("flush", restored, "--wait", "60s").exitedWith(0);
     site.append("restored", "60s", waybill(500)).exitedWith(0);
 
-    muster("carry", restored, successor("new", 1), "--wait", "60s");
+    site.add("restored", "60s", 7).exitedWith(0);
+    Path successor = successor("new", 1);
 
-    assertThat(site.total("h0")).isEqualTo(500);
+    assertThat(muster("carry", restored, successor).exitedWith(2).err()).contains("--hub");
+    muster("carry", restored, successor, "--hub", site.dir("h0"), "--wait", "60s").exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(507);
   }
 
   /** Revokes the present u0, and gives its name to a new key. */

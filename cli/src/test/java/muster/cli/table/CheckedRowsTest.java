@@ -37,6 +37,16 @@ class CheckedRowsTest {
           k,n~A,1~k,amount~B,9             | set | line 3: it is the header of another table
           k,n,note~A,1,"~B,2,x~C,3,"       | add | line 2: a stray quote
           k,x,n~A,"5 in,1~B,pipe 2",2      | add | line 2: a stray quote
+          k,n,note~A,1,"~B,2,wet, torn~C,3," | add | line 2: a stray quote
+          k,n,note~A,1,"~B,2~C,3,"         | add | line 2: a stray quote
+          k,n~A,"~B,2,x~C,"                | set | line 2: a stray quote
+          k,x,n~A,"5 in,1~B,pipe, 2",2     | add | line 2: a stray quote
+          k,n,x~A,1,"5 in~B,2,a, b~C,3,2"  | add | line 2: a stray quote
+          k,n,x~A,1,"5 in~B,2,2"           | add | line 2: a stray quote
+          k, n, note~A, 1, "~B, 2, x~C, 3, " | add | line 2: a stray quote
+          k,n,note~4,120,"~5,100,"         | add | line 2: a stray quote
+          k,n,2024~A,1,5~k,amount,2025~B,9,2 | set | line 3: it is the header of another table
+          k,n~A,1~B,1,420,                 | add | line 3: it has 4 cells
           k;n~A;1,00                       | add --thousands , | line 2: n is "1,00", not a whole number
           k,j,n~A/1,2,5~A,1/2,6            | add --key j | all make the key "A/1/2"
           k,n~A,100~B,250~Total fuel station,900~C,40~Total,1290 | add --totals skip | line 4: "Total fuel station" is labelled
@@ -57,6 +67,16 @@ class CheckedRowsTest {
           """
           k,n~A,1,~B,2,                    | add | A=1 B=2
           k,n,,~A,1~B,2,,                  | add | A=1 B=2
+          k,n~A,1,~B,2~C,3,,               | add | A=1 B=2 C=3
+          k,x,n~A,,shut~B,dry,open,        | set | A="shut" B="open"
+          k,n~A,1~k,2                      | add | A=1 k=2
+          k,n~A,open~B,shut~k,shut         | set | A="open" B="shut" k="shut"
+          k,n,x~A,1,"a, b, c, d~e, f~g, h, i" | add | A=1
+          k,n,x~A,1,"tents,~1,200 kg of rice,~oil" | add | A=1
+          k,x,n~A,"sent~1,200 kg~today",1  | add | A=1
+          k,n,x~A,1,"Ward 4~Gorkha, Gandaki, Nepal" | add | A=1
+          k,x,n~A,"Kerala, 7 May~in camps, wet",1 | add | A=1
+          k,n,x~A,1,"so far~about 1,200,000." | add | A=1
           k,n,m~A,1,420                    | add | A=1
           k,n~A,1~\uFEFF"K","N"~B,2,       | set | A=1 B=2
           k,n~A,k~B,n                      | set | A="k" B="n"

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
@@ -28,11 +29,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Imports beside appends, kills, restores and lost files. Each test has a unit and a kind. */
 class ImportHistoryTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 6);
+
   @TempDir private static Path temp;
   private static RunningCluster cluster;
   private static int tests;
@@ -44,7 +48,7 @@ class ImportHistoryTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 50);
+    cluster = new RunningCluster(temp, 50 + SEEDS);
   }
 
   @AfterAll
@@ -175,7 +179,6 @@ class ImportHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undo-on-forked-unit-does-nothing.md")
   void anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches() throws IOException {
     report(index, "R2", "open", "");
     Path backup = copy(unit);
@@ -189,7 +192,11 @@ class ImportHistoryTest {
     });
     muster("flush", unit, "--wait", "60s");
 
-    set(file, "--undo").exitedWith(0);
+    assertThat(set(file, "--undo").exitedWith(2).err()).contains("--hub");
+    // As if the unit had not yet met a hub.
+    Files.delete(unit.resolve("data/other-copies"));
+    withNoHub(() -> set(file, "--undo"));
+    set(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
     assertThat(values()).doesNotContainKey("R1");
   }
 
@@ -364,12 +371,19 @@ class ImportHistoryTest {
     assertThat(values()).isEqualTo(Map.of("water", "0"));
   }
 
-  /** The model is a list of the reports that stand. A refusal must leave every value as it was. */
+  /**
+   * The model is a list of the reports that stand. A refusal, or a command that is run again, must
+   * leave every value as it was.
+   */
   @ParameterizedTest
-  @CsvSource({"add, 1", "add, 2", "add, 3", "set, 4", "set, 5", "set, 6"})
-  void anyMixOfImportsAndMishapsEndsAtTheModelsValues(String op, long seed) throws IOException {
+  @MethodSource("seeds")
+  void anyMixOfImportsAndMishapsEndsAtTheModelsValues(int seed) throws IOException {
     record Standing(String id, Map<String, Integer> rows) {}
+    record Command(Path file, List<Object> options) {}
+    String op = (seed - 1) % 6 < 3 ? "add" : "set";
     Random random = new Random(seed);
+    Random reruns = new Random(-seed);
+    List<Command> done = new ArrayList<>();
     List<Standing> standing = new ArrayList<>();
     Path backup = copy(unit);
     int withdrawals = 0;
@@ -406,10 +420,10 @@ class ImportHistoryTest {
                         .toList()));
         Files.createDirectories(unit.resolve("imports"));
         Path book = copy(unit.resolve("imports"));
-        Ran ran = run(op, file, options.toArray());
-        if (ran.exitCode() == 2) {
-          options.addAll(List.of("--hub", cluster.folder.hub(0)));
-          ran = run(op, file, options.toArray());
+        Ran ran = runWithHubIfRefused(op, file, options);
+        done.add(new Command(file, options));
+        if (!undo) {
+          done.add(new Command(file, List.of()));
         }
         withdrawals += standing.remove(old) ? 1 : 0;
         if (!undo) {
@@ -419,6 +433,10 @@ class ImportHistoryTest {
         if (random.nextInt(4) == 0) {
           killedAfterItsFirstNote(book);
         }
+      }
+      if (!done.isEmpty() && reruns.nextInt(3) == 0) {
+        Command again = done.get(reruns.nextInt(done.size()));
+        assertThat(runWithHubIfRefused(op, again.file(), again.options()).exitCode()).isIn(0, 2);
       }
       Map<String, Integer> expected = new TreeMap<>();
       for (Standing one : standing) {
@@ -432,6 +450,17 @@ class ImportHistoryTest {
       assertThat(found).as("step %d", step).isEqualTo(expected);
     }
     assertThat(withdrawals).isPositive();
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, SEEDS);
+  }
+
+  private Ran runWithHubIfRefused(String op, Path file, List<Object> options) {
+    Ran ran = run(op, file, options.toArray());
+    List<Object> withHub = new ArrayList<>(options);
+    withHub.addAll(List.of("--hub", cluster.folder.hub(0)));
+    return ran.exitCode() == 2 ? run(op, file, withHub.toArray()) : ran;
   }
 
   private void undoOverWithdrawnReport(boolean byItself, boolean withHub) throws IOException {

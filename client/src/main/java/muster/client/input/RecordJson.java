@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class RecordJson {
   private static final Set<String> OPTIONAL = Set.of("time", "supersedes", "blob", "id");
   private static final long YEAR_10000_MILLIS = 253_402_300_800_000L;
+
+  /** Such as 20270105 or 202701051430. As milliseconds, none is between 1977 and 2500. */
+  private static final Pattern DATE_DIGITS =
+      Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])([0-2]\\d|3[01])(\\d{4}|\\d{6})?");
 
   private final JsonParser parser;
   private @Nullable String kind;
@@ -120,6 +125,9 @@ public final class RecordJson {
     require(
         millis >= 0 && millis < YEAR_10000_MILLIS && parser.getTextLength() != 10,
         "a number as \"time\" must be milliseconds since 1970, not seconds or a smaller unit");
+    require(
+        !DATE_DIGITS.matcher(parser.getText()).matches(),
+        "a number as \"time\" is milliseconds since 1970; write a date like \"2027-01-05\"");
     return millis;
   }
 

@@ -40,11 +40,17 @@ public final class CarriedLog {
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
 
+  private boolean hasUnplacedId;
   private Peaks copied = Peaks.EMPTY;
 
   /** Takes the copies in order. */
   public interface Sink {
     void add(FieldRecord copy) throws IOException;
+  }
+
+  /** Where the records that stand can be read, if the outbox does not know all their ids. */
+  public interface Standing {
+    void visit(Consumer<FieldRecord> firstUses) throws IOException;
   }
 
   private record Gap(long from, long to, boolean trimmed) {}
@@ -65,8 +71,11 @@ public final class CarriedLog {
    * A record that supersedes another of these is made to name the other's copy. A retry is left
    * out, since a request id is known only within its own log.
    */
-  public void copyTo(Sink sink, long newUnit) throws IOException {
+  public void copyTo(Sink sink, long newUnit, Standing standing) throws IOException {
     walk(this::survey);
+    if (hasUnplacedId && lacksStandingIds()) {
+      standing.visit(record -> noteStanding(record.requestId(), Retries.digest(record)));
+    }
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && isCarried(record, id)) {
         FieldRecord copy = renamed(record);
@@ -93,9 +102,22 @@ public final class CarriedLog {
             ? new Outbox.FirstUse(id.position(), Retries.digest(record))
             : Outbox.firstUse(disk, record.requestId());
     if (use != null && use.position() < cutOff.size()) {
-      standingIds.add(record.requestId());
-      said.add(Map.entry(record.requestId(), use.digest()));
+      noteStanding(record.requestId(), use.digest());
+    } else {
+      hasUnplacedId |= !standingIds.contains(record.requestId());
     }
+  }
+
+  private void noteStanding(String requestId, long digest) {
+    standingIds.add(requestId);
+    said.add(Map.entry(requestId, digest));
+  }
+
+  /** The table of ids has those that were trimmed, but none that another copy of the unit wrote. */
+  private boolean lacksStandingIds() throws IOException {
+    boolean hadOtherCopy = OtherCopies.end(disk) > 0;
+    return gaps.stream()
+        .anyMatch(gap -> gap.from < cutOff.size() && (hadOtherCopy || !gap.trimmed));
   }
 
   /**
@@ -138,12 +160,6 @@ public final class CarriedLog {
       notes.accept(
           "Records %,d to %,d are no longer in this outbox, and are not carried."
               .formatted(Math.max(gap.from, cutOff.size()), gap.to - 1));
-    }
-    if (gap.from < cutOff.size() && !gap.trimmed && !carriedIds.isEmpty()) {
-      notes.accept(
-          ("Records %,d to %,d stand, but this outbox lacks them. If a carried record is a retry of"
-                  + " one of those, both count.")
-              .formatted(gap.from, Math.min(gap.to, cutOff.size()) - 1));
     }
   }
 

@@ -330,6 +330,7 @@ public final class Outbox implements UnitLog, Closeable {
       if (appended.size() != fromSize || tip.size() <= fromSize) {
         return false;
       }
+      noteOtherCopy(tip.size());
       try {
         jumpTo(tip);
       } catch (IOException e) {
@@ -340,6 +341,16 @@ public final class Outbox implements UnitLog, Closeable {
       return false;
     } finally {
       appending.unlock();
+    }
+  }
+
+  @Override
+  public synchronized void noteOtherCopy(long size) {
+    try {
+      requireUsable();
+      OtherCopies.raise(disk, size);
+    } catch (IOException diskFull) {
+      // A hub shows a branch again at each welcome, and the outbox shows a hole while it keeps it.
     }
   }
 

@@ -71,6 +71,9 @@ class JsonLinesTest {
           {'kind':'k','key':'a','op':'set','value':NaN}                 | not valid JSON
           {'kind':'k','key':'a','op':'set','value':1e9999999999}        | exponent
           {'kind':'k','key':'a','op':'set','value':1,'time':1700000000} | not seconds
+          {'kind':'k','key':'a','op':'set','value':1,'time':20270107}   | write a date like
+          {'kind':'k','key':'a','op':'set','value':1,'time':202701071430} | write a date like
+          {'kind':'k','key':'a','op':'set','value':1,'time':20270107143000} | write a date like
           {'kind':'k','key':'a','op':'set','value':1,'time':'1/2/2027'} | is not a time
           {'kind':'k','key':'a','op':'set','value':1,'blob':'?'}        | not base64
           {'kind':'k','key':'a','op':'set','value':1,'supersedes':[1]}  | record id

@@ -84,6 +84,9 @@ final class VirtualOutbox implements UnitLog {
   }
 
   @Override
+  public void noteOtherCopy(long size) {}
+
+  @Override
   public boolean moveUp(long fromSize, Peaks tip) {
     if (appended != fromSize) {
       return false;

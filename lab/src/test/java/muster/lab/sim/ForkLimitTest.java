@@ -19,6 +19,7 @@ import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How far a log can fork, what that does to proofs, and what a revocation leaves of it. */
 class ForkLimitTest {
@@ -67,16 +68,14 @@ class ForkLimitTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/j30-ninth-branch.md")
+  void aNinthCloneSavesToo() {
+    assertThat(clonesThatEachWrote(LIMIT + 1).getLast().unsaved()).isZero();
+  }
+
+  @Test
   void everySavedRecordOfClonesSurvivesAndOneTooManyIsToldWhatToDo() {
-    List<SimUnit> clones = new ArrayList<>();
-    for (int i = 0; i <= LIMIT; i++) {
-      clones.add(stage.unit(2).cloned(List.of(i % HUBS)));
-    }
-    for (SimUnit clone : clones) {
-      clone.start();
-      stage.add(clone, 1);
-      stage.run(3_000);
-    }
+    List<SimUnit> clones = clonesThatEachWrote(LIMIT + 1);
 
     assertThat(clones.subList(0, LIMIT)).allMatch(clone -> clone.unsaved() == 0);
     assertThat(clones.getLast().unsaved()).isEqualTo(1);
@@ -170,6 +169,19 @@ class ForkLimitTest {
     stage.settle();
 
     assertThat(listed(3)).hasSize(revoked ? LIMIT : MANY);
+  }
+
+  private List<SimUnit> clonesThatEachWrote(int count) {
+    List<SimUnit> clones = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      clones.add(stage.unit(2).cloned(List.of(i % HUBS)));
+    }
+    for (SimUnit clone : clones) {
+      clone.start();
+      stage.add(clone, 1);
+      stage.run(3_000);
+    }
+    return clones;
   }
 
   private int usualProofBytes() {

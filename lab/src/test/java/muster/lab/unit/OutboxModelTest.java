@@ -50,6 +50,9 @@ class OutboxModelTest {
   /** The hubs have this many first records. */
   private int saved;
 
+  /** Whether an app retries records that only another copy of the unit wrote. */
+  private boolean retriesSkipped;
+
   private int serial;
 
   @ParameterizedTest
@@ -57,6 +60,7 @@ class OutboxModelTest {
   void nothingConfirmedIsLostAndNothingCountsTwice(long seed) throws IOException {
     random = new SplittableRandom(seed);
     keptBytes = random.nextBoolean() ? Long.MAX_VALUE : 3_000_000;
+    retriesSkipped = seed % 2 == 0;
     open(new MemoryDisk(seed));
     backUp();
     for (int step = 0; step < STEPS; step++) {
@@ -106,14 +110,14 @@ class OutboxModelTest {
     log.addAll(records);
   }
 
-  /** A record that this copy of the unit wrote itself, or null. */
-  private FieldRecord earlier() {
+  /** A record at none of those positions, or null. */
+  private FieldRecord earlier(BitSet but) {
     int position = random.nextInt(log.size() + 1);
-    return position == log.size() || skipped.get(position) ? null : log.get(position);
+    return position == log.size() || but.get(position) ? null : log.get(position);
   }
 
   private void retry() throws IOException {
-    FieldRecord record = earlier();
+    FieldRecord record = earlier(retriesSkipped ? new BitSet() : skipped);
     if (record != null) {
       append(List.of(record));
     }
@@ -133,7 +137,7 @@ class OutboxModelTest {
     assertThatThrownBy(() -> outbox.append(elsewhere, batch().iterator(), null))
         .isInstanceOf(LogMovedException.class);
 
-    FieldRecord used = earlier();
+    FieldRecord used = earlier(skipped);
     if (used != null) {
       var clashing = Stream.concat(batch().stream(), Stream.of(record(used.requestId(), 30_000)));
       assertThatThrownBy(() -> outbox.append(clashing.iterator(), null))
@@ -220,7 +224,8 @@ class OutboxModelTest {
     List<String> notes = new ArrayList<>();
     Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
     assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
-    new CarriedLog(disk, outbox, cutOff, notes::add).copyTo(carried::add, UNIT + 1);
+    new CarriedLog(disk, outbox, cutOff, notes::add)
+        .copyTo(carried::add, UNIT + 1, log.subList(0, cut)::forEach);
 
     Set<String> counted = new HashSet<>();
     log.subList(0, cut).forEach(record -> counted.add(record.requestId()));

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
   private static final long UNIT = 7;
@@ -55,6 +56,19 @@ class OutboxTest {
 
     outbox.sync();
     assertThat(readFrom(outbox, 0)).isEqualTo(records);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/outbox-end-lost-unnoticed.md")
+  void anOutboxWhoseEndIsWipedSaysThatItIsDamaged() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    String segment = disk.list().getFirst();
+    byte[] beforeTheAppend = disk.readAll(segment);
+    outbox.append(APPENDS.getFirst().iterator(), null);
+    outbox.close();
+    disk.replace(segment, beforeTheAppend);
+
+    assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining("damaged");
   }
 
   @Test

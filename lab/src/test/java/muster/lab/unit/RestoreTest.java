@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import muster.client.outbox.OtherCopies;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -48,6 +49,19 @@ class RestoreTest {
 
     assertThat(sizes()).containsExactly(150, 103);
     assertThat(rig.entry().size()).isEqualTo(103);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 50, 70})
+  void itNotesHowFarItsOtherCopyWrote(int writtenFirst) throws IOException {
+    UnitRig rig = restored(true);
+    assertThat(OtherCopies.end(rig.disk)).isZero();
+    rig.append(Records.of("new", writtenFirst, 0));
+    rig.runFor(5_000);
+    rig.cutLinks();
+    rig.runFor(5_000);
+
+    assertThat(OtherCopies.end(rig.disk.afterPowerCut())).isEqualTo(150);
   }
 
   @Test
@@ -96,6 +110,7 @@ class RestoreTest {
       after.runUntilSaved();
       assertThat(after.entry().size() - NEW.size()).isIn(queued, queued + 2);
       assertThat(fresh.branches).hasSize(1);
+      assertThat(OtherCopies.end(after.disk)).isZero();
       assertThat(fresh.holds(after.entry())).isTrue();
     }
   }

@@ -37,6 +37,9 @@ public interface UnitLog {
    */
   boolean moveUp(long fromSize, Peaks tip);
 
+  /** Notes that another copy of the unit has written records up to that size. */
+  void noteOtherCopy(long size);
+
   /** Consecutive records, with the log as it was before and after them. */
   record Stretch(Peaks before, List<FieldRecord> records, Peaks after) {}
 }

@@ -341,6 +341,7 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
+    noteOtherCopies(welcome.tips());
     Peaks queued = log.queued();
     Peaks tip = tipAhead(welcome.ahead(), queued);
     Peaks held = tip != null ? queued : longestPrefix(welcome.tips());
@@ -354,6 +355,18 @@ public final class UnitNode {
       aimAt(tip, session, now);
       if (settling != null) {
         settling.inquireAgain();
+      }
+    }
+  }
+
+  /** A lone tip among the saved records is taken for a hub that is behind, which spares a read. */
+  private void noteOtherCopies(List<Entry> tips) {
+    for (Entry tip : tips.subList(0, Math.min(tips.size(), Roster.MAX_BRANCHES))) {
+      if (tips.size() > 1 || tip.size() >= log.saved()) {
+        Peaks own = log.peaksAt(tip.size());
+        if (own == null || !own.root().equals(tip.root())) {
+          log.noteOtherCopy(tip.size());
+        }
       }
     }
   }

@@ -1,0 +1,69 @@
+package muster.cli.write;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import muster.cli.CommandFailure;
+import muster.cli.read.Hubs;
+import muster.client.read.Evidence;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.client.unit.UnitFolder;
+import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+
+/** Reads all that is saved of a unit's log, for a command that its outbox tells too little. */
+public final class LogAtHub {
+  private static final Duration FRESH = Duration.ofSeconds(30);
+
+  /** Takes the records of every branch, counted or not, in the order of their ids. */
+  public interface Visitor {
+    void visit(Report report) throws IOException;
+  }
+
+  private LogAtHub() {}
+
+  public static void visit(Path hub, UnitFolder unit, Visitor visitor) throws IOException {
+    Hubs.use(hub, client -> visit(client, unit, visitor));
+  }
+
+  /** Returns the last page. */
+  private static Reading visit(HubClient client, UnitFolder unit, Visitor visitor)
+      throws IOException {
+    if (!client.status().cluster().equals(unit.roster().cluster().hex())) {
+      throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
+    }
+    Question question =
+        Question.ofUnit(unit.self().name() + "@" + UnitId.ordinal(unit.self().id()), 0)
+            .withLimit(Page.MAX_LIMIT)
+            .withBlobs()
+            .canonicalOnly();
+    Reading page = client.query(question, ReadOptions.RECENT.withFresh(FRESH));
+    if (!page.complete()) {
+      throw CommandFailure.failed(
+          "The read at " + page.hub() + " was PROVISIONAL, so it may lack some of this unit's log.",
+          "Nothing was written. Try again, or ask another hub.");
+    }
+    while (true) {
+      Evidence evidence = page.evidence();
+      if (evidence == null) {
+        throw new IOException(String.join(" ", page.reasons()) + " Nothing was written.");
+      }
+      for (Result result : Answer.decode(evidence.attested().answer().toArray()).results()) {
+        if (result instanceof Report report) {
+          visitor.visit(report);
+        }
+      }
+      String cursor = page.cursor();
+      if (cursor == null) {
+        return page;
+      }
+      page = client.query(question.withCursor(cursor), ReadOptions.RECENT);
+    }
+  }
+}

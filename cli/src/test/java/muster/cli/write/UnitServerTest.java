@@ -1,0 +1,89 @@
+package muster.cli.write;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import muster.cli.cluster.ClusterFolder;
+import muster.cli.cluster.ClusterPlan;
+import muster.cli.cluster.FreePorts;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A unit's local API, with no hub running. */
+class UnitServerTest {
+  private static final String TOKEN = "token";
+
+  @TempDir private Path temp;
+  private Path folder;
+  private Unit unit;
+  private UnitServer server;
+
+  @BeforeEach
+  void serve() throws IOException {
+    var plan = ClusterPlan.of(ClusterPlan.loopback(1, FreePorts.consecutive(1)), 1, 0, 0);
+    folder = ClusterFolder.create(temp.resolve("c"), plan).unit(0);
+    unit = Unit.open(folder);
+    LocalRoutes routes =
+        new LocalRoutes(
+            UnitFolder.read(folder, UnitOptions.defaults()),
+            new UnitHandle.Local(unit),
+            new DispatchRoutes(folder, unit, null),
+            TOKEN,
+            _ -> {});
+    server = new UnitServer(routes, 0);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    unit.close();
+    server.close();
+  }
+
+  @Test
+  void unfinishedRequestsWithNoTokenKeepNoAppOut() throws IOException {
+    List<Socket> strangers = new ArrayList<>();
+    try {
+      for (int i = 0; i < 1_100; i++) {
+        strangers.add(
+            new Socket(InetAddress.ofLiteral("127.0.0.1"), URI.create(server.url()).getPort()));
+        strangers.getLast().getOutputStream().write("GET /v1/status HTTP/1.1\r\n".getBytes(UTF_8));
+      }
+
+      UnitAccess access = new UnitAccess(server.url(), TOKEN, null, UnitAccess.VERSION);
+      assertThat(new RemoteUnit(access).status().unit()).isEqualTo("u0");
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
+  }
+
+  @Test
+  void aCommandWritesNothingThroughAUnitOfAnEarlierRelease() throws IOException {
+    // Those wrote no version.
+    Files.writeString(
+        folder.resolve(UnitAccess.FILE_NAME),
+        "{\"url\": \"%s\", \"token\": \"%s\"}".formatted(server.url(), TOKEN));
+    Path take =
+        Files.writeString(
+            temp.resolve("take"), "{\"kind\":\"n\",\"key\":\"k\",\"op\":\"add\",\"value\":-1}");
+
+    assertThat(muster("append", folder, take, "--wait", "0s").exitedWith(1).err())
+        .contains("Restart it");
+    assertThat(unit.entry().size()).isZero();
+  }
+}

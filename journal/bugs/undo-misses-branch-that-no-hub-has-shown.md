@@ -1,0 +1,20 @@
+# An undo misses the rows of a branch that no hub has yet shown to the unit
+
+Status: open
+
+Kind: Wrong. Found while [undo-on-forked-unit-does-nothing](undo-on-forked-unit-does-nothing.md) was fixed.
+
+**How it showed.** A unit imports a `set` sheet and is restored from before that. With no hub in reach, it imports the sheet
+again and takes it back. Both commands exit with 3. Once all is saved, the first import's rows stand.
+
+**Cause.** A record is superseded by its id, which holds the root of its branch. The restored folder has never seen that root.
+
+**Why the unit cannot fix it.** Its folder is the same, byte for byte, as that of a unit which was never restored. So it can
+only refuse every undo that has no hub, or write what it writes now. Hubs could let the superseding of a repeat fall on the first
+use too. But `resolve` supersedes a repeat just in order to keep the first use, so that would change answers that are signed.
+Sums are not touched, since an opposite names its row by request id.
+
+**The way around.** `--undo --hub` now takes back what is left. Before, nothing did.
+
+**Test.** `PartOfTheLogTest.andRowsThatItHadFirst`, expected to fail, with `anUndoTakesBackRowsThatAnotherBranchRepeats` as its
+control.

@@ -1,0 +1,55 @@
+package muster.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import muster.proof.roster.RosterChange.ChangeHubs;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A unit writes on after a forced change has left behind the only hubs that had its log. */
+class DeclaredLossTest {
+  private final ScriptedCluster stage = new ScriptedCluster(5, 1, 0);
+  private final SimUnit unit = stage.unit(0);
+
+  @Test
+  void aUnitThatKeepsItsRecordsGivesThemBack() {
+    writeAfterTheLoss(1 << 20);
+
+    assertThat(unit.unsaved()).isZero();
+    assertThat(stage.held(2, unit)).isEqualTo(4);
+  }
+
+  @Test
+  void oneThatHasDroppedThemIsToldToCarry() {
+    writeAfterTheLoss(0);
+
+    assertThat(unit.progress().accepted()).isEqualTo(4);
+    assertThat(unit.trouble()).contains("muster carry");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/j24-gap-that-nobody-fills.md")
+  void andStillSavesUnderItsKey() {
+    writeAfterTheLoss(0);
+
+    assertThat(unit.unsaved()).isZero();
+  }
+
+  private void writeAfterTheLoss(long keptBytes) {
+    unit.cutPower();
+    unit.setKeptBytes(keptBytes);
+    unit.start();
+    stage.isolate(unit, 0, 1);
+    stage.add(unit, 1, 2, 3);
+    stage.awaitSaved(unit);
+    List.of(stage.hub(0), stage.hub(1)).forEach(stage.world::switchOff);
+    stage.isolate(unit, 2, 3, 4);
+
+    SimAuthority authority = stage.world.authority;
+    authority.changeHubs(new ChangeHubs(List.of(), List.of(0, 1), 1, 0, true));
+    authority.submit(authority.roster(), stage.hub(2));
+    stage.add(unit, 4);
+    stage.run(30_000);
+  }
+}
