@@ -29,4 +29,5 @@ needed waits for a slow catch-up to end, or for 30 minutes.
 stripes. That run was not traced. Two holes were found by reading. Small answers that came within 0.3 s did not
 count as crawling, so now any catch-up under 400 kB a second does. And a neighbour whose inventory had not come
 counted as lacking the records. With both mended, six runs of six passed; before, about half had. Which of the
-two mattered is not known, and neither has a test of its own.
+two mattered is not known. Each now has a test in `SampleTimeTest`, which fails without it:
+`norDoesOneWhoseAnswersAreSmallAndComeSoon` and `norDoesOneRebuildWhatNeighboursMayBeAboutToList`.

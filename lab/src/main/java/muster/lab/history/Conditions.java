@@ -51,6 +51,16 @@ public record Conditions(
         .touches(fromMillis - LIE_LINGERS_MILLIS, toMillis + HistoryChecker.CLOCK_TOLERANCE_MILLIS);
   }
 
+  /** From when the reads at every hub that has stopped lying count again. */
+  public long liesOverMillis() {
+    return hubs.stream()
+        .flatMap(hub -> hub.lying().spans().stream())
+        .filter(span -> span.toMillis() != Spans.FOREVER)
+        .mapToLong(span -> span.toMillis() + LIE_LINGERS_MILLIS)
+        .max()
+        .orElse(0);
+  }
+
   boolean atLiar(Read read) {
     return mayLie(read.hub(), read.askedMillis(), read.atMillis());
   }

@@ -131,7 +131,10 @@ public final class Load implements AutoCloseable {
     long endMillis = script.scenario().endMillis();
     List<Timeline.Step> steps = script.timeline().steps();
     long lastStepMillis = steps.isEmpty() ? 0 : steps.getLast().atMillis() + USAGE_EVERY_MILLIS;
-    long busyMillis = Math.max(script.scenario().durationMillis(), lastStepMillis);
+    long busyMillis =
+        Math.max(
+            Math.max(script.scenario().durationMillis(), lastStepMillis),
+            script.conditions().liesOverMillis());
     clock.sleepUntil(rig.machines() > 1 ? endMillis : busyMillis);
     while (clock.nowMillis() < endMillis && !units.stream().allMatch(UnitDriver::settled)) {
       Thread.sleep(POLL_MILLIS);

@@ -73,6 +73,18 @@ final class Conduit {
     return conduit;
   }
 
+  /** Runs that a round trip after a dial, if the other machine would take the connection. */
+  void whenReached(Runnable reached) {
+    if (carriesBothWays() && computer.world().of(peer.id).running()) {
+      computer.later(computer.nanos() + roundTripNanos(), reached);
+    }
+  }
+
+  private boolean carriesBothWays() {
+    return computer.world().carries(computer.id, peer.id)
+        && computer.world().carries(peer.id, computer.id);
+  }
+
   boolean isOpen() {
     return circuit != null && !closed;
   }
@@ -132,8 +144,7 @@ final class Conduit {
     if (closed) {
       return;
     }
-    if (!computer.world().carries(computer.id, peer.id)
-        || !computer.world().carries(peer.id, computer.id)) {
+    if (!carriesBothWays()) {
       computer.later(computer.nanos() + Computer.SECOND, this::call);
       return;
     }

@@ -79,7 +79,10 @@ public final class TimedRun {
     try (Stepper stepper = new Stepper(computers, scenario, threads)) {
       List<Timeline.Step> steps = setting.script().timeline().steps();
       long lastStepMillis = steps.isEmpty() ? 0 : steps.getLast().atMillis();
-      long busyMillis = Math.max(scenario.durationMillis(), lastStepMillis) + 1_000;
+      long busyMillis =
+          Math.max(
+              Math.max(scenario.durationMillis(), lastStepMillis) + 1_000,
+              setting.script().conditions().liesOverMillis());
       runUntil(
           () -> nowMillis() >= scenario.endMillis() || (nowMillis() >= busyMillis && isSettled()),
           stepper,

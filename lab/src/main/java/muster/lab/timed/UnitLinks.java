@@ -45,6 +45,7 @@ final class UnitLinks implements VirtualPort.Owner {
       case UnitEffect.Dial(long link, HubInfo hub) -> {
         Conduit conduit = Conduit.dial(port, hubs.get(hub.id()));
         byLink.put(link, conduit);
+        conduit.whenReached(() -> node.accept(new UnitEvent.Reached(link)));
         open.put(
             conduit,
             new Open(

@@ -12,7 +12,9 @@ import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.SampleMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +72,42 @@ class SampleTimeTest {
 
     assertThat(rig.runUntil(() -> asker.holds(log))).isGreaterThan(4_000);
     assertThat(asked).noneMatch(SampleMessage.Locate.class::isInstance);
+  }
+
+  @Test
+  void norDoesOneWhoseAnswersAreSmallAndComeSoon() {
+    MadeLog log = rig.preload(0, 1_500_000, hubs.subList(1, 3));
+    rig.pullDelayMillis = 200;
+    rig.countsAnswers = true;
+    List<Message> asked = new ArrayList<>();
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    hubs.subList(3, 12).forEach(hub -> hub.outgoing = told -> told instanceof Pull ? null : told);
+    asker.outgoing =
+        told -> {
+          asked.add(told);
+          return told instanceof Pull pull
+              ? new Pull(pull.id(), pull.lane(), 8_000, pull.wants())
+              : told;
+        };
+
+    assertThat(rig.runUntil(() -> asker.holds(log))).isGreaterThan(4_000);
+
+    assertThat(asked).noneMatch(SampleMessage.Locate.class::isInstance);
+  }
+
+  @Test
+  void norDoesOneRebuildWhatNeighboursMayBeAboutToList() {
+    MadeLog log = rig.preload(0, Stripe.FULL_BYTES + LOG_BYTES, hubs);
+    hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.runUntil(() -> hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
+    hubs.forEach(hub -> hub.outgoing = told -> told instanceof Report ? null : told);
+    asker.wipe();
+    asker.start(Conduct.HONEST);
+
+    rig.run(6_500);
+
+    assertThat(asker.sizeOf(log)).isZero();
+    rig.runUntil(() -> asker.sizeOf(log) > 0);
   }
 
   @Test

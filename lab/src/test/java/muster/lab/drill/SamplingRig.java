@@ -18,6 +18,7 @@ import muster.cli.cluster.ClusterPlan;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.lab.disk.MemoryDisk;
+import muster.lab.link.IdleCircuit;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
@@ -45,6 +46,9 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.LinkState;
+import muster.transport.flow.PathState;
 
 /** Real nodes, samplers and stores on a simulated clock, with links that take no time. */
 final class SamplingRig {
@@ -66,6 +70,10 @@ final class SamplingRig {
   /** How long each answer to a pull takes. */
   long pullDelayMillis;
 
+  /** Whether hubs are told how many bytes of answers have come, as a transport tells them. */
+  boolean countsAnswers;
+
+  private final IdleCircuit circuit = IdleCircuit.openedAt(0);
   private final NavigableMap<Long, List<Runnable>> delayed = new TreeMap<>();
   private final Deque<Runnable> pending = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -148,6 +156,7 @@ final class SamplingRig {
     HubView view;
     UnaryOperator<Message> outgoing;
     boolean paused;
+    private final Map<Integer, Long> answerBytes = new TreeMap<>();
     private boolean firstStart = true;
     private Node node;
     private SampleNode sampler;
@@ -263,9 +272,17 @@ final class SamplingRig {
 
     private void tick() {
       if (node != null && !paused) {
-        handle(new Event.Tick());
+        handle(new Event.Tick(linkState()));
         work();
       }
+    }
+
+    private LinkState linkState() {
+      Map<Integer, PathState> paths = new TreeMap<>();
+      answerBytes.forEach((hub, bytes) ->
+          paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, bytes)));
+      LinkState usual = LinkState.UNMEASURED;
+      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), usual.peers(), paths, 0);
     }
 
     private void work() {
@@ -277,6 +294,9 @@ final class SamplingRig {
 
     private void receive(int from, Message message) {
       if (node != null && !paused) {
+        if (countsAnswers && message instanceof Pulled) {
+          answerBytes.merge(from, (long) Wire.encode(message).length, Long::sum);
+        }
         handle(new Event.FromPeer(from, message));
         if (SampleNode.wants(message)) {
           sampler().receive(from, message);

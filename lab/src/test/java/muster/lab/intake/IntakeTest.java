@@ -61,6 +61,31 @@ class IntakeTest {
   }
 
   @Test
+  void onceAnEarlyRunProvesSpoiledTheOthersArePulledToo() {
+    Run good = run(0, 1, SMALL);
+    intake.push(new Run(1, good.before(), List.of(record(11)), good.seal()));
+    intake.push(run(0, 2, SMALL));
+    assertThat(intake.parked(id(0))).hasSize(2);
+
+    intake.push(run(0, 0, SMALL));
+
+    assertThat(intake.parked(id(0))).isEmpty();
+    intake.take(good);
+    assertThat(ledger.writtenSize(id(0))).isEqualTo(3);
+  }
+
+  @Test
+  void onALongPathAnEarlyRunWaitsForMinutes() {
+    intake.push(run(0, 1, SMALL));
+    turn.begin(new Moment(60_000_000_000L, 60_000));
+
+    intake.expire(4_000);
+    assertThat(intake.parked(id(0))).hasSize(1);
+    intake.expire(100);
+    assertThat(intake.parked(id(0))).isEmpty();
+  }
+
+  @Test
   void onlyRecordsThatTheReplicaHadCountAsRepeated() {
     intake.push(run(0, 0, SMALL));
     intake.push(run(0, 1, SMALL));

@@ -62,6 +62,10 @@ class SabotageTest {
     stage.world.network.tamper(
         (from, frame) -> List.of(from.equals(stage.hub(LIAR)) ? withFalseTimings(frame) : frame));
     stage.run(2 * ScriptedCluster.MAX_AGE_MILLIS);
+    stage.throughout(() ->
+        stage.view(0).sync().peers().stream()
+            .filter(peer -> peer.hub() == LIAR)
+            .allMatch(peer -> peer.roundTripMillis() >= 0));
     stage.add(unit, 1);
     stage.awaitAccepted(unit, 1);
     stage.world.network.heal();
@@ -113,7 +117,9 @@ class SabotageTest {
     stage.until(() -> stage.isComplete(0));
   }
 
-  /** Two of the round trips that follow from these add up to more than a long holds. */
+  /**
+   * Every second round trip that follows from these is below zero, by most of what a long holds.
+   */
   private static byte[] withFalseTimings(byte[] frame) {
     if (!(Wire.decode(frame) instanceof Report real)) {
       return frame;

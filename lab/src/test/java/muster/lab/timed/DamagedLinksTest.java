@@ -15,7 +15,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
 class DamagedLinksTest {
@@ -176,7 +175,6 @@ class DamagedLinksTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/far-lossy-links-save-slowly.md")
   void hubsThatAreAllFarApartOnLossyLinksKeepUp() throws IOException {
     RunReport run =
         play(
@@ -186,6 +184,98 @@ class DamagedLinksTest {
              "links": [{"on": "h*", "delay_ms": 2000, "up_mbit": 2, "down_mbit": 2, "loss_pct": 2}]}
             """);
 
+    assertThat(run.records().saved()).isEqualTo(run.records().made());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.001, 0.008})
+  void aLinkThatIsAliveAndCarriesNextToNothingIsRoutedAround(double mbit) throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"duration_s": 160, "bottlenecks": [{"between": ["h0", "h2"], "mbit": %s}],
+             "links": [{"on": "h*", "delay_ms": 20}], "events": [{"at_s": 0, "do": "destroy", "on": "h3-4"}]}
+            """
+                .formatted(mbit));
+
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.ackMs().p50()).isLessThan(1_000);
+    assertThat(run.ackMs().max()).isLessThan(35_000);
+  }
+
+  @Test
+  void aHubWhoseLinkFadesAndDiesDoesNotGoOnAtTheFadedRate() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"rate": [[0, 50]], "duration_s": 70, "links": [{"on": "h*", "delay_ms": 40, "up_mbit": 10}],
+             "events": [{"at_s": 10, "do": "link", "on": "h0", "up_mbit": 0.008, "for_s": 20},
+                        {"at_s": 29, "do": "partition", "sides": ["h0", "h1-4"], "for_s": 21}]}
+            """);
+
+    assertThat(run.series().get(60).ackP99Ms()).isLessThan(1_000);
+  }
+
+  @Test
+  void aBacklogCrossesHubsThatAreAllFarApart() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"rate": [[0, 0.5]], "duration_s": 30, "settle_s": 400,
+             "links": [{"on": "h*", "delay_ms": 2000, "up_mbit": 2, "down_mbit": 2, "loss_pct": 1}],
+             "events": [{"at_s": 20, "do": "burst", "on": "u0", "records": 8000}]}
+            """);
+
+    assertThat(run.records().saved()).isEqualTo(run.records().made());
+  }
+
+  @Test
+  void receiptsDoNotOutrunAUnitsThinDownlink() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"hubs": 9, "rate": [[0, 10]], "settle_s": 100,
+             "links": [{"on": "h*", "delay_ms": 20}, {"on": "u*", "delay_ms": 100, "down_mbit": 0.024}]}
+            """);
+
+    assertThat(run.ackMs().max()).isLessThan(10_000);
+  }
+
+  /** Its link needs 20 s for the backlog, and new records take a quarter of it meanwhile. */
+  @Test
+  void aThinUnitSendsItsBacklogWhileItGoesOnWriting() throws IOException {
+    RunReport run =
+        play(
+            500,
+            """
+            {"rate": [[0, 2]], "duration_s": 150,
+             "links": [{"on": "u*", "delay_ms": 300, "up_mbit": 0.032, "down_mbit": 0.032, "loss_pct": 2}],
+             "events": [{"at_s": 5, "do": "silent", "on": "u0", "for_s": 80}]}
+            """);
+
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.series().subList(135, 150))
+        .extracting(RunReport.Second::ackP99Ms)
+        .allMatch(millis -> millis == null || millis < 5_000);
+  }
+
+  /** Its link needs 64 s for the records of these 40. */
+  @Test
+  void aSaveThatNeedsAHubThatCannotKeepUpComesAtThatHubsPace() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"rate": [[0, 50]], "duration_s": 40, "settle_s": 120,
+             "links": [{"on": "h*", "delay_ms": 20}, {"on": "h2", "delay_ms": 300, "down_mbit": 0.256}],
+             "events": [{"at_s": 0, "do": "destroy", "on": "h3-4"}]}
+            """);
+
+    assertThat(run.violations()).isEmpty();
     assertThat(run.records().saved()).isEqualTo(run.records().made());
   }
 

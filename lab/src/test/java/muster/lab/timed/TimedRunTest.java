@@ -16,6 +16,16 @@ class TimedRunTest {
   @TempDir Path out;
 
   @Test
+  void aLieThatEndsWithTheLoadLeavesTimeForALastProof() throws IOException {
+    ObjectNode scenario = Plays.scenario("peak").put("units", 8).put("duration_s", 3);
+    scenario.putArray("rate").addArray().add(0).add(20);
+    ObjectNode lie = scenario.putArray("events").addObject().put("do", "lie").put("on", "h0");
+    lie.put("mode", "stale").put("at_s", 1).put("for_s", 2);
+
+    assertThat(Plays.play(scenario, Hardware.MEASURED, 1, out).violations()).isEmpty();
+  }
+
+  @Test
   void everyEventBreaksNoPromiseAndOneSeedGivesOneRunOnAnyThreads() throws IOException {
     ObjectNode scenario = Plays.scenario("every-event");
 

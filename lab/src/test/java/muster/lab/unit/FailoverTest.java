@@ -154,6 +154,14 @@ class FailoverTest {
   }
 
   @Test
+  void whenEveryHubIsCrowdedAnIdleUnitDoesNotLook() {
+    rig.scripts.forEach(script -> script.crowded = true);
+    rig.deliver(UnitRig.CROWDED);
+    rig.runFor(300_000);
+    assertThat(rig.dials).containsExactly(0);
+  }
+
+  @Test
   void whenEveryHubIsCrowdedTheUnitLooksLessAndLessOften() {
     rig.scripts.forEach(script -> script.crowded = true);
     rig.deliver(UnitRig.CROWDED);

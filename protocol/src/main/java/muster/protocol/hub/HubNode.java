@@ -450,7 +450,7 @@ public final class HubNode implements Node {
         intake.pressure(),
         ledger.roster().quorum().liars());
     greetings.tick();
-    routes.tick();
+    routes.tick(monitor.roundTripMillis());
 
     listener.tick();
     listing.review(witnesses.all());
@@ -467,7 +467,7 @@ public final class HubNode implements Node {
   }
 
   private void slowChores() {
-    intake.expire();
+    intake.expire(monitor.roundTripMillis());
     headAnnouncer.tick();
     enrol();
     if (intake.writable()) {

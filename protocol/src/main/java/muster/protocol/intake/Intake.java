@@ -287,8 +287,8 @@ public final class Intake {
     }
   }
 
-  public void expire() {
-    reorderBuffer.expire();
+  public void expire(long roundTripMillis) {
+    reorderBuffer.expire(roundTripMillis);
     resume();
   }
 
@@ -410,10 +410,8 @@ public final class Intake {
     } while (kept.joinNext(unit, run -> splice(run, _ -> false)));
   }
 
-  private void addParked(Run run) {
-    if (!addUnchecked(run, false)) {
-      splice(run, _ -> false);
-    }
+  private boolean addParked(Run run) {
+    return addUnchecked(run, false) || splice(run, _ -> false).holds();
   }
 
   /** Takes from a run only its good copies of damaged records. */

@@ -4,8 +4,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import muster.proof.log.Run;
 import muster.protocol.node.Turn;
 
@@ -17,13 +17,31 @@ final class ReorderBuffer {
   private static final long MAX_BYTES = 64 << 20;
   private static final long PUSHED_WAIT_MILLIS = 20_000;
 
+  /** A lost push is missed, sent again and listed, and on a long path each step takes seconds. */
+  private static final int PUSHED_WAIT_ROUND_TRIPS = 25;
+
   /** What comes before a pulled run has been asked for too, and may take a thin link this long. */
   private static final long PULLED_WAIT_MILLIS = 1_800_000;
 
   /** Twice what a busy unit sends in that time. It bounds the cost of keeping them in order. */
   private static final int MAX_RUNS_OF_A_UNIT = 2_048;
 
-  private record Parked(Run run, long bytes, long untilMillis) {}
+  private static final class Parked {
+    final Run run;
+    final long bytes;
+    final boolean pulled;
+    final long atMillis;
+
+    /** Another run of its log has proved spoiled. */
+    boolean doubted;
+
+    Parked(Run run, long bytes, boolean pulled, long atMillis) {
+      this.run = run;
+      this.bytes = bytes;
+      this.pulled = pulled;
+      this.atMillis = atMillis;
+    }
+  }
 
   private final Turn turn;
 
@@ -36,8 +54,12 @@ final class ReorderBuffer {
     this.turn = turn;
   }
 
+  /** Those that need not be pulled. */
   List<Run> of(long unit) {
-    return byUnit.getOrDefault(unit, List.of()).stream().map(Parked::run).toList();
+    return byUnit.getOrDefault(unit, List.of()).stream()
+        .filter(each -> !each.doubted)
+        .map(each -> each.run)
+        .toList();
   }
 
   /** Pushed runs get half the room, so that a hub far behind still has room for what it pulls. */
@@ -50,42 +72,46 @@ final class ReorderBuffer {
     }
     List<Parked> waiting = byUnit.computeIfAbsent(run.unit(), _ -> new ArrayList<>());
     int index = waiting.size();
-    while (index > 0 && waiting.get(index - 1).run().start() > run.start()) {
+    while (index > 0 && waiting.get(index - 1).run.start() > run.start()) {
       index--;
     }
-    waiting.add(
-        index,
-        new Parked(run, size, turn.millis() + (pulled ? PULLED_WAIT_MILLIS : PUSHED_WAIT_MILLIS)));
+    waiting.add(index, new Parked(run, size, pulled, turn.millis()));
     bytes += size;
   }
 
-  /** Hands over each run that the log reaches as it grows. */
-  void release(long unit, LongSupplier logSize, Consumer<Run> log) {
+  /**
+   * Hands over each run that the log reaches as it grows. Once the log refuses one, the others are
+   * pulled as well, or each that is spoiled would cost a wait of its own.
+   */
+  void release(long unit, LongSupplier logSize, Predicate<Run> logTakes) {
     List<Parked> waiting = byUnit.get(unit);
     if (waiting != null) {
       int reached = 0;
-      while (reached < waiting.size()
-          && waiting.get(reached).run().start() <= logSize.getAsLong()) {
+      boolean refused = false;
+      while (reached < waiting.size() && waiting.get(reached).run.start() <= logSize.getAsLong()) {
         Parked parked = waiting.get(reached++);
-        bytes -= parked.bytes();
-        log.accept(parked.run());
+        bytes -= parked.bytes;
+        refused |= !logTakes.test(parked.run);
       }
       waiting.subList(0, reached).clear();
+      if (refused) {
+        waiting.forEach(each -> each.doubted = true);
+      }
       if (waiting.isEmpty()) {
         byUnit.remove(unit);
       }
     }
   }
 
-  void expire() {
+  void expire(long roundTripMillis) {
+    long pushedWaitMillis = PUSHED_WAIT_MILLIS + PUSHED_WAIT_ROUND_TRIPS * roundTripMillis;
+    Predicate<Parked> stale =
+        each ->
+            turn.millis() - each.atMillis > (each.pulled ? PULLED_WAIT_MILLIS : pushedWaitMillis);
     for (List<Parked> waiting : byUnit.values()) {
-      bytes -= waiting.stream().filter(this::isStale).mapToLong(Parked::bytes).sum();
-      waiting.removeIf(this::isStale);
+      bytes -= waiting.stream().filter(stale).mapToLong(each -> each.bytes).sum();
+      waiting.removeIf(stale);
     }
     byUnit.values().removeIf(List::isEmpty);
-  }
-
-  private boolean isStale(Parked parked) {
-    return turn.millis() > parked.untilMillis();
   }
 }

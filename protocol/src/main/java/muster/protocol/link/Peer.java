@@ -18,6 +18,9 @@ public final class Peer {
   private final int hub;
   boolean enrolled;
   boolean partner;
+  boolean linked;
+
+  /** Whether its link is in use. One that carries next to nothing is passed over for a route. */
   boolean direct;
 
   /** The hubs after this one on the way there, ending with it; empty if there is no route. */
@@ -26,7 +29,12 @@ public final class Peer {
   /** How many routes have been given up since one worked. */
   int silentRoutes;
 
+  /** When the way to it last changed. */
   long routedAtMillis = NEVER;
+
+  /** When we made the newest inventory that it has echoed. */
+  long echoedAtMillis = NEVER;
+
   long heardAtMillis = NEVER;
   long relayedAtMillis = NEVER;
   long greetedAtMillis = NEVER;
@@ -111,10 +119,20 @@ public final class Peer {
 
   /** Takes the timings from a report that echoes our inventory made at {@code sentMillis}. */
   public void measure(Echo echo, long sentMillis, long nowMillis) {
+    echoedAtMillis = sentMillis;
     long sample = Math.clamp(nowMillis - sentMillis - echo.heldMillis(), 0, MAX_ROUND_TRIP_MILLIS);
     // Falling fast and rising slowly keeps a retransmission from passing for distance.
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
+  }
+
+  /** Begins afresh by that route. With none, it is by the link, if there is one. */
+  void goBy(List<Integer> hubs, long nowMillis) {
+    route = List.copyOf(hubs);
+    direct = linked && hubs.isEmpty();
+    routedAtMillis = nowMillis;
+    greeted = false;
+    restart();
   }
 
   void suspect(String reason, long nowMillis) {

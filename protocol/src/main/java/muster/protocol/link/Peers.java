@@ -47,12 +47,9 @@ public final class Peers {
   /** A direct link has come up or gone down. */
   public void linked(int hub, boolean up) {
     Peer peer = slot(hub);
-    peer.direct = up;
-    peer.route = List.of();
-
-    peer.greeted = false;
+    peer.linked = up;
+    peer.goBy(List.of(), turn.millis());
     peer.greetedAtMillis = Long.MIN_VALUE / 2;
-    peer.restart();
   }
 
   /** A fresh inventory has come from this peer. */

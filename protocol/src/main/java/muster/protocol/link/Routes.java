@@ -12,8 +12,9 @@ import muster.protocol.wire.PeerMessage.Routed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds ways through neighbours to hubs with no direct link. A route is kept only while fresh
- * inventories come along it, so one that is broken, or that a liar has offered, soon gives way.
+ * Finds ways through neighbours to hubs with no direct link that works. A route is kept only while
+ * fresh inventories come along it, so one that is broken, or that a liar has offered, soon gives
+ * way.
  */
 public final class Routes {
   private static final long ASK_EVERY_MILLIS = 500;
@@ -23,10 +24,25 @@ public final class Routes {
   /** A way may be too long for that, and cannot be timed until it has worked. */
   private static final int MAX_DOUBLINGS = 2;
 
+  /**
+   * A link is of no use if inventories take longer than this, and so many round trips, to be
+   * echoed.
+   */
+  private static final long USELESS_MILLIS = 15_000;
+
+  private static final int USELESS_ROUND_TRIPS = 4;
+
+  /** Both ends pass a link over at about the same time, and so try it again together. */
+  private static final long RETRY_LINK_MILLIS = 120_000;
+
   private final Peers peers;
   private final Turn turn;
   private long askedAtMillis;
   private int nextNeighbour;
+  private long uselessMillis = USELESS_MILLIS;
+
+  /** If no peer echoes this hub, the fault is its own, and no way is better than another. */
+  private boolean echoed;
 
   public Routes(Peers peers, Turn turn) {
     this.peers = peers;
@@ -36,21 +52,19 @@ public final class Routes {
     this.nextNeighbour = peers.self();
   }
 
-  public void tick() {
+  /** Takes the usual round trip to a neighbour. */
+  public void tick(long roundTripMillis) {
     if (turn.millis() - askedAtMillis < ASK_EVERY_MILLIS) {
       return;
     }
     askedAtMillis = turn.millis();
+    uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
+    echoed = peers.all().stream().anyMatch(peer -> isRecent(peer.echoedAtMillis));
     List<Integer> unreached = new ArrayList<>();
     List<Peer> neighbours = new ArrayList<>();
     for (Peer peer : peers.all()) {
-      if (!peer.route.isEmpty() && !works(peer)) {
-        peer.route = List.of();
-        peer.silentRoutes = Math.min(MAX_DOUBLINGS, peer.silentRoutes + 1);
-      } else if (peer.heardAtMillis > peer.routedAtMillis && peer.roundTripMillis() >= 0) {
-        peer.silentRoutes = 0;
-      }
-      if (peer.direct) {
+      review(peer);
+      if (hasUsefulLink(peer)) {
         neighbours.add(peer);
       } else if (peer.route.isEmpty()) {
         unreached.add(peer.hub());
@@ -64,11 +78,30 @@ public final class Routes {
     }
   }
 
+  private void review(Peer peer) {
+    boolean broken = !peer.route.isEmpty() && !works(peer);
+    if (peer.heardAtMillis > peer.routedAtMillis && peer.roundTripMillis() >= 0) {
+      peer.silentRoutes = 0;
+    } else if (broken) {
+      peer.silentRoutes = Math.min(MAX_DOUBLINGS, peer.silentRoutes + 1);
+    }
+    if (broken || isLinkDue(peer)) {
+      peer.goBy(List.of(), turn.millis());
+    }
+  }
+
+  /** Whether a link that was passed over is to be used again. */
+  private boolean isLinkDue(Peer peer) {
+    return peer.linked
+        && !peer.direct
+        && (isUseless(peer) || turn.millis() - peer.routedAtMillis > RETRY_LINK_MILLIS);
+  }
+
   public void answer(Peer asker, RouteQuery query) {
     List<List<Integer>> paths = new ArrayList<>();
     for (int hub : new TreeSet<>(query.hubs())) {
       Peer peer = peers.get(hub);
-      if (peer != null && peer.reachable() && isHeard(peer) && !peer.route.contains(asker.hub())) {
+      if (peer != null && hasWay(peer) && isHeard(peer) && !peer.route.contains(asker.hub())) {
         paths.add(peer.direct ? List.of(hub) : peer.route);
       }
     }
@@ -109,12 +142,26 @@ public final class Routes {
   private void adopt(List<Integer> route) {
     Peer target = peers.get(route.getLast());
     boolean simple = !route.contains(peers.self()) && Set.copyOf(route).size() == route.size();
-    if (target != null && !target.reachable() && simple && route.size() > 1) {
-      target.route = List.copyOf(route);
-      target.routedAtMillis = turn.millis();
-      target.greeted = false;
-      target.restart();
+    if (target != null && !hasWay(target) && simple && route.size() > 1) {
+      target.goBy(route, turn.millis());
     }
+  }
+
+  private boolean hasWay(Peer peer) {
+    return hasUsefulLink(peer) || !peer.route.isEmpty();
+  }
+
+  private boolean hasUsefulLink(Peer peer) {
+    return peer.direct && !isUseless(peer);
+  }
+
+  /** Of the way in use. An echo needs both directions, so both ends come to the same view. */
+  private boolean isUseless(Peer peer) {
+    return echoed && !isRecent(Math.max(peer.echoedAtMillis, peer.routedAtMillis));
+  }
+
+  private boolean isRecent(long atMillis) {
+    return turn.millis() - atMillis < uselessMillis;
   }
 
   private boolean works(Peer peer) {

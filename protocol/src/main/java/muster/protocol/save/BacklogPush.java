@@ -123,6 +123,10 @@ public final class BacklogPush {
   public void tick() {
     int heardBefore = heard.size();
     heard = heardNow();
+    if (peers.all().stream().noneMatch(Peer::direct)) {
+      // What was on its way is lost with the links, so each log must begin again.
+      logs.clear();
+    }
     if (logs.isEmpty()) {
       unlisted.clear();
       mostHeard = heardBefore;

@@ -196,7 +196,7 @@ final class HubSession {
   long syncSlackMillis(long nowMillis) {
     return sent < log.queued().size()
         ? window.batchMillis() - Batching.UNIT_MILLIS
-        : Math.max(0, gatherUntilMillis() - Batching.UNIT_MILLIS - nowMillis);
+        : Math.max(0, gatherSinceMillis + window.batchMillis() - Batching.UNIT_MILLIS - nowMillis);
   }
 
   /** Sends whatever is due, and returns when to call again. */
@@ -222,7 +222,7 @@ final class HubSession {
       long dueMillis =
           queued - sent >= UnitNode.AMPLE_RECORDS
               ? readAtMillis
-              : Math.max(readAtMillis, gatherUntilMillis());
+              : Math.max(readAtMillis, gatherSinceMillis + window.gatherMillis());
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
@@ -274,10 +274,6 @@ final class HubSession {
     headAtMillis = now.millis();
     // A full batch is followed at once. Otherwise records that come soon share a signature.
     gatherSinceMillis = append.behind() > 0 ? -NEVER : now.millis();
-  }
-
-  private long gatherUntilMillis() {
-    return gatherSinceMillis + window.batchMillis();
   }
 
   /** Fills take the room that new records leave. */

@@ -38,6 +38,9 @@ final class SendWindow {
   /** With more than this under way, a late answer may be the fault of the unit's own link. */
   private static final int TIMED_BYTES = 4 << 10;
 
+  /** Batches that span more than this with no answer may be behind a queue of receipts. */
+  private static final long USUAL_SPAN_MILLIS = 1_000;
+
   private enum Kind {
     NEW,
     FILL,
@@ -113,6 +116,18 @@ final class SendWindow {
   /** How long to leave between batches that are not full. */
   long batchMillis() {
     return credit.batchMillis();
+  }
+
+  /**
+   * The same, but longer while answers lag. Each batch brings receipts of its own, which may be
+   * more than a thin downlink carries.
+   */
+  long gatherMillis() {
+    long spanMillis =
+        unanswered.isEmpty()
+            ? 0
+            : unanswered.getLast().sentAtMillis - unanswered.getFirst().sentAtMillis;
+    return Math.max(batchMillis(), spanMillis - USUAL_SPAN_MILLIS);
   }
 
   /** The hub has answered something in this time. */

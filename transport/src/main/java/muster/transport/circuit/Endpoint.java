@@ -38,7 +38,7 @@ public final class Endpoint {
 
   final Tally tally;
   final RandomGenerator random;
-  final UplinkRate uplink;
+  UplinkRate uplink;
   final DownlinkQueue downlink;
   private final Map<Integer, Circuit> circuits = new HashMap<>();
   private final List<ArrayDeque<Circuit>> turns =
@@ -189,6 +189,17 @@ public final class Endpoint {
   void remove(Circuit circuit) {
     if (circuits.remove(circuit.id, circuit)) {
       alarms.remove(circuit);
+      if (circuit.sender.setup.betweenHubs()) {
+        forgetUntestedCut();
+      }
+    }
+  }
+
+  /** With no path to a hub, nothing could undo a cut, and it would hold back the units' answers. */
+  private void forgetUntestedCut() {
+    if (uplink.isBelowFirstGuess()
+        && circuits.values().stream().noneMatch(each -> each.sender.setup.betweenHubs())) {
+      uplink = uplink.afresh(nowMicros);
     }
   }
 

@@ -120,6 +120,15 @@ final class UplinkRate {
     this.loss = new UplinkLoss(nowMicros);
   }
 
+  boolean isBelowFirstGuess() {
+    return bytesPerSecond() < firstBytesPerSecond;
+  }
+
+  /** One that has yet to learn anything. */
+  UplinkRate afresh(long nowMicros) {
+    return new UplinkRate(firstBytesPerSecond, lengthened, nowMicros);
+  }
+
   double bytesPerSecond() {
     return linkBytesPerSecond * (1 - drain);
   }

@@ -15,6 +15,9 @@ public final class IntakeRate {
   /** A queue that stands still takes this much off the steady rate in each round. */
   private static final double STANDING_CUT = 0.04;
 
+  /** On a long path, a queue that is short beside a round is no reason to cut. */
+  private static final int ROUND_FOR_EACH_QUEUE_MILLI = 20;
+
   private static final double MAX_CUT = 0.5;
   private static final double FIRST_GROWTH = 0.025;
 
@@ -84,7 +87,7 @@ public final class IntakeRate {
    * @param idle the rate to start from after a calm spell
    */
   public void review(int queueMillis, long roundMillis, double least, double idle, long nowMillis) {
-    int targetMillis = tuning.targetMillis();
+    long targetMillis = Math.max(tuning.targetMillis(), roundMillis / ROUND_FOR_EACH_QUEUE_MILLI);
     clearAtMillis = queueMillis <= targetMillis ? nowMillis : clearAtMillis;
     boolean onset = queueMillis > targetMillis && lastQueueMillis <= targetMillis;
     boolean standing = nowMillis - clearAtMillis >= tuning.standingMillis();
@@ -116,7 +119,7 @@ public final class IntakeRate {
         rate = Math.max(idle, Math.min(rate, 2 * use.perSecond(nowMillis)));
       }
       growth =
-          2 * queueMillis > targetMillis
+          2L * queueMillis > targetMillis
               ? growth
               : Math.min(MAX_GROWTH, tuning.gathering() * growth);
     }

@@ -14,8 +14,10 @@ final class Handovers {
   /** Beyond the round trips and the known waits: a resend, and the confirmation's own delay. */
   private static final long MARGIN_MICROS = 3 * Confirmations.DELAY_MICROS;
 
-  /** By then the records have been pulled. */
+  /** By then, and after as many round trips, the records have been pulled. */
   private static final long FORGET_MICROS = 4_000_000;
+
+  private static final int FORGET_ROUND_TRIPS = 4;
 
   /** A large message is watched for as long as a thin uplink may need to send it. */
   private static final long FORGET_LARGE_MICROS = 300_000_000;
@@ -77,10 +79,12 @@ final class Handovers {
   }
 
   private static boolean isForgotten(Handover handover, long nowMicros) {
+    long forgetMicros =
+        FORGET_MICROS + FORGET_ROUND_TRIPS * handover.relay.circuit.roundTripMicros();
     return handover.chunk.isOfLargeMessage()
         ? nowMicros - handover.atMicros > FORGET_LARGE_MICROS
-            || nowMicros - handover.arrivedAtMicros > FORGET_MICROS
-        : nowMicros - handover.atMicros > FORGET_MICROS;
+            || nowMicros - handover.arrivedAtMicros > forgetMicros
+        : nowMicros - handover.atMicros > forgetMicros;
   }
 
   private static boolean hasFailed(Handover handover, long nowMicros) {

@@ -115,7 +115,15 @@ final class Cluster {
   long bottleneckBytes;
   private final long[] bottleneckFreeAtMicros = new long[2];
 
+  private final boolean betweenHubs;
+
   Cluster(int size) {
+    this(size, true);
+  }
+
+  /** If not {@code betweenHubs}, the circuits are those of units. */
+  Cluster(int size, boolean betweenHubs) {
+    this.betweenHubs = betweenHubs;
     while (hubs.size() < size) {
       Hub added = new Hub();
       for (Hub other : hubs) {
@@ -177,9 +185,13 @@ final class Cluster {
             protection,
             new Way(this, from, to, Way.STREAM),
             new Way(this, from, to, 0),
-            true,
+            betweenHubs,
             MAX_MESSAGE_BYTES);
-    from.circuits.put(to.id, from.mesh.open(to.id, setup, listener, from.now()));
+    from.circuits.put(
+        to.id,
+        betweenHubs
+            ? from.mesh.open(to.id, setup, listener, from.now())
+            : from.mesh.endpoint().open(setup, listener, from.now()));
   }
 
   private void carry(Way way, byte[] packet) {

@@ -117,6 +117,31 @@ class DeliveryTest {
     assertThat(receiver.tally.packetsMended()).isGreaterThan(20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0, 1400", "0.05, 0, 1280", "0.3, 0, 600", "0.1, 30000, 65000"})
+  void aUnitsMessagesArriveOnceAndInOrderThoughThePathChanges(
+      double loss, long jitterMicros, int mostBytes) {
+    Cluster line = new Cluster(2, false);
+    for (Cluster.Hub end : line.hubs) {
+      end.loss = loss;
+      end.jitterMicros = jitterMicros;
+    }
+    List<ByteBuffer> sent = new ArrayList<>();
+    Runnable load =
+        () -> {
+          byte[] message = line.bytes(line.random.nextInt(1, 8_000));
+          line.hub(0).send(1, TrafficClass.CONTROL, message, line.random.nextBoolean());
+          sent.add(ByteBuffer.wrap(message));
+        };
+
+    line.run(2_500, 20, load);
+    line.hub(0).mostDatagramBytes = mostBytes;
+    line.run(2_500, 20, load);
+    line.run(60_000);
+
+    assertThat(line.hub(1).arrivals).extracting(Cluster.Arrival::message).isEqualTo(sent);
+  }
+
   @Test
   void aResendThatIsLostTooCostsNoFurtherRoundTrip() {
     cluster.run(2_000);

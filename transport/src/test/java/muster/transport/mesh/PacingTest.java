@@ -53,7 +53,7 @@ class PacingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1e6, 0, 1.2", "10e6, 0, 1.2", "10e6, 0.05, 1.15"})
+  @CsvSource({"1e6, 0, 1.2", "10e6, 0, 1.15", "10e6, 0.05, 1.15"})
   void aLinkWithNoRoomForAQueueIsFoundByItsLoss(
       double bytesPerSecond, double loss, double mostSent) {
     sender.upBytesPerSecond = bytesPerSecond;
