@@ -29,7 +29,7 @@ public final class ApiJson {
           .maxNumberLength(2 * MAX_VALUE_DIGITS)
           .build();
 
-  /** Ignores unknown fields, so that a client can read from a newer hub. */
+  /** Takes unknown fields and causes, so that a client can read from a newer hub. */
   public static final ObjectMapper MAPPER =
       JsonMapper.builder(
               // The default is a pool for each thread, and a virtual thread lives for one request.
@@ -43,6 +43,7 @@ public final class ApiJson {
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, JsonInclude.Include.ALWAYS))
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)

@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,7 +49,11 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     LACKED_CUT_OFF,
     /** There are more than the list has. Its key is the prefix that was read. */
     @JsonProperty("more")
-    MORE
+    MORE,
+    /** One that a later release's hub knows. */
+    @JsonEnumDefaultValue
+    @JsonProperty("other")
+    OTHER
   }
 
   public static KeyDoubt more(Keys keys) {

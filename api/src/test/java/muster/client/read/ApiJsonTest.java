@@ -49,4 +49,12 @@ class ApiJsonTest {
     byte[] reply = ('"' + base64 + '"').getBytes(UTF_8);
     assertThat(ApiJson.MAPPER.readTree(reply).textValue().length()).isEqualTo(base64.length());
   }
+
+  @Test
+  void aDoubtOfAnUnknownCauseIsStillADoubt() throws Exception {
+    String json = "{'kind':'road','key':'R1','cause':'new','text':'Why.'}".replace('\'', '"');
+
+    assertThat(ApiJson.MAPPER.readValue(json, KeyDoubt.class))
+        .isEqualTo(new KeyDoubt("road", "R1", KeyDoubt.Cause.OTHER, "Why."));
+  }
 }

@@ -250,14 +250,16 @@ public final class ChangeScan {
    * on a branch that this hub lacks too.
    */
   private boolean isWanted(RecordId id) {
-    if (!wantedUnits.test(id.unit())) {
+    int ordinal = held.ordinalOf(id.unit());
+    if (ordinal <= 0 || !wantedUnits.test(id.unit())) {
       return false;
     }
-    Branch branch = held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
+    Branch branch =
+        id.position() < held.sizeAt(ordinal)
+            ? held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()))
+            : null;
     if (branch == null) {
-      int ordinal = held.ordinalOf(id.unit());
-      return ordinal > 0
-          && ordinal < logs.size()
+      return ordinal < logs.size()
           && logs.get(ordinal).stream()
               .filter(prefix -> prefix.size() > id.position())
               .anyMatch(

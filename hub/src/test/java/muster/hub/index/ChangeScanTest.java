@@ -101,6 +101,29 @@ class ChangeScanTest {
   }
 
   @Test
+  void aRecordMaySupersedeAnyIdAtAll() {
+    RandomLogs logs = new RandomLogs(1);
+    Cut one = logs.ofSizes(1);
+    RandomLogs.Log log = one.logs().getFirst();
+    List<RecordId> ids = new ArrayList<>();
+    for (long unit : new long[] {log.unit(), 0, 1, -1, Long.MAX_VALUE}) {
+      ids.add(new RecordId(unit, Long.MAX_VALUE, Hash.ZERO));
+      ids.add(new RecordId(unit, 0, Hash.ZERO));
+    }
+    FieldRecord note =
+        FieldRecord.of("note", "", Op.LOG, 0, "", ids, new byte[] {'1'}, new byte[0]);
+    Cut at =
+        new Cut(List.of(new RandomLogs.Log(log.unit(), List.of(note), log.roots())), one.roster());
+
+    var found =
+        new ChangeScan(logs.holdings(at), FeedCursor.start(Hash.ZERO), _ -> false, _ -> true, 10)
+            .upTo(at.frontier(), at.roster());
+
+    assertThat(found.more()).isFalse();
+    assertThat(found.readAgain()).isFalse();
+  }
+
+  @Test
   void recordsBeforeTheCursorAreNotRead() {
     RandomLogs logs = new RandomLogs(1);
     Cut now = logs.ofSizes(500, 3);
