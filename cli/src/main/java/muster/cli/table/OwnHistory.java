@@ -37,12 +37,12 @@ final class OwnHistory {
 
   private final UnitFolder unit;
   private final UnitStatus status;
-  private final @Nullable Path hub;
+  private final @Nullable LogAtHub hub;
 
   OwnHistory(UnitFolder unit, @Nullable Path hub) throws IOException {
     this.status = UnitStatus.stored(unit);
     this.unit = unit;
-    this.hub = hub;
+    this.hub = hub == null ? null : new LogAtHub(hub, unit);
   }
 
   static CommandFailure hubNeeded(String unknown) {
@@ -74,6 +74,15 @@ final class OwnHistory {
     return first != null && first.position() < id.position();
   }
 
+  OwnBranch branch() throws IOException {
+    long othersEnd = hub == null ? 0 : OtherCopies.end(unit.disk());
+    OwnBranch branch = new OwnBranch(size(), othersEnd);
+    if (othersEnd > 0) {
+      visitKept((_, id, _) -> branch.noteKept(id));
+    }
+    return branch;
+  }
+
   Reach visit(Visitor visitor) throws IOException {
     if (hub == null) {
       Reach kept = visitKept(visitor);
@@ -86,19 +95,15 @@ final class OwnHistory {
     KeptRecords.visit(
         unit.disk(), saved, size(), (record, _) -> supersededHere.addAll(record.supersedes()));
     Set<RecordId> alsoKept = new HashSet<>();
-    LogAtHub.visit(
-        hub,
-        unit,
-        report -> {
-          RecordId id = report.id();
-          if (id.position() >= saved) {
-            alsoKept.add(id);
-          }
-          if (report.status() == Report.Status.COUNTED) {
-            visitor.visit(
-                report.toRecord(), id, report.superseded() || supersededHere.contains(id));
-          }
-        });
+    hub.visit(report -> {
+      RecordId id = report.id();
+      if (id.position() >= saved) {
+        alsoKept.add(id);
+      }
+      if (report.status() == Report.Status.COUNTED) {
+        visitor.visit(report.toRecord(), id, report.superseded() || supersededHere.contains(id));
+      }
+    });
     Reach kept =
         visitKept((record, id, _) -> {
           if (id.position() >= saved && !alsoKept.contains(id)) {

@@ -21,6 +21,7 @@ final class RestoredReports {
   private static final class Word {
     private final long offset;
     private final RecordId id;
+    private final long timeMillis;
     private boolean superseded;
 
     /** Whether it may be a retry of a record that another copy of the unit wrote. */
@@ -29,10 +30,15 @@ final class RestoredReports {
     /** Whether a row of the import that is being taken back came after it. */
     private boolean hidden;
 
-    Word(long offset, RecordId id, boolean superseded) {
+    Word(long offset, RecordId id, long timeMillis, boolean superseded) {
       this.offset = offset;
+      this.timeMillis = timeMillis;
       this.id = id;
       this.superseded = superseded;
+    }
+
+    boolean returns() {
+      return hidden && !superseded;
     }
   }
 
@@ -51,12 +57,15 @@ final class RestoredReports {
   private final Restatements ofWithdrawn = new Restatements();
   private final Set<String> usedIds = new HashSet<>();
   private final Map<Long, Word> words = new LinkedHashMap<>();
+  private final Map<Long, Word> otherBranchesWords = new LinkedHashMap<>();
+  private final OwnBranch branch;
   private final Map<RecordId, Word> wordsById = new HashMap<>();
 
   RestoredReports(Imports imports, ImportEntry withdrawn, @Nullable Sheet successor)
       throws IOException {
     this.imports = imports;
     this.withdrawn = withdrawn;
+    this.branch = imports.history().branch();
     imports
         .history()
         .visit((record, _, _) -> {
@@ -100,8 +109,17 @@ final class RestoredReports {
       if (seenFrom > 0 && sure < orphans.size()) {
         throw OwnHistory.hubNeeded("what it had reported before import " + withdrawn.id());
       }
+      // Only this branch can be written to. Of two words it says the one that readers would prefer.
+      otherBranchesWords.forEach((key, other) -> {
+        if (other.returns()) {
+          words.merge(
+              key,
+              other,
+              (own, _) -> own.superseded || own.timeMillis < other.timeMillis ? other : own);
+        }
+      });
       for (Word word : words.values()) {
-        if (word.hidden && !word.superseded) {
+        if (word.returns()) {
           out.add(Restatements.of(held.at(word.offset)));
         }
       }
@@ -110,6 +128,7 @@ final class RestoredReports {
 
   private void note(FieldRecord record, RecordId id, boolean superseded, Spool held)
       throws IOException {
+    Map<Long, Word> latest = branch.lacks(id) ? otherBranchesWords : words;
     for (RecordId target : record.supersedes()) {
       Word word = wordsById.get(target);
       if (word != null) {
@@ -131,11 +150,14 @@ final class RestoredReports {
       return;
     }
     boolean isWithdrawn = ofWithdrawn.isOrRestates(record, origin.equals(withdrawn.id()));
-    Word last = words.get(key);
+    Word last = latest.get(key);
     if (!ofVoid.isOrRestates(record, voidImports.contains(origin))) {
-      Word word = new Word(held.add(record), id, superseded);
+      if (last != null && record.timeMillis() < last.timeMillis && branch.mayPart(last.id, id)) {
+        return;
+      }
+      Word word = new Word(held.add(record), id, record.timeMillis(), superseded);
       word.mayBeRepeat = hasAppsId && imports.reach().holeEnd() > 0;
-      words.put(key, word);
+      latest.put(key, word);
       wordsById.put(id, word);
       if (last != null) {
         wordsById.remove(last.id);

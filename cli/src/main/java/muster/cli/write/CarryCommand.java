@@ -142,10 +142,8 @@ public final class CarryCommand implements Callable<Integer> {
               + " was restored, and cannot tell which of its records are retries of ones that stand.",
           "Nothing was written. Give --hub, so that those are read there.");
     }
-    LogAtHub.visit(
-        hub,
-        old,
-        report -> {
+    new LogAtHub(hub, old)
+        .visit(report -> {
           if (report.status() == Report.Status.COUNTED
               && report.id().position() < cutOff.size()
               && !report.requestId().isEmpty()) {

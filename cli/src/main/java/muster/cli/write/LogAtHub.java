@@ -19,22 +19,26 @@ import muster.proof.merge.Result;
 
 /** Reads all that is saved of a unit's log, for a command that its outbox tells too little. */
 public final class LogAtHub {
-  private static final Duration FRESH = Duration.ofSeconds(30);
+  private final Path hub;
+  private final UnitFolder unit;
+  private ReadOptions options = ReadOptions.RECENT.withFresh(Duration.ofSeconds(30));
 
   /** Takes the records of every branch, counted or not, in the order of their ids. */
   public interface Visitor {
     void visit(Report report) throws IOException;
   }
 
-  private LogAtHub() {}
-
-  public static void visit(Path hub, UnitFolder unit, Visitor visitor) throws IOException {
-    Hubs.use(hub, client -> visit(client, unit, visitor));
+  public LogAtHub(Path hub, UnitFolder unit) {
+    this.hub = hub;
+    this.unit = unit;
   }
 
-  /** Returns the last page. */
-  private static Reading visit(HubClient client, UnitFolder unit, Visitor visitor)
-      throws IOException {
+  public void visit(Visitor visitor) throws IOException {
+    options = Hubs.use(hub, client -> visit(client, visitor));
+  }
+
+  /** Returns what a later read must meet. */
+  private ReadOptions visit(HubClient client, Visitor visitor) throws IOException {
     if (!client.status().cluster().equals(unit.roster().cluster().hex())) {
       throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
     }
@@ -43,12 +47,13 @@ public final class LogAtHub {
             .withLimit(Page.MAX_LIMIT)
             .withBlobs()
             .canonicalOnly();
-    Reading page = client.query(question, ReadOptions.RECENT.withFresh(FRESH));
+    Reading page = client.query(question, options);
     if (!page.complete()) {
       throw CommandFailure.failed(
           "The read at " + page.hub() + " was PROVISIONAL, so it may lack some of this unit's log.",
           "Nothing was written. Try again, or ask another hub.");
     }
+    ReadOptions later = options.after(page);
     while (true) {
       Evidence evidence = page.evidence();
       if (evidence == null) {
@@ -61,7 +66,7 @@ public final class LogAtHub {
       }
       String cursor = page.cursor();
       if (cursor == null) {
-        return page;
+        return later;
       }
       page = client.query(question.withCursor(cursor), ReadOptions.RECENT);
     }

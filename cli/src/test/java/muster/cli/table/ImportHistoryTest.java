@@ -182,12 +182,16 @@ class ImportHistoryTest {
   void anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches() throws IOException {
     report(index, "R2", "open", "");
     Path backup = copy(unit);
-    Path file = sheet("R1,closed");
+    report(index, "R4", "before", "");
+    Path file = sheet("R1,closed~R4,closed");
     set(file).exitedWith(0);
+    report(index, "R3", "monday", "");
     replace(unit, backup);
-    Path other = sheet("water,1");
+    Path tuesday = sheet("R3,tuesday");
+    Path typo = sheet("R3,typo");
     withNoHub(() -> {
-      add(other);
+      set(tuesday);
+      set(typo);
       set(file);
     });
     muster("flush", unit, "--wait", "60s");
@@ -197,7 +201,8 @@ class ImportHistoryTest {
     Files.delete(unit.resolve("data/other-copies"));
     withNoHub(() -> set(file, "--undo"));
     set(file, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
-    assertThat(values()).doesNotContainKey("R1");
+    set(typo, "--undo", "--hub", cluster.folder.hub(0)).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R2", "open", "R3", "tuesday", "R4", "before"));
   }
 
   @Test
