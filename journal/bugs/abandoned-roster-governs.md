@@ -13,6 +13,7 @@ another branch, and the unit never saved again.
 that a unit with only part of an abandoned branch would stay stuck. Code for that was written, and removed when
 its test passed without it, since `resolve-fork` names every earlier end of the branch.
 
-**Test.** `UnitRosterTest`. The script exits with 0 after the fix.
+**Test.** `UnitRosterTest`. `Setbacks` draws it in the simulator, where 13 of seeds 1 to 200 stall without the fix.
+The script exits with 0 after the fix.
 
 **Cost.** A unit on another branch is sent the roster from its start.

@@ -33,6 +33,12 @@ class HandOverModelTest {
         script.replace(script.withUnit());
       }
     },
+    REPLACED_AFTER_FEWER_LIARS(RETIRED_HUBS_STOP) {
+      @Override
+      void write(RosterScript script) {
+        script.shrink(script.shrink(script.withUnit()));
+      }
+    },
     FORCED_WITH_LOST_DISKS(ALL_DISKS_BUT_ONE_WERE_LOST, A_DISK_IS_LOST) {
       @Override
       void write(RosterScript script) {
@@ -103,6 +109,7 @@ class HandOverModelTest {
     "REPLACED_WITH_A_LOST_DISK, 2, 1, 0",
     "REPLACED_WITH_A_LOST_DISK, 3, 1, 0",
     "REPLACED_WITH_A_LOST_DISK, 4, 1, 1",
+    "REPLACED_AFTER_FEWER_LIARS, 3, 0, 1",
     "FORCED_WITH_LOST_DISKS, 3, 1, 0",
     "FORCED_WITH_LOST_DISKS, 4, 1, 0",
     "FORCED_WITH_LOST_DISKS, 4, 1, 1",
