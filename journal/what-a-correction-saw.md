@@ -13,5 +13,27 @@ tell whether two corrections knew of each other. The options were weighed on pap
 The vector also settles a case that nobody had listed. If a correction saw an import, and someone then undoes the
 import, the amount may be taken back twice, whether or not the import was in doubt.
 
-The vector has no roots, as a part has none. So a correction on one branch of a forked unit can pass for seen by
-one that read further along another branch. The older pairings still apply there.
+## Forks
+
+The vector has no roots, as a part has none. So an undo on one branch of a forked unit passed for seen by a
+correction that had read further along another. The vector therefore has each unit's count of records too. If a
+forked unit now has more up to that position, the correction is taken to have seen none of its corrections and
+undos that still stand.
+
+That errs toward doubt. A unit that goes on writing on its shorter branch can bring old corrections into doubt,
+and may have to resolve more than once. Any other unit ends it at once.
+
+## The model
+
+`StockModelTest` plays deliveries, imports, undos, takes, resolves and forking restores at three units, under two
+spellings. It uses the real merge and the real `Settlement`, and no hubs. Each sum that is in no doubt must be the
+true stock.
+
+| Rules | Seeds | Wrong sums with no doubt |
+|---|---|---|
+| With the vector of positions | 8,000 | 9 |
+| And the doubts of [look-alike sums](bugs/emptied-look-alike-hides-its-doubt.md) | 12,000 | 2, both on forks |
+| And the counts | 60,000 | 0 |
+
+It also found that superseded records were compared by unit and position, which on a fork left a doubt after a
+resolve. They are compared by id.

@@ -9,8 +9,8 @@ every sum stayed doubled.
 
 **Cause.** The new rows have another content name, so nothing paired with them.
 
-**Fix.** An import also pairs by the content of every version that it replaced. The undo's blob, which 0.2
-already wrote, names the successor, so imports of 0.2 are covered too.
+**Fix.** An import also pairs by the content of every version that it replaced. The undo's blob names
+the successor. Imports of 0.2 [needed another link](replacement-of-0.2-ends-doubt.md).
 
 **Test.** `DoubtRulesTest.aReplacementDoublesWhatItsEarlierVersionsDid`, which also runs the story by the rules
 of 0.2 and shows their answer. The script `correction-ends-double-import-doubt` now exits with 0.

@@ -125,7 +125,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         switch (row) {
           case Result.Sum sum -> "adds up to " + sum.total();
           case Result.Latest latest -> "says " + shown(latest.winner().content());
-          default -> "has a log";
+          default -> other.op() == Op.ADD ? "has a sum that is in doubt" : "has a log";
         };
     return new KeyDoubt(
         other.kind(),

@@ -1,13 +1,10 @@
 package muster.cli.read;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +32,6 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Result;
-import muster.proof.merge.Series;
 
 /**
  * Reads a key, and works out the records that settle it. What stops that is a {@link
@@ -97,10 +93,10 @@ public final class Resolver {
   private Draft draft(HubClient hub, ReadOptions options, OwnKnowledge known) throws IOException {
     Reading reading = hub.query(Question.ofKey(keys.kind(), keys.text()).canonicalOnly(), options);
     Evidence signed = evidenceIn(reading);
-    ReadOptions citing = ReadOptions.RECENT.citing(Hash.fromHex(signed.proofHash()));
-    List<Evidence> doubts = doubtPages(hub, keys, citing.withProof(), citing);
+    List<Evidence> doubts = doubtPages(hub, Hash.fromHex(signed.proofHash()));
     Verdict.Valid proof =
         checked(Stream.concat(Stream.of(signed), doubts.stream()).toList(), known);
+    known.noteShown(Stream.concat(Stream.of(signed), doubts.stream()).map(Resolver::answerIn));
     // Even after a provisional read, the new record would bury this unit's own by its position.
     if (reading.complete()) {
       known.require(proof);
@@ -108,9 +104,10 @@ public final class Resolver {
       known.requireOwnRecords(proof.frontier());
     }
     Answer values = answerIn(signed);
-    Answer doubted = joined(doubts);
-    Settlement settlement =
-        new Settlement(keys, values, doubted, inLookAlikes(hub, doubted, citing), json);
+    Answer doubted =
+        new Answer(
+            doubts.stream().flatMap(page -> answerIn(page).results().stream()).toList(), null);
+    Settlement settlement = new Settlement(keys, values, doubted, json);
     if (!seen.isEmpty()) {
       requireSeen(
           settlement,
@@ -120,37 +117,14 @@ public final class Resolver {
     return new Draft(reading, settlement);
   }
 
-  /** A sum that is given up would otherwise stay in doubt, and settling it would empty this key. */
-  private Map<Series, List<RecordId>> inLookAlikes(HubClient hub, Answer doubts, ReadOptions citing)
-      throws IOException {
-    Map<Series, List<RecordId>> doubted = new HashMap<>();
-    for (Series other :
-        Settlement.sumsIn(doubts).map(Result::series).filter(keys::resembles).toList()) {
-      try {
-        Answer own = joined(doubtPages(hub, Keys.one(other.kind(), other.key()), citing, citing));
-        doubted.put(other, Settlement.recordsOf(other, own));
-      } catch (ApiException e) {
-        // The token need not cover a look-alike kind, whose sum is still brought to zero.
-        if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-          throw e;
-        }
-      }
-    }
-    return doubted;
-  }
-
-  private static Answer joined(List<Evidence> pages) {
-    return new Answer(
-        pages.stream().flatMap(page -> answerIn(page).results().stream()).toList(), null);
-  }
-
-  private static List<Evidence> doubtPages(
-      HubClient hub, Keys keys, ReadOptions first, ReadOptions citing) throws IOException {
+  /** The first page brings the proof. */
+  private List<Evidence> doubtPages(HubClient hub, Hash proof) throws IOException {
     Question question =
         Question.of(new Question.DoubtsOn(keys.kind(), keys.text()))
             .withLimit(Page.MAX_LIMIT)
             .canonicalOnly();
-    Reading page = hub.query(question, first);
+    ReadOptions citing = ReadOptions.RECENT.citing(proof);
+    Reading page = hub.query(question, citing.withProof());
     List<Evidence> pages = new ArrayList<>(List.of(evidenceIn(page)));
     while (page.cursor() != null) {
       page = hub.query(question.withCursor(page.cursor()), citing);

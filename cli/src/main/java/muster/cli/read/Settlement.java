@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -18,8 +17,6 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
-import muster.proof.merge.Mention;
-import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.SeenSum;
 import muster.proof.merge.Series;
@@ -33,22 +30,10 @@ final class Settlement {
   private final Keys keys;
   private final Answer values;
   private final Answer doubts;
-  private final Map<Series, List<RecordId>> inLookAlikes;
   private final String json;
 
-  /**
-   * All that was read is at one frontier.
-   *
-   * @param inLookAlikes the records that are in doubt in each look-alike sum
-   * @param json what is true
-   */
-  Settlement(
-      Keys keys,
-      Answer values,
-      Answer doubts,
-      Map<Series, List<RecordId>> inLookAlikes,
-      String json) {
-    this.inLookAlikes = inLookAlikes;
+  /** Both answers are at one frontier, and {@code json} is what is true. */
+  Settlement(Keys keys, Answer values, Answer doubts, String json) {
     this.json = json;
     this.keys = keys;
     this.values = values;
@@ -76,13 +61,14 @@ final class Settlement {
 
   /** The candidates, and the records in doubt. */
   List<RecordId> superseded() {
+    return superseded(_ -> true);
+  }
+
+  private List<RecordId> superseded(Predicate<Series> wanted) {
     return Stream.concat(values.results().stream().filter(isSettled()), open())
-        .flatMap(row ->
-            switch (row) {
-              case Result.Latest latest -> latest.mentions().stream().map(Mention::id);
-              case Report report -> Stream.of(report.id());
-              default -> Stream.empty();
-            })
+        .filter(row -> wanted.test(row.series()))
+        .filter(row -> !(row instanceof Result.Log))
+        .flatMap(Result::ids)
         .distinct()
         .toList();
   }
@@ -95,19 +81,16 @@ final class Settlement {
   List<FieldRecord> records(Op op, long nowMillis) {
     List<FieldRecord> records = new ArrayList<>();
     Series own = new Series(keys.kind(), keys.text(), op);
+    List<RecordId> ended = superseded(series -> !isLookAlikeSum(series));
     if (op == Op.ADD) {
       MalformedException.require(isWhole(), "a sum needs a whole number as --value");
-      Result.Sum sum = sumsIn(values).findAny().orElse(new Result.Sum(own, List.of()));
-      correct(sum, new BigInteger(json), superseded(), nowMillis, records);
+      correct(sumOf(own, values), new BigInteger(json), ended, nowMillis, records);
     } else {
-      shares(superseded())
-          .forEach(share -> records.add(record(own, nowMillis, "", share, json, NO_BLOB)));
+      shares(ended).forEach(share -> records.add(record(own, nowMillis, "", share, json, NO_BLOB)));
     }
-    for (Result.Sum sum : sumsIn(doubts).filter(one -> !isOwn(one, Op.ADD)).toList()) {
-      List<RecordId> doubted = inLookAlikes.getOrDefault(sum.series(), List.of());
-      if (KeyDoubt.isOpen(sum) || !doubted.isEmpty()) {
-        correct(sum, BigInteger.ZERO, doubted, nowMillis, records);
-      }
+    for (Series other :
+        open().map(Result::series).filter(this::isLookAlikeSum).distinct().toList()) {
+      correct(sumOf(other, doubts), BigInteger.ZERO, superseded(other::equals), nowMillis, records);
     }
     return records;
   }
@@ -137,18 +120,18 @@ final class Settlement {
         : ids.stream().gather(Gatherers.windowFixed(FieldRecord.MAX_SUPERSEDES)).toList();
   }
 
-  /** The records of that series which an answer lists. */
-  static List<RecordId> recordsOf(Series series, Answer answer) {
-    return answer.results().stream()
-        .filter(row -> row.series().equals(series))
-        .flatMap(row -> row instanceof Report report ? Stream.of(report.id()) : Stream.empty())
-        .toList();
+  /** It has no parts if the answer lacks it. */
+  static Result.Sum sumOf(Series series, Answer answer) {
+    for (Result row : answer.results()) {
+      if (row instanceof Result.Sum sum && sum.series().equals(series)) {
+        return sum;
+      }
+    }
+    return new Result.Sum(series, List.of());
   }
 
-  static Stream<Result.Sum> sumsIn(Answer answer) {
-    return answer.results().stream()
-        .filter(Result.Sum.class::isInstance)
-        .map(Result.Sum.class::cast);
+  private boolean isLookAlikeSum(Series series) {
+    return series.op() == Op.ADD && !keys.contains(series);
   }
 
   /** The doubts that are ended. */

@@ -35,8 +35,6 @@ record ImportEntry(
   /** Version 1 also has {@code starts}, and its rows were made under looser rules. */
   static final int VERSION = 2;
 
-  private static final int SUCCESSOR_DIGITS = 8;
-
   static ImportEntry of(String id, Sheet sheet) {
     CheckedRows rows = sheet.rows();
     return new ImportEntry(
@@ -64,7 +62,7 @@ record ImportEntry(
 
   /** What is added to an id to tell these rows from an earlier time that they came. */
   static String suffixOf(String occasion) {
-    return Hash.of(new Encoder().text(occasion)).hex().substring(0, SUCCESSOR_DIGITS);
+    return SharedIds.suffixOf(occasion);
   }
 
   ImportEntry undo() {

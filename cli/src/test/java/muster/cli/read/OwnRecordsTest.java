@@ -83,6 +83,18 @@ class OwnRecordsTest {
   }
 
   @Test
+  void aQueuedWithdrawalStopsAGoOnlyIfItWithdrawsWhatWasRead() throws IOException {
+    cluster.save(0, ROAD.formatted("R12", "open"), ROAD.formatted("R13", "open"));
+    String report = seen("road", "R13").substring("--seen=".length());
+    queue("{'kind':'note','key':'n','op':'log','value':1,'supersedes':['" + report + "']}");
+
+    assertThat(verdict(decide("T1", "60s", OPEN, STUCK))).isEqualTo("go");
+    assertThat(decide("T2", "2s", "--require=road:R13:=open", STUCK).exitedWith(1).out())
+        .contains("no-go");
+    resolve("road", "R12", "\"slow\"", STUCK).exitedWith(3);
+  }
+
+  @Test
   void aLongerBranchDoesNotStandInForQueuedTakes() throws IOException {
     cluster.save(0, WATER.formatted(100));
     Path backup = copy(desk);
@@ -204,19 +216,7 @@ class OwnRecordsTest {
   @Test
   void aRevokedUnitGivesNoGoThoughOnlyItsReadShowsThat() throws IOException {
     cluster.save(1, WATER.formatted(100));
-    Path change = temp.resolve("change");
-    muster(
-            "roster",
-            "revoke",
-            cluster.folder.authority(),
-            "u0",
-            "--keep=0",
-            "--hub",
-            hub(),
-            "-o",
-            change)
-        .exitedWith(0);
-    muster("roster", "submit", hub(), change, "--wait=60s").exitedWith(0);
+    revoke("u0");
 
     assertThat(decide("T", "60s", TAKE, STUCK).exitedWith(1).out()).contains("u0 has been revoked");
   }
@@ -225,6 +225,17 @@ class OwnRecordsTest {
   void aTakeLeavesACountAsOldAsItWas() throws IOException {
     cluster.save(1, WATER.formatted("500,'time':'2021-03-01T00:00:00Z'"));
     decide("T1", "60s", TAKE).exitedWith(0);
+
+    assertThat(decide("T2", "60s", "--require=supply:water:@age<=6h").exitedWith(1).out())
+        .contains("days ago");
+  }
+
+  @Test
+  void norDoesATakeKeepTheTimeOfAReportThatIsExcluded() throws IOException {
+    cluster.save(1, WATER.formatted("500,'time':'2021-03-01T00:00:00Z'"));
+    cluster.save(2, WATER.formatted(1));
+    decide("T1", "60s", TAKE).exitedWith(0);
+    revoke("u2");
 
     assertThat(decide("T2", "60s", "--require=supply:water:@age<=6h").exitedWith(1).out())
         .contains("days ago");
@@ -415,6 +426,22 @@ class OwnRecordsTest {
         .contains("a thief may have");
     resolve("road", "R13", "\"open\"").exitedWith(0);
     decide("T", "60s", "--require=road:R13:=open").exitedWith(0);
+  }
+
+  private void revoke(String unit) {
+    Path change = temp.resolve("change");
+    muster(
+            "roster",
+            "revoke",
+            cluster.folder.authority(),
+            unit,
+            "--keep=0",
+            "--hub",
+            hub(),
+            "-o",
+            change)
+        .exitedWith(0);
+    muster("roster", "submit", hub(), change, "--wait=60s").exitedWith(0);
   }
 
   private Path hub() {

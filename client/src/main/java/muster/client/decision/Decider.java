@@ -111,10 +111,11 @@ final class Decider {
     boolean complete =
         file.reads().stream().allMatch(r -> r.attestation().label() == Label.COMPLETE);
     Verdict.Valid valid = checker.check(file, complete ? nonce : null).orThrow();
+    Grounds grounds = new Grounds(file, valid);
+    known.noteShown(terms.judged().stream().flatMap(grounds::answersOn));
     if (complete) {
       known.require(valid);
     }
-    Grounds grounds = new Grounds(file, valid);
     long witnessMillis = grounds.newestWitnessMillis();
     if (slowMillis == 0
         && !terms.dated().isEmpty()

@@ -107,6 +107,13 @@ public final class Grounds {
     return new MalformedException("it has no answer for " + item.text());
   }
 
+  /** All that was read of the key. */
+  Stream<Answer> answersOn(Item item) {
+    return firstPages.keySet().stream()
+        .filter(query -> item.keys().equals(query.keys()))
+        .map(query -> answer(query, item));
+  }
+
   Answer overruled(Item item) {
     return answer(new Query.Overruled(item.keys(), Page.FIRST), item);
   }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,7 +24,10 @@ import muster.proof.check.Verdict;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +50,10 @@ public final class OwnKnowledge {
   private final long saved;
 
   /** How many first records of the log the read must have. */
-  private final long needed;
+  private long needed;
+
+  /** The records that a read has shown. One on any key may supersede them. */
+  private final Set<RecordId> shown = new HashSet<>();
 
   /** One attempt at a read. */
   public interface Read<T> {
@@ -77,9 +85,16 @@ public final class OwnKnowledge {
   /** Whether a record could change what one of the keys says, or whether it is in doubt. */
   public boolean bearsOn(FieldRecord record) {
     Series series = Series.of(record);
-    return keys.stream()
-        .anyMatch(
-            key -> key.contains(series) || key.resembles(series) || !record.supersedes().isEmpty());
+    return keys.stream().anyMatch(key -> key.contains(series) || key.resembles(series))
+        || record.supersedes().stream().anyMatch(shown::contains);
+  }
+
+  /** Takes a read's answers, before its proof is judged. */
+  public void noteShown(Stream<Answer> answers) throws IOException {
+    if (shown.addAll(
+        answers.flatMap(answer -> answer.results().stream()).flatMap(Result::ids).toList())) {
+      needed = pastLast(this::bearsOn, needed, end.size());
+    }
   }
 
   /** Whether the outbox knows of a record with this request id. */

@@ -36,8 +36,8 @@ final class DoubtReader implements AutoCloseable {
   void list(Series series, StoreView view) {
     byte[] key = IndexKeys.series(series);
     if (series.op() == Op.ADD) {
-      SumDoubts sum = new SumDoubts(source, batchStarts, key);
-      if (sum.hasTake()) {
+      SumDoubts sum = new SumDoubts(source, batchStarts, key, view);
+      if (sum.hasTake() && keys.contains(series)) {
         listIfOverdrawn(series, new ValueReader(source, key, source.store().read(view, key)));
       }
       sum.doubleCounts().forEach(spot -> offer(series, spot));

@@ -84,10 +84,11 @@ final class Lookup {
         DoubtReader doubts = new DoubtReader(whole, asked, page);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
-        if (keys.contains(series)) {
-          doubts.list(series, view);
-        } else {
+        if (!keys.contains(series)) {
           visit(view, series);
+        }
+        if (keys.contains(series) || series.op() == Op.ADD) {
+          doubts.list(series, view);
         }
       }
     }

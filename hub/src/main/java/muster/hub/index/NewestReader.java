@@ -39,9 +39,7 @@ final class NewestReader {
           .read(view, series)
           .visitAll(posting -> {
             Spot spot = new Spot(posting.strand(), posting.position());
-            if (source.stands(spot)
-                && !posting.repeat()
-                && !source.marks().outranked(series, spot.strand(), spot.position())) {
+            if (source.counts(series, posting)) {
               long timeMillis = posting.body().i64();
               if (timeMillis <= query.untilMillis()) {
                 newest.add(new Dated(timeMillis, source.scope().unitOf(spot.strand()), spot));

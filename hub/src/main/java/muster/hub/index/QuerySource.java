@@ -41,6 +41,13 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
     return spot.position() < scope.standingEnd(spot.strand());
   }
 
+  /** Whether the record of this posting of that series counts at the frontier. */
+  boolean counts(byte[] series, Postings posting) {
+    return posting.position() < scope.standingEnd(posting.strand())
+        && !posting.repeat()
+        && !marks.outranked(series, posting.strand(), posting.position());
+  }
+
   boolean anyHasRivals(List<ChangeScan.UnitsId> ids) {
     return ids.stream().anyMatch(id -> RequestIds.hasRivals(store, id.unit(), id.requestId()));
   }

@@ -110,10 +110,7 @@ final class SetDoubts {
     Map<Integer, List<Mention>> byStrand = new HashMap<>();
     reader.visitAll(posting -> {
       Spot spot = new Spot(posting.strand(), posting.position());
-      if (strands.get(spot.strand())
-          && source.stands(spot)
-          && !posting.repeat()
-          && !source.marks().outranked(series, spot.strand(), spot.position())) {
+      if (strands.get(spot.strand()) && source.counts(series, posting)) {
         Postings.Assigned body = Postings.Assigned.read(posting.body());
         long unit = source.scope().unitOf(spot.strand());
         Mention mention =

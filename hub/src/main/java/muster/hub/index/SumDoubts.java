@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,9 +16,14 @@ final class SumDoubts {
   private record UnitBatch(long unit, BatchName batch) {}
 
   private final QuerySource source;
+  private final byte[] series;
+  private final StoreView view;
+  private final Map<Long, List<Long>> forkedPositions = new HashMap<>();
   private final Map<BatchStart, Spot> starts = new HashMap<>();
 
-  SumDoubts(QuerySource source, Seeker notes, byte[] series) {
+  SumDoubts(QuerySource source, Seeker notes, byte[] series, StoreView view) {
+    this.series = series;
+    this.view = view;
     this.source = source;
     Comparator<NotedStart> idOrder =
         Comparator.comparingLong((NotedStart noted) -> noted.start().position())
@@ -48,10 +54,28 @@ final class SumDoubts {
   /** Some may be superseded. */
   List<Spot> doubleCounts() {
     return DoubleCounts.among(
-            starts.keySet(), start -> source.marks().superseded(source.idAt(spotOf(start))))
+            starts.keySet(),
+            start -> source.marks().superseded(source.idAt(spotOf(start))),
+            unit -> forkedPositions.computeIfAbsent(unit, this::positionsIfForked))
         .stream()
         .map(this::spotOf)
         .toList();
+  }
+
+  private List<Long> positionsIfForked(long unit) {
+    List<Long> positions = new ArrayList<>();
+    UnitScope scope = source.scope().unit(unit);
+    if (scope != null && scope.branches().size() > 1) {
+      source
+          .store()
+          .read(view, series)
+          .visitAll(posting -> {
+            if (source.counts(series, posting) && source.scope().unitOf(posting.strand()) == unit) {
+              positions.add(posting.position());
+            }
+          });
+    }
+    return positions;
   }
 
   private Spot spotOf(BatchStart start) {

@@ -304,7 +304,9 @@ final class RandomLogs {
     }
     if (leastBlobBytes == 0 && !ids.isEmpty() && random.nextInt(3) == 0) {
       RecordId seen = pick(ids);
-      blob = new SeenSum(Map.of(seen.unit(), seen.position())).encode();
+      blob =
+          new SeenSum(Map.of(seen.unit(), new SeenSum.Share(seen.position(), random.nextInt(6))))
+              .encode();
     }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {

@@ -40,6 +40,11 @@ public record BatchName(Role role, String name) {
         form.group(1).equals("import") ? ofImport : Role.CORRECTION, form.group(2));
   }
 
+  /** What follows the content in the name. Not for takes. */
+  String suffix() {
+    return name.substring(SharedIds.CONTENT_DIGITS);
+  }
+
   /** The part of the name that is the same for the same records at any unit. Not for takes. */
   public String content() {
     return name.substring(0, SharedIds.CONTENT_DIGITS);

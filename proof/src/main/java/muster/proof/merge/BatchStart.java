@@ -36,13 +36,10 @@ public record BatchStart(
         batch.role() == BatchName.Role.CORRECTION ? SeenSum.decode(record.blob()) : null);
   }
 
-  /** Whether this is a correction that is known to have been worked out with the other. */
-  boolean saw(BatchStart other) {
-    return seen != null && seen.includes(other);
-  }
-
   /** Whether this is an undo of Muster 0.1, which names neither its rows nor their successor. */
   public boolean isBareUndo() {
-    return batch.role() == BatchName.Role.UNDO && blobHash.equals(Hash.ZERO);
+    return batch.role() == BatchName.Role.UNDO
+        && blobHash.equals(Hash.ZERO)
+        && supersedes.isEmpty();
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,9 +27,11 @@ public final class DoubleCounts {
 
   private record Named(long unit, String name) {}
 
-  private record Successor(long unit, Hash undoBlob) {}
+  /** A unit's import, by the hash of its undo blob or, from Muster 0.2, by the end of its name. */
+  private record Successor(long unit, String mark) {}
 
   private final Predicate<BatchStart> superseded;
+  private final LongFunction<List<Long>> forked;
   private final Map<Role, List<BatchStart>> byRole;
   private final Map<Named, BatchStart> undos = new HashMap<>();
 
@@ -36,7 +40,11 @@ public final class DoubleCounts {
 
   private final Set<BatchStart> doubted = new HashSet<>();
 
-  private DoubleCounts(Collection<BatchStart> starts, Predicate<BatchStart> superseded) {
+  private DoubleCounts(
+      Collection<BatchStart> starts,
+      Predicate<BatchStart> superseded,
+      LongFunction<List<Long>> forked) {
+    this.forked = forked;
     this.superseded = superseded;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
     all(Role.UNDO).forEach(undo -> undos.put(named(undo), undo));
@@ -49,10 +57,17 @@ public final class DoubleCounts {
     }
   }
 
-  /** The doubted ones among the counted starts of one sum. Some may be superseded. */
+  /**
+   * The doubted ones among the counted starts of one sum. Some may be superseded.
+   *
+   * @param forked the positions of a unit's counted records in the sum, or none unless it has
+   *     several standing branches
+   */
   public static Set<BatchStart> among(
-      Collection<BatchStart> starts, Predicate<BatchStart> superseded) {
-    DoubleCounts counts = new DoubleCounts(starts, superseded);
+      Collection<BatchStart> starts,
+      Predicate<BatchStart> superseded,
+      LongFunction<List<Long>> forked) {
+    DoubleCounts counts = new DoubleCounts(starts, superseded, forked);
     List<BatchStart> imports =
         counts.all(Role.IMPORT).stream().filter(rows -> !counts.isUndone(rows)).toList();
     if (hasTwoUnits(imports)) {
@@ -60,9 +75,7 @@ public final class DoubleCounts {
       counts.findUnnamedSheets(imports);
     }
     counts.findCorrectedTwice();
-    counts.all(Role.CORRECTION).stream()
-        .filter(correction -> correction.seen() != null)
-        .forEach(counts::findUnseenBy);
+    counts.all(Role.CORRECTION).forEach(counts::findUnseenBy);
     return counts.doubted;
   }
 
@@ -79,8 +92,12 @@ public final class DoubleCounts {
     for (BatchStart rows : all(Role.IMPORT)) {
       BatchStart undo = undos.get(named(rows));
       if (undo != null) {
+        String mark =
+            undo.blobHash().equals(Hash.ZERO)
+                ? SharedIds.suffixOf(rows.batch().name())
+                : undo.blobHash().hex();
         replaced
-            .computeIfAbsent(new Successor(rows.unit(), undo.blobHash()), _ -> new ArrayList<>())
+            .computeIfAbsent(new Successor(rows.unit(), mark), _ -> new ArrayList<>())
             .add(rows);
       }
     }
@@ -103,8 +120,9 @@ public final class DoubleCounts {
     while (!open.isEmpty()) {
       BatchStart next = open.remove();
       contents.add(next.batch().content());
-      Successor as = new Successor(next.unit(), Hash.of(undoBlob(next.batch().name())));
-      replaced.getOrDefault(as, List.of()).stream()
+      Stream.of(Hash.of(undoBlob(next.batch().name())).hex(), next.batch().suffix())
+          .flatMap(
+              mark -> replaced.getOrDefault(new Successor(next.unit(), mark), List.of()).stream())
           .filter(earlier -> earlier.position() < next.position())
           .forEach(open::add);
     }
@@ -135,7 +153,15 @@ public final class DoubleCounts {
    * No correction supersedes what it saw superseded, so of two that overlap neither saw the other.
    */
   private void findCorrectedTwice() {
-    corrected.values().stream().filter(both -> both.size() > 1).forEach(doubted::addAll);
+    Map<RecordId, BatchStart> firstOver = new HashMap<>();
+    for (BatchStart correction : all(Role.CORRECTION)) {
+      for (RecordId id : correction.supersedes()) {
+        BatchStart other = firstOver.computeIfAbsent(id, _ -> correction);
+        if (!other.equals(correction)) {
+          doubted.addAll(List.of(other, correction));
+        }
+      }
+    }
     all(Role.CORRECTION).stream()
         .collect(Collectors.groupingBy(correction -> correction.batch().content()))
         .values()
@@ -143,12 +169,18 @@ public final class DoubleCounts {
     for (BatchStart rows : all(Role.IMPORT)) {
       BatchStart undo = undos.get(named(rows));
       for (BatchStart correction : corrected.getOrDefault(spot(rows), Set.of())) {
-        // 0.2 doubted rows that 0.1 had taken back, and a correction of 0 was the way out.
-        if (undo != null && !(undo.isBareUndo() && correction.amount().equals("0"))) {
+        if (undo != null && takesBackAgain(undo, correction)) {
           doubted.addAll(List.of(undo, correction));
         }
       }
     }
+  }
+
+  /** 0.2 doubted rows that 0.1 had taken back, and a correction of 0 was the way out. */
+  private static boolean takesBackAgain(BatchStart undo, BatchStart correction) {
+    return undo.isBareUndo()
+        ? !correction.amount().equals("0")
+        : !Collections.disjoint(undo.supersedes(), correction.supersedes());
   }
 
   /**
@@ -156,16 +188,34 @@ public final class DoubleCounts {
    * up for some of that does so again.
    */
   private void findUnseenBy(BatchStart correction) {
+    SeenSum seen = correction.seen();
+    if (seen == null) {
+      return;
+    }
     Stream<BatchStart> corrections =
         all(Role.CORRECTION).stream()
-            .filter(other -> !other.equals(correction) && !other.saw(correction));
+            .filter(other -> !other.equals(correction) && !saw(other, correction));
     Stream<BatchStart> undosOfSeenRows =
         all(Role.IMPORT).stream()
-            .filter(correction::saw)
+            .filter(seen::reaches)
             .flatMap(rows -> Stream.ofNullable(undos.get(named(rows))));
     Stream.concat(corrections, undosOfSeenRows)
-        .filter(other -> !correction.saw(other))
+        .filter(other -> !saw(correction, other))
         .forEach(other -> doubted.addAll(List.of(correction, other)));
+  }
+
+  /**
+   * On a fork, a record that is no further along may still have come since. If it is superseded,
+   * whoever did that answers for it.
+   */
+  private boolean saw(BatchStart correction, BatchStart other) {
+    SeenSum seen = correction.seen();
+    if (seen == null || !seen.reaches(other)) {
+      return false;
+    }
+    int itself = correction.unit() == other.unit() && seen.reaches(correction) ? 1 : 0;
+    return seen.surplus(other.unit(), forked.apply(other.unit())) <= itself
+        || superseded.test(other);
   }
 
   /** The test is the dearer step, so it is made only if it can matter. */

@@ -6,12 +6,18 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
 
 /** A question about the records at or below a frontier, and which page of its answer is wanted. */
 public sealed interface Query {
   int VERSION = 1;
 
   Page page();
+
+  /** Null unless all that it selects is of these keys, or looks like it. */
+  default @Nullable Keys keys() {
+    return null;
+  }
 
   /** The same question, for another page. */
   Query with(Page page);

@@ -10,6 +10,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 
 /** One item of an answer: a merged value, or a single record. */
 public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Report {
@@ -18,6 +19,16 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
   /** Whether this is a {@code set} value that leaves out the contents of some candidates. */
   default boolean abridged() {
     return this instanceof Latest latest && !latest.omitted().isEmpty();
+  }
+
+  /** The records that it names. A sum names none. */
+  default Stream<RecordId> ids() {
+    return switch (this) {
+      case Sum _ -> Stream.empty();
+      case Latest latest -> latest.mentions().stream().map(Mention::id);
+      case Log log -> log.reports().stream().map(Report::id);
+      case Report report -> Stream.of(report.id());
+    };
   }
 
   /** An {@code add} value. There is a part for each unit that wrote it, in unit order. */

@@ -78,18 +78,8 @@ final class Rows {
     };
   }
 
-  /** Null unless all that the query selects is of these keys, or looks like it. */
   @Nullable Keys keys() {
-    return switch (query) {
-      case Query.Values values -> values.keys();
-      case Query.History history -> history.keys();
-      case Query.Overruled lost -> lost.keys();
-      case Query.Doubts doubts -> doubts.keys();
-      case Query.Contested contested -> contested.keys();
-      case Query.Newest one -> one.keys();
-      case Query.Requested one -> one.keys();
-      case Query.Unit _ -> null;
-    };
+    return query.keys();
   }
 
   /** The rules by which keys look alike. */

@@ -18,6 +18,8 @@ final class SecondDoubts implements DoubtedRecords {
 
   private record UnitBatch(long unit, BatchName batch) {}
 
+  private record UnitSum(long unit, Series series) {}
+
   private final Keys keys;
 
   /** Records that are in doubt unless they turn out to be superseded. */
@@ -32,6 +34,7 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<BranchOf, List<Mention>> branches = new HashMap<>();
   private final Map<Series, Map<UnitBatch, Selected>> firstOfBatch = new HashMap<>();
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
+  private final Map<UnitSum, List<Long>> forkedPositions = new HashMap<>();
 
   SecondDoubts(Keys keys) {
     this.keys = keys;
@@ -43,22 +46,33 @@ final class SecondDoubts implements DoubtedRecords {
     Series series = report.series();
     boolean own = keys.contains(series);
     boolean counted = report.status() == Status.COUNTED;
-    if (own ? record.clashes() : (counted && series.op() == Op.LOG)) {
+    boolean examined = isExamined(series);
+    if (examined ? record.clashes() : (counted && series.op() == Op.LOG)) {
       listed.add(report);
     }
     if (own && record.outranked() && series.op() == Op.SET && keys.exact()) {
       outranked.add(report);
     }
     BatchStart start = record.start();
-    if (own && start != null && report.status() != Status.EXCLUDED) {
+    if (examined && start != null && report.status() != Status.EXCLUDED) {
       firstOfBatch
           .computeIfAbsent(series, _ -> new HashMap<>())
           .putIfAbsent(new UnitBatch(start.unit(), start.batch()), record);
+    }
+    if (counted && record.forked() && series.op() == Op.ADD) {
+      forkedPositions
+          .computeIfAbsent(new UnitSum(report.id().unit(), series), _ -> new ArrayList<>())
+          .add(report.id().position());
     }
     if (own && counted) {
       addCounted(report, record.branches());
     }
     return own || series.op() == Op.LOG;
+  }
+
+  /** A look-alike sum of zero is harmless only if it has no doubts of its own. */
+  private boolean isExamined(Series series) {
+    return keys.contains(series) || series.op() == Op.ADD;
   }
 
   private void addCounted(Report report, List<Integer> onBranches) {
@@ -87,15 +101,15 @@ final class SecondDoubts implements DoubtedRecords {
       Map<BatchStart, Report> starts = countedStarts(series);
       DoubleCounts.among(
               starts.keySet(),
-              start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()))
+              start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
+              unit -> forkedPositions.getOrDefault(new UnitSum(unit, series), List.of()))
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
     found.removeIf(report -> supersessions.contains(report.id()));
     found.addAll(unsureWithdrawals(supersessions));
     found.replaceAll(report ->
         report.marked(
-            report.status(),
-            keys.contains(report.series()) && supersessions.anyNames(report.id())));
+            report.status(), isExamined(report.series()) && supersessions.anyNames(report.id())));
     return found;
   }
 

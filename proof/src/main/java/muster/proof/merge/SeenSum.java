@@ -8,18 +8,17 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How much of a sum a correction was worked out from. It is the blob of the correction's start.
- *
- * @param lastPositions by unit, the position of its last record in the sum
- */
-public record SeenSum(Map<Long, Long> lastPositions) {
+/** How much of a sum a correction was worked out from. It is the blob of the correction's start. */
+public record SeenSum(Map<Long, Share> byUnit) {
   private static final int VERSION = 1;
 
+  /** One unit's records in the sum: the position of the last, and how many there were. */
+  public record Share(long position, long count) {}
+
   public static SeenSum of(List<Part> parts) {
-    Map<Long, Long> positions = new TreeMap<>();
-    parts.forEach(part -> positions.put(part.unit(), part.position()));
-    return new SeenSum(positions);
+    Map<Long, Share> shares = new TreeMap<>();
+    parts.forEach(part -> shares.put(part.unit(), new Share(part.position(), part.count())));
+    return new SeenSum(shares);
   }
 
   /** Null if the blob is none, as in a correction of Muster 0.2. */
@@ -32,21 +31,29 @@ public record SeenSum(Map<Long, Long> lastPositions) {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder().u8(VERSION).varint(lastPositions.size());
-    lastPositions.forEach((unit, position) -> out.i64(unit).varint(position));
+    Encoder out = new Encoder().u8(VERSION).varint(byUnit.size());
+    byUnit.forEach((unit, share) -> out.i64(unit).varint(share.position).varint(share.count));
     return out.toByteArray();
   }
 
-  boolean includes(BatchStart start) {
-    return lastPositions.getOrDefault(start.unit(), -1L) >= start.position();
+  /** Whether it went as far along that unit's log. On a fork it may have gone another way. */
+  boolean reaches(BatchStart start) {
+    Share share = byUnit.get(start.unit());
+    return share != null && share.position >= start.position();
+  }
+
+  /** Of all the positions of a unit's records, how many more are as far along than were seen. */
+  long surplus(long unit, List<Long> positions) {
+    Share share = byUnit.getOrDefault(unit, new Share(-1, 0));
+    return positions.stream().filter(position -> position <= share.position).count() - share.count;
   }
 
   private static SeenSum read(Decoder in) {
     in.version(VERSION, "what a correction saw");
-    Map<Long, Long> positions = new TreeMap<>();
+    Map<Long, Share> shares = new TreeMap<>();
     for (int left = in.count(in.remaining()); left > 0; left--) {
-      positions.put(in.i64(), in.varint());
+      shares.put(in.i64(), new Share(in.varint(), in.varint()));
     }
-    return new SeenSum(positions);
+    return new SeenSum(shares);
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A record that a query selects, with what its unit's log says of it.
  *
  * @param branches the indexes of the unit's entries on which it stands
+ * @param forked whether the unit has several branches that stand
  * @param clashes whether it loses its request id to a different record; for doubts only
  * @param outranked whether it loses its request id to another branch, and not to its own
  * @param start what it would start, if it is in a batch; for doubts only
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 record Selected(
     Report report,
     List<Integer> branches,
+    boolean forked,
     boolean clashes,
     boolean outranked,
     @Nullable BatchStart start) {}

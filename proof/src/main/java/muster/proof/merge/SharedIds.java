@@ -7,6 +7,8 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class SharedIds {
   /** How many hexadecimal digits of a batch's name say what its records are. */
   public static final int CONTENT_DIGITS = 16;
+
+  private static final int SUFFIX_DIGITS = 8;
 
   private static final Pattern FORM =
       Pattern.compile("(?:import|resolve):([0-9a-f]{16}(?:[0-9a-f]{2})?+)[0-9a-f]*+:[0-9]++");
@@ -33,6 +37,11 @@ public final class SharedIds {
     }
     Matcher form = FORM.matcher(requestId);
     return form.matches() ? form.group(1) : null;
+  }
+
+  /** What follows the content in an import's name, such as for the import that it replaces. */
+  public static String suffixOf(String occasion) {
+    return Hash.of(new Encoder().text(occasion)).hex().substring(0, SUFFIX_DIGITS);
   }
 
   public static boolean isShared(String requestId) {

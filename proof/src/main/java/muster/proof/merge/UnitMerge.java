@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -134,6 +135,7 @@ final class UnitMerge {
   private void decide() {
     long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     boolean suspect = revocation != null && includingCutOff.isEmpty();
+    boolean forked = Arrays.stream(standing).filter(size -> size > 0).count() > 1;
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
       Status status = statusOf(seen, standing);
@@ -146,6 +148,7 @@ final class UnitMerge {
             new Selected(
                 seen.selected().marked(status, false),
                 seen.branches(),
+                forked,
                 repeat && rows.listsClashes() && clashes(seen, standing),
                 repeat && firstOwnUse(seen, standing).position() == seen.id().position(),
                 seen.start());

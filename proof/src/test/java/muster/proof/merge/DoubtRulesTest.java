@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
@@ -55,6 +56,17 @@ class DoubtRulesTest {
     expect(NONE, "100 101", first, edited);
     expect(NONE, "100 102", first, twice);
     expect(NONE, NONE, log(first, undo(SHEET, -100, "0", lastId(first))), twice);
+  }
+
+  @Test
+  void soDoesOneThatTheReleaseBeforeWrote() {
+    FieldRecord opposite =
+        record("a", Op.ADD, "-100", 7, "import:" + SHEET + ":undo:0", lastId(second));
+    String successor = "f".repeat(16) + SharedIds.suffixOf(SHEET);
+    TestLog otherSheet = log(second, rows("e".repeat(16), 100), opposite);
+
+    expect(NONE, "100 101", first, log(second, opposite, rows(successor, 101)));
+    expect(NONE, NONE, first, otherSheet);
   }
 
   @Test
@@ -118,6 +130,30 @@ class DoubtRulesTest {
     expect(NONE, "-100 5", undone, log(U1, seeing(1, 5, first)));
     expect(NONE, NONE, undone, log(U1, seeing(1, 5, undone)));
     expect(NONE, NONE, undone, log(U1, seeing(1, 5)));
+  }
+
+  @Test
+  void soIsOneOnABranchThatItDidNotSeeAndThatBranchCanEndIt() {
+    TestLog longer = log(first, record("a", Op.ADD, "1", 7, ""), record("a", Op.ADD, "2", 7, ""));
+    TestLog undone = log(first, undo(SHEET, -100, "0", lastId(first)));
+
+    TestLog corrected = log(U1, seeing(1, 5, longer));
+    expect(NONE, "-100 5", undone, longer, corrected);
+
+    FieldRecord bare = correction(2, 95);
+    var seen =
+        new SeenSum(Map.of(U0.unit(), new SeenSum.Share(2, 4), U1.unit(), new SeenSum.Share(0, 1)));
+    List<RecordId> both = List.of(lastId(undone), lastId(corrected));
+    FieldRecord ending =
+        FieldRecord.of("k", "a", Op.ADD, 7, bare.requestId(), both, bare.value(), seen.encode());
+    expect(NONE, NONE, log(undone, ending), longer, corrected);
+  }
+
+  @Test
+  void aLookAlikeSumOfZeroBringsItsOwnDoubts() {
+    FieldRecord row = record("A", Op.ADD, "100", 7, "import:" + SHEET + ":0");
+
+    expect("0", "0 100 100", log(U0, row), log(U1, row, record("A", Op.ADD, "-200", 8, "")));
   }
 
   @Test
@@ -256,7 +292,10 @@ class DoubtRulesTest {
     FieldRecord bare = correction(name, amount);
     SeenSum seen =
         new SeenSum(
-            Arrays.stream(logs).collect(Collectors.toMap(TestLog::unit, log -> log.size() - 1L)));
+            Arrays.stream(logs)
+                .collect(
+                    Collectors.toMap(
+                        TestLog::unit, log -> new SeenSum.Share(log.size() - 1L, log.size()))));
     return FieldRecord.of(
         "k", "a", Op.ADD, 7, bare.requestId(), List.of(), bare.value(), seen.encode());
   }
