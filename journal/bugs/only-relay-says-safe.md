@@ -14,4 +14,4 @@ way.
 **Test.** `SafeToStopTest.notWhileTheyReachEachOtherOnlyThroughIt`, which fails without the fix.
 The script `only-relay-says-safe` now exits with 0.
 
-**Cost.** In a small cluster with a link down, the relay objects even if another hub could take its place.
+That [objected too often](one-link-down-never-safe.md), and has been refined.

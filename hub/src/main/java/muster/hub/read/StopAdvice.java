@@ -1,6 +1,8 @@
 package muster.hub.read;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import muster.client.read.Words;
 import muster.proof.roster.Quorum;
 import muster.protocol.Moment;
@@ -36,9 +38,35 @@ public final class StopAdvice {
           .formatted(
               Words.count(working.size(), "working hub"), quorum.receipts(), quorum.witnesses());
     }
-    return working.stream().filter(peer -> !peer.relayed()).count() < needed
+    List<SyncStatus.Peer> known =
+        working.stream().filter(peer -> peer.relayedTo() != null).toList();
+    if (known.size() < needed) {
+      return "Not safe yet: hubs that are needed have only just been reached.";
+    }
+    return largestGroup(known) < needed
         ? "Not safe: hubs that are needed reach each other through this one."
         : null;
+  }
+
+  /** Every hub reports to every other, so two that this hub does not relay for have another way. */
+  private static int largestGroup(List<SyncStatus.Peer> peers) {
+    List<SyncStatus.Peer> left = new ArrayList<>(peers);
+    int largest = 0;
+    while (!left.isEmpty()) {
+      List<SyncStatus.Peer> group = new ArrayList<>(List.of(left.removeLast()));
+      for (int next = 0; next < group.size(); next++) {
+        SyncStatus.Peer member = group.get(next);
+        Predicate<SyncStatus.Peer> joined = peer -> !relays(member, peer) && !relays(peer, member);
+        left.stream().filter(joined).forEach(group::add);
+        left.removeIf(joined);
+      }
+      largest = Math.max(largest, group.size());
+    }
+    return largest;
+  }
+
+  private static boolean relays(SyncStatus.Peer from, SyncStatus.Peer to) {
+    return from.relayedTo() == null || from.relayedTo().contains(to.hub());
   }
 
   private static boolean works(SyncStatus.Peer peer, Moment now) {

@@ -237,6 +237,23 @@ class HandOverTest {
     assertThat(stage.total(0)).isEqualTo(7);
   }
 
+  @Test
+  void aRetiredHubDoesNotAskForWhatAForcedChangeExpects() {
+    authority.changeHubs(new ChangeHubs(List.of(), List.of(3), 1, 0, false));
+    stage.settle();
+    stage.run(20_000);
+    unit.move(List.of(0));
+    stage.add(unit, 7);
+    stage.awaitSaved(unit);
+
+    authority.declareLoss(stage.hub(0));
+    authority.submit(authority.roster(), stage.hub(3));
+    stage.until(() -> stage.view(3).roster().equals(authority.roster()));
+
+    assertThat(stage.held(3, unit)).isZero();
+    assertThat(Reasons.faultsOf(stage.view(3))).isEmpty();
+  }
+
   /** More than the budget allows. */
   private void loseDisks(int count) {
     for (SimHub hub : world.hubs.subList(0, count)) {

@@ -26,6 +26,31 @@ class SafeToStopTest {
   }
 
   @Test
+  void notWhileOneThatHasJustComeBackHasYetToFindItsWayThroughIt() {
+    stage.world.network.separate(stage.hub(1), stage.hub(2));
+    stage.hub(2).cutPower();
+    stage.run(20_000);
+
+    stage.hub(2).start();
+
+    for (int step = 0; step < 200; step++) {
+      assertThat(isSafe()).as("at step %d", step).isFalse();
+      stage.run(50);
+    }
+  }
+
+  @Test
+  void aRelayMayStopIfAnotherHubCanTakeItsPlace() {
+    ScriptedCluster five = new ScriptedCluster(5, 1, 1);
+    five.world.network.separate(five.hub(3), five.hub(4));
+    five.run(30_000);
+
+    for (SimHub hub : five.world.hubs) {
+      assertThat(StopAdvice.objection(hub.view(), hub.now())).as("%s", hub).isNull();
+    }
+  }
+
+  @Test
   void notWhileOneOfThemHasDamagedRecords() {
     SimUnit unit = stage.unit(2);
     stage.add(unit, 7);

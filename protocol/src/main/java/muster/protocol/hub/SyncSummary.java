@@ -47,7 +47,7 @@ final class SyncSummary {
                       held.sizes(),
                       newest == null || !peer.reachable() ? null : newest.sizes(),
                       turn.millis()),
-              peer.isRelayed(turn.millis()),
+              peer.hasFoundItsWays(turn.millis()) ? peer.relayedTo(turn.millis()) : null,
               peer.suspicion(turn.millis())));
     }
     return lines;

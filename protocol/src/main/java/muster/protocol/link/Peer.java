@@ -1,6 +1,9 @@
 package muster.protocol.link;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import muster.proof.crypto.Hash;
 import muster.protocol.wire.Echo;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +39,12 @@ public final class Peer {
   long echoedAtMillis = NEVER;
 
   long heardAtMillis = NEVER;
-  long relayedAtMillis = NEVER;
   long greetedAtMillis = NEVER;
   boolean greeted;
   @Nullable Hash standingSent;
+
+  /** By hub, when we last passed an inventory from this peer on to it. */
+  private final Map<Integer, Long> relayedAtMillis = new HashMap<>();
 
   private long session;
   private double roundTripMillis = -1;
@@ -76,9 +81,19 @@ public final class Peer {
     return greeted && reachable();
   }
 
-  /** Whether this hub has lately passed one of its inventories on to a hub that it cannot reach. */
-  public boolean isRelayed(long nowMillis) {
-    return nowMillis - relayedAtMillis < RELAYED_FOR_MILLIS;
+  /** The hubs to which this one has lately passed its inventories on. */
+  public Set<Integer> relayedTo(long nowMillis) {
+    relayedAtMillis.values().removeIf(atMillis -> nowMillis - atMillis >= RELAYED_FOR_MILLIS);
+    return Set.copyOf(relayedAtMillis.keySet());
+  }
+
+  /** Whether it has been reached for long enough to have shown whom it needs this hub for. */
+  public boolean hasFoundItsWays(long nowMillis) {
+    return nowMillis - routedAtMillis >= RELAYED_FOR_MILLIS;
+  }
+
+  void relayed(Peer to, long nowMillis) {
+    relayedAtMillis.put(to.hub, nowMillis);
   }
 
   /** Changes whenever the peer may have missed or forgotten what it was sent. */

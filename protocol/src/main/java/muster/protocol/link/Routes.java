@@ -127,8 +127,9 @@ public final class Routes {
     }
     if (hop < path.size() - 1) {
       Peer sender = peers.get(path.getFirst());
-      if (sender != null && routed.message() instanceof PeerMessage.Report) {
-        sender.relayedAtMillis = turn.millis();
+      Peer target = peers.get(path.getLast());
+      if (sender != null && target != null && routed.message() instanceof PeerMessage.Report) {
+        sender.relayed(target, turn.millis());
       }
       peers.sendDirect(path.get(hop + 1), routed);
       return null;

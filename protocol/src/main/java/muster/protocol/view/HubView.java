@@ -33,7 +33,9 @@ public record HubView(
 
   /** The records that a forced change expects, and that keep this hub from taking over. */
   public List<Entry> awaited() {
-    return standing.lost() || standing.settledEpoch() >= roster().lastForcedEpoch()
+    return standing.lost()
+            || !roster().quorum().contains(hub)
+            || standing.settledEpoch() >= roster().lastForcedEpoch()
         ? List.of()
         : roster().expected().stream().filter(holdings::awaits).toList();
   }

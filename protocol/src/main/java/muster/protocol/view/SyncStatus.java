@@ -1,6 +1,7 @@
 package muster.protocol.view;
 
 import java.util.List;
+import java.util.Set;
 import muster.protocol.Moment;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,8 @@ public record SyncStatus(
    * @param writable false if its last report said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
    * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
-   * @param relayed whether it lately reached another hub through this one
+   * @param relayedTo the hubs that it lately reached through this one; null while it is too early
+   *     to say
    * @param suspicion what it has done wrong, if anything
    */
   public record Peer(
@@ -61,6 +63,6 @@ public record SyncStatus(
       boolean writable,
       boolean counts,
       boolean keepsUp,
-      boolean relayed,
+      @Nullable Set<Integer> relayedTo,
       @Nullable String suspicion) {}
 }
