@@ -109,6 +109,6 @@ table of moved records would have grown with the damage, and needed space on a f
 
 - A rotten table below the checkpoint is never healed, because old seals are kept nowhere else. It
   is harmless until `tree` or `checkpoint` is also lost.
-- Mending one page replays the whole store. A full rebuild took 319 s at 280 million small records.
+- Mending a page that [parity](bugs/j25-tree-page-replays-store.md) cannot give back replays the whole store. A full rebuild took 319 s at 280 million small records.
   If the protocol thread is the reader, the hub stalls for that long.
 - Forgotten records and old notes are never compacted away.

@@ -73,7 +73,7 @@ final class BadSectors {
     for (int turn = 0; turn < SAMPLES && !names.isEmpty(); turn++) {
       double place = (double) turn * names.size() / SAMPLES;
       String name = names.get((int) place);
-      try (DiskFile file = disk.openExisting(name)) {
+      try (DiskFile file = disk.openToRead(name)) {
         long size = file.size();
         long offset = (long) (place % 1 * size) / SECTOR_BYTES * SECTOR_BYTES;
         if (size > 0 && tried.add(new Sector(name, offset))) {

@@ -28,11 +28,22 @@ final class OpenFiles implements Closeable {
     Lease lease = leases.get(name);
     if (lease == null) {
       makeRoom();
-      lease = new Lease(disk.open(name));
+      lease = new Lease(disk.open(name), true);
       leases.put(name, lease);
     }
     lease.users++;
     return lease;
+  }
+
+  /** A file system that has turned read-only opens nothing for writing, and can still be read. */
+  Lease leaseToRead(String name) throws IOException {
+    try {
+      return lease(name);
+    } catch (ClosedChannelException stopped) {
+      throw stopped;
+    } catch (IOException _) {
+      return new Lease(disk.openToRead(name), false);
+    }
   }
 
   /** Closes a file that nobody is using, so that another may take its name. */
@@ -66,14 +77,19 @@ final class OpenFiles implements Closeable {
   /** An open file, until this is closed. */
   final class Lease implements AutoCloseable {
     final DiskFile file;
+    private final boolean kept;
     private int users;
 
-    private Lease(DiskFile file) {
+    private Lease(DiskFile file, boolean kept) {
+      this.kept = kept;
       this.file = file;
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
+      if (!kept) {
+        file.close();
+      }
       synchronized (OpenFiles.this) {
         users--;
       }

@@ -6,7 +6,7 @@ import muster.proof.crypto.Hash;
 import muster.protocol.replica.DamagedException;
 
 /**
- * Mends the tree file while the store runs, by replaying the segments from their start. Whoever
+ * Mends the tree file while the store runs, from its parity, or else by replaying the segments from their start. Whoever
  * needs a damaged page waits for that; everyone else goes on.
  */
 final class PageRepair {
@@ -15,10 +15,12 @@ final class PageRepair {
           + " store from what is readable";
 
   private final PageFile file;
+  private final PageParity parity;
   private final SegmentFiles segments;
   private final RecordReader reader;
 
-  PageRepair(PageFile file, SegmentFiles segments, RecordReader reader) {
+  PageRepair(PageFile file, PageParity parity, SegmentFiles segments, RecordReader reader) {
+    this.parity = parity;
     this.file = file;
     this.segments = segments;
     this.reader = reader;
@@ -37,7 +39,12 @@ final class PageRepair {
   private synchronized TreePage mend(long number, Predicate<TreePage> right) {
     TreePage page = file.get(number);
     if (!file.abandoned() && (page == null || !right.test(page))) {
-      replayAll(number, right);
+      TreePage recovered = parity.recover(number);
+      if (recovered != null && right.test(recovered)) {
+        file.put(number, recovered);
+      } else {
+        replayAll(number, right);
+      }
       page = file.get(number);
     }
     if (page == null || !right.test(page)) {

@@ -17,6 +17,7 @@ final class Parts implements Closeable {
   final PageFile pages;
   final SyncedEnd syncedEnd;
   final RecordReader reader;
+  final PageParity parity;
   final PageRepair repair;
   final Forest forest;
 
@@ -34,7 +35,8 @@ final class Parts implements Closeable {
       throw failure;
     }
     reader = new RecordReader(segments, cache, damage);
-    repair = new PageRepair(pages, segments, reader);
+    parity = new PageParity(disk, pages, badSectors);
+    repair = new PageRepair(pages, parity, segments, reader);
     forest = new Forest(new PageCache(pages, repair, limits.cachedPages()), reader);
   }
 

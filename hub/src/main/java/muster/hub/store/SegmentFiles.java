@@ -117,7 +117,7 @@ final class SegmentFiles implements Closeable {
       return null;
     }
     return ReadAttempt.orNull(() -> {
-      try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
+      try (OpenFiles.Lease lease = files.leaseToRead(segment.getValue())) {
         return ReadAttempt.read(lease.file, address - segment.getKey(), length);
       }
     });
@@ -128,7 +128,7 @@ final class SegmentFiles implements Closeable {
     return new CacheSweep((offset, length) -> {
       String name = names.get(start);
       if (name != null) {
-        try (OpenFiles.Lease lease = files.lease(name)) {
+        try (OpenFiles.Lease lease = files.leaseToRead(name)) {
           lease.file.dropCached(offset, length);
         }
       }
@@ -239,7 +239,7 @@ final class SegmentFiles implements Closeable {
   }
 
   private long fileEnd(Map.Entry<Long, String> segment) throws IOException {
-    try (OpenFiles.Lease lease = files.lease(segment.getValue())) {
+    try (OpenFiles.Lease lease = files.leaseToRead(segment.getValue())) {
       return segment.getKey() + lease.file.size();
     }
   }

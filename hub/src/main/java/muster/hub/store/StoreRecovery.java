@@ -96,6 +96,9 @@ final class StoreRecovery {
         parts.badSectors.requireNoOutage();
         parts.disk.delete(Checkpoint.NAME);
       }
+      if (parts.disk.list().contains(PageParity.NAME)) {
+        parts.disk.delete(PageParity.NAME);
+      }
       parts.disk.syncFolder();
       return null;
     }

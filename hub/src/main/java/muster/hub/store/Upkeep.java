@@ -19,6 +19,7 @@ final class Upkeep {
   private final Scrubber scrubber;
   private long savedAddress;
   private long savedPages;
+  private long checkpointPages;
   private long savedBytes;
   private long savedBadSpans;
   private List<Damage> savedDamage;
@@ -48,6 +49,9 @@ final class Upkeep {
     } else if (parts.pages.unsyncedBytes() >= PAGE_SYNC_BYTES) {
       parts.pages.sync(point.pageCount());
     }
+    if (parts.health.writable()) {
+      parts.parity.extendTo(checkpointPages);
+    }
   }
 
   synchronized void checkpoint() throws IOException {
@@ -63,6 +67,7 @@ final class Upkeep {
       savedAddress = point.address();
     }
     savedPages = point.pageCount();
+    checkpointPages = savedAddress == point.address() ? savedPages : checkpointPages;
     savedDamage = damage;
     savedBadSpans = badSpans;
   }

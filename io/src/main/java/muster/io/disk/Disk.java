@@ -26,6 +26,11 @@ public interface Disk {
     return open(name);
   }
 
+  /** The same for a file that will only be read, which a read-only file system still allows. */
+  default DiskFile openToRead(String name) throws IOException {
+    return openExisting(name);
+  }
+
   /** The names of the files, sorted. */
   List<String> list() throws IOException;
 

@@ -60,6 +60,11 @@ public final class FolderDisk implements Disk {
   }
 
   @Override
+  public DiskFile openToRead(String name) throws IOException {
+    return new ChannelFile(folder.resolve(name), READ);
+  }
+
+  @Override
   public List<String> list() throws IOException {
     try (Stream<Path> paths = Files.list(folder)) {
       return paths
