@@ -27,4 +27,4 @@ row has no test of its own.
 
 The price is that an ordinary query just after someone's fresh proof may wait for the index, and that
 during a long catch-up it is `provisional` where it could have been `complete` and older. I did not
-measure that wait apart. The promise ends at a restart, where a hub starts from what it has on disk.
+measure that wait apart. The promise [holds across a restart](bugs/j17-reads-after-a-restart.md).

@@ -55,7 +55,10 @@ final class Faults {
     TIGHT_SPLIT,
     ROT_IN_THE_ONLY_COPY,
     BAD_SECTOR,
-    FAILED_READS
+    FAILED_READS,
+    REDEPLOYED,
+    ROT_IN_THE_LAST_BATCH,
+    FORMER_HUB_RETURNS
   }
 
   private static final int MAX_UNIT_COPIES = 3;
@@ -154,6 +157,9 @@ final class Faults {
       case ROT_IN_THE_ONLY_COPY -> rotOnlyCopy(hub, unit);
       case EMPTY_DISK -> wipe(hub);
       case OLD_DISK -> oldDisk(hub);
+      case REDEPLOYED -> redeploy(hub);
+      case ROT_IN_THE_LAST_BATCH -> rotLastBatch(hub, unit);
+      case FORMER_HUB_RETURNS -> bringBackFormerHubs();
       case DESTROY -> destroy(hub);
       case LIE -> lie(hub);
       case CLOCK -> (random.nextBoolean() ? hub : unit).setClockOff(randomOffsetMillis());
@@ -277,6 +283,46 @@ final class Faults {
       undo(() -> start(hub));
     } else {
       replaceDisk(hub, copy);
+    }
+  }
+
+  /** Sets a hub up again from its first folder. Where no peer remembers it, that is a lie too. */
+  private void redeploy(SimHub hub) {
+    boolean remembered =
+        world.serving().stream().allMatch(peer -> peer.equals(hub) || peer.remembers(hub));
+    if (world.mayBeHarmed(hub) && (remembered || world.mayBeDishonest(hub))) {
+      world.marks.reach("a hub was set up again");
+      hub.replaceDisk(new SimHub.Copy(new MemoryDisk(random.nextLong()), true), false);
+      rotten.add(hub);
+      undo(() -> start(hub));
+    }
+  }
+
+  /** The hub dies as it signs, and the batch has a sector of zeros, as a torn one would. */
+  private void rotLastBatch(SimHub hub, SimUnit unit) {
+    if (world.mayBeHarmed(hub)) {
+      rotten.add(hub);
+      FieldRecord record = world.work.appendZeros(unit);
+      hub.whenItNextSyncs(
+          unit.id,
+          () ->
+              strikeUnlessOver(() -> {
+                world.marks.reach("the last batch rotted");
+                cutPower(hub);
+                hub.rot(record);
+              }));
+    }
+  }
+
+  /** They return with their own disks, and any one of them perhaps with an older copy. */
+  private void bringBackFormerHubs() {
+    for (SimHub hub : world.switchedOff()) {
+      world.marks.reach("a retired hub returned");
+      world.switchOn(hub);
+      if (hubCopies.containsKey(hub) && random.nextBoolean()) {
+        oldDisk(hub);
+      }
+      undo(() -> start(hub));
     }
   }
 

@@ -1,5 +1,8 @@
 package muster.lab.sim;
 
+import muster.protocol.inventory.Witnesses;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -60,6 +63,9 @@ final class SimHub extends Machine {
 
   /** Every prefix of a unit's log that this hub has ever had on disk, synced. */
   private final Set<Entry> everSynced = new HashSet<>();
+
+  private final Map<Long, Runnable> onSync = new HashMap<>();
+  private final ShownRecords shown = new ShownRecords();
 
   private MemoryDisk disk;
   private boolean firstStart = true;
@@ -130,6 +136,29 @@ final class SimHub extends Machine {
   /** Has this done whenever the hub stores a head that its unit did not sign. */
   void whenItStoresABadHead(Runnable action) {
     onBadHead = action;
+  }
+
+  /** Has this done once, just after more of that log has been synced. */
+  void whenItNextSyncs(long unit, Runnable action) {
+    onSync.put(unit, action);
+  }
+
+  /** Whether it has written down an inventory of that hub. */
+  boolean remembers(SimHub other) {
+    return program != null
+        && program.store().unsyncedBytes() == 0
+        && Witnesses.savedIn(program.store()).containsKey(other.id);
+  }
+
+  /** Stands for the calls that bring the roster to former hubs, which need no link. */
+  void callFormerHubs() {
+    HubView now = view;
+    for (HubInfo info : now == null ? List.<HubInfo>of() : now.formerHubs()) {
+      SimHub former = world.hubOf(info);
+      if (world.network.canConnect(this, former)) {
+        world.authority.submit(Objects.requireNonNull(now).roster(), former);
+      }
+    }
   }
 
   void checkpoint() {
@@ -302,6 +331,9 @@ final class SimHub extends Machine {
     }
     if (!world.isDishonest(this)) {
       links.published(next);
+      if (!world.wasEverHarmed(this)) {
+        shown.check(next, view == null);
+      }
     }
     view = next;
   }
@@ -327,6 +359,10 @@ final class SimHub extends Machine {
   private void noteSynced(Entry entry) {
     if (entry.unit() != UnitId.ROSTER && !everSynced.contains(entry)) {
       everSynced.addAll(world.truth.prefixes(entry));
+      Runnable action = onSync.remove(entry.unit());
+      if (action != null) {
+        later(1, action);
+      }
     }
   }
 

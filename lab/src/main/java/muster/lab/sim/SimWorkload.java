@@ -41,6 +41,13 @@ final class SimWorkload {
     return record;
   }
 
+  /** The same, with an attachment that fills a sector with zeros. */
+  FieldRecord appendZeros(SimUnit unit) {
+    FieldRecord record = record(unit, new byte[2_500]);
+    unit.append(List.of(record));
+    return record;
+  }
+
   Query query(Roster roster) {
     Keys keys = Keys.one(kind(randomOp()), "k" + random.nextInt(KEYS));
     return switch (random.nextInt(4)) {
@@ -57,11 +64,15 @@ final class SimWorkload {
   }
 
   private FieldRecord record(SimUnit unit, int blobBytes) {
+    byte[] blob = new byte[blobBytes];
+    random.nextBytes(blob);
+    return record(unit, blob);
+  }
+
+  private FieldRecord record(SimUnit unit, byte[] blob) {
     Op op = randomOp();
     List<RecordId> ids = world.truth.ids();
     boolean supersedes = !ids.isEmpty() && random.nextInt(8) == 0;
-    byte[] blob = new byte[blobBytes];
-    random.nextBytes(blob);
     return FieldRecord.of(
         kind(op),
         "k" + random.nextInt(KEYS),

@@ -208,6 +208,10 @@ final class SimWorld {
     switchedOff.remove(hub);
   }
 
+  List<SimHub> switchedOff() {
+    return hubs.stream().filter(switchedOff::contains).toList();
+  }
+
   int gone() {
     return destroyed.size();
   }

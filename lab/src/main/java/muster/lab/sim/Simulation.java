@@ -87,6 +87,7 @@ public final class Simulation {
     repeat(random.nextInt(60, 400), endMillis, () -> world.work.append(world.anyUnit()));
     repeat(150, endMillis, () -> read(world.anyHub()));
     repeat(random.nextInt(200, 1_500), endMillis, faults::strike);
+    repeat(1_000, endMillis, () -> world.anyHub().callFormerHubs());
     world.agenda.runFor(millis + 1_100);
     world.log(null, "the faults end");
     faults.end();
