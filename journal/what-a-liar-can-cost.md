@@ -48,7 +48,7 @@ honest relays, spend each one's share at every hub, and stop all saving, where b
 none had a liar behind a relay. Charging the origin has the mirror fault, as a liar can name any origin. Turning a message away only
 when both shares are spent gives a liar one share for each name. What works for one liar is three shares: the relay's, the origin's,
 and one for the pair that is half their size. Whichever part the liar plays, its own share caps the total, and the pair's leaves the
-honest hub half of its own. Two liars together could spend it.
+honest hub half of its own. For several liars, see [j44](bugs/j44-liars-spend-an-honest-share.md).
 
 A unit could do the same through an honest hub, with runs beyond a gap that fit nowhere. The hub must keep those, but need not push
 them, so it now pushes about 10,000 records a second of them.
@@ -57,8 +57,8 @@ Decrypting and decoding come before the price is known, and are bounded only by 
 
 ## What is left
 
-A liar can replay two old heads of a dead unit in turn, and so keep it off the list of silent units. Believing only later times would
-list every idle unit whose clock has been set back, which is the commoner case. The list is advice, and no part of a proof.
+A liar can keep a dead unit off the list of silent units [while its stock of old heads lasts](bugs/j47-replayed-heads.md). The list is advice,
+and no part of a proof.
 
 ## A withholder that stays silent
 

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Only hubs whose inventories it can read count toward the quorum that shows a loss.
 
-**Test.** None in the repo. The script `behind-on-roster-says-unavailable` now exits with 0.
+**Test.** `VerdictsTest.aHubThatCannotReadItsPeersInventoriesCallsNothingLost`. The script `behind-on-roster-says-unavailable` now exits with 0.

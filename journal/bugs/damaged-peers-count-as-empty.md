@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It is asked after the sound ones, to code the record and to give its columns.
 
-**Test.** None in the repo. The script `damaged-peers-count-as-empty` now exits with 0.
+**Test.** `VerdictsTest.aRecordIsNotLostWhileAHubWithDamageElsewhereInItsLogHasIt`. The script `damaged-peers-count-as-empty` now exits with 0.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The total is at least what those stripes imply. Records that are not yet coded are still taken in order.
 
-**Test.** None in the repo. The script `sample-overstates-its-share` now exits with 0.
+**Test.** `VerdictsTest.stripesThatCoverPartOfALogAreNotCalledAllOfIt`. The script `sample-overstates-its-share` now exits with 0.

@@ -1,5 +1,9 @@
 package muster.lab.sim;
 
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.node.Event;
+import muster.proof.tree.Peaks;
+import muster.proof.log.Head;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -35,6 +39,32 @@ class SilenceTest {
     stage.run(3_000);
 
     assertThat(silentAt(4)).isEmpty();
+  }
+
+  @Test
+  void aLiarCannotKeepADeadUnitOffTheListByReplayingItsHeads() {
+    StolenUnit dead = new StolenUnit(stage.world, stage.unit(2));
+    List<Head> old = List.of(dead.head(Peaks.EMPTY, 1), dead.head(Peaks.EMPTY, 2));
+
+    for (int round = 0; round < 24; round++) {
+      Bundle replay =
+          new Bundle(4, Bundle.UNNUMBERED, List.of(), List.of(), List.of(old.get(round % 2)));
+      stage.hub(0).handle(new Event.FromPeer(4, replay));
+      stage.run(30_000);
+    }
+
+    assertThat(silentAt(0)).containsExactly(dead.id);
+  }
+
+  @Test
+  void anIdleUnitWhoseClockIsSetBackIsNotSilent() {
+    stage.run(40_000);
+    stage.unit(2).setClockOff(-86_400_000);
+
+    for (int round = 0; round < 15; round++) {
+      stage.run(10_000);
+      assertThat(silentAt(0)).isEmpty();
+    }
   }
 
   /** Unit 0 is idle, and unit 1 writes too often to send heartbeats. */

@@ -54,7 +54,11 @@ final class StolenUnit {
   }
 
   Head head(Peaks log) {
-    return Head.sign(world.cluster, unit.key(), Entry.of(id, log), 1);
+    return head(log, 1);
+  }
+
+  Head head(Peaks log, long timeMillis) {
+    return Head.sign(world.cluster, unit.key(), Entry.of(id, log), timeMillis);
   }
 
   /** A trunk from position 0, and then branches that each leave it one record later. */

@@ -217,7 +217,7 @@ public final class HubNode implements Node {
     if (peer == null) {
       return;
     }
-    WorkShare share = shares.of(hub, message);
+    WorkShare share = shares.of(hub, message, ledger.roster().quorum().liars());
     if (share.isSpent()) {
       return;
     }

@@ -46,6 +46,7 @@ public final class Intake {
   private final Turn turn;
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
+  private final Replays replays = new Replays();
   private boolean writable = true;
   private long addedBytes;
   private long repeatedBytes;
@@ -146,7 +147,13 @@ public final class Intake {
   public void overhear(Head head) {
     Heard last = lastHeard(head.unit());
     boolean due = last == null || turn.now().millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
-    if (!hear(head) || !due) {
+    boolean known = last != null && last.head().equals(head);
+    boolean news =
+        !known && isSigned(head) && (last == null || replays.admit(head, last, turn.now()));
+    if (news) {
+      heard.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
+    }
+    if (!(known || news) || !due) {
       wastedMicros += Costs.SIGNATURE;
     }
   }
@@ -436,6 +443,7 @@ public final class Intake {
   }
 
   private void note(Head head) {
+    replays.seenAlive(head.unit());
     heard.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
   }
 

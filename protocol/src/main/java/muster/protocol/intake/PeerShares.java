@@ -13,14 +13,16 @@ import muster.protocol.wire.PeerMessage.Routed;
  * Which {@link WorkShare} pays for each message from a neighbour.
  *
  * <p>What a neighbour passes on may be a liar's, or a liar may only say that it is another's. So
- * both hubs pay, and the pair may use only about half of either's share. One liar then cannot spend
- * the share of an honest hub, whichever part it plays.
+ * both hubs pay, and the pair may use only a part of either's share. Up to three liars then cannot
+ * spend the share of an honest hub, whichever part they play.
  */
 public final class PeerShares {
   private static final int SAVING_PERCENT = 20;
   private static final int OTHER_PERCENT = 10;
   private static final int PASSED_ON_PERCENT = 15;
-  private static final int PAIR_PERCENT = 8;
+
+  /** An honest pair uses up to half of this at peak. */
+  private static final int LEAST_PAIR_PERCENT = 4;
 
   /** All the pairs of 90 hubs. One that is forgotten is still held to its two hubs' shares. */
   private static final int MAX_PAIRS = 16_384;
@@ -34,7 +36,7 @@ public final class PeerShares {
   /** Bundles and receipts are kept apart, so that no amount of them costs an inventory. */
   private record Account(int hub, Part part, boolean saving) {}
 
-  private record Pair(int relay, int source, boolean saving) {}
+  private record Pair(int relay, int source, boolean saving, int percent) {}
 
   private final Turn turn;
   private final Map<Account, WorkShare> accounts = new HashMap<>();
@@ -44,7 +46,7 @@ public final class PeerShares {
     this.turn = turn;
   }
 
-  public WorkShare of(int neighbour, Message message) {
+  public WorkShare of(int neighbour, Message message, int liars) {
     Message inner = message instanceof Routed routed ? routed.message() : message;
     boolean saving = inner instanceof Bundle || inner instanceof BundleReceipt;
     int source = sourceOf(neighbour, message);
@@ -52,11 +54,13 @@ public final class PeerShares {
       return account(
           new Account(neighbour, Part.SENDER, saving), saving ? SAVING_PERCENT : OTHER_PERCENT);
     }
+    int percent =
+        Math.max(LEAST_PAIR_PERCENT, Math.ceilDiv(PASSED_ON_PERCENT, Math.max(1, liars) + 1));
     return pairs.get(
-        new Pair(neighbour, source, saving),
+        new Pair(neighbour, source, saving, percent),
         () ->
             new WorkShare(
-                PAIR_PERCENT,
+                percent,
                 turn,
                 account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
                 account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT)));

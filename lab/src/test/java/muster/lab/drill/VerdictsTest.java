@@ -1,0 +1,98 @@
+package muster.lab.drill;
+
+import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.lab.drill.SamplingRig.RigHub;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.roster.RosterChange;
+import muster.protocol.sample.Finding;
+import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.Survey;
+import org.junit.jupiter.api.Test;
+
+/** A sample says nothing of what it has not looked at. The first of five hubs asks. */
+class VerdictsTest {
+  private final SamplingRig rig = new SamplingRig(5, 1, StoppingRule.DEFAULT);
+  private final RigHub asker = rig.hubs.getFirst();
+  private final List<RigHub> others = rig.hubs.subList(1, 5);
+
+  @Test
+  void aRecordIsNotLostWhileAHubWithDamageElsewhereInItsLogHasIt() {
+    List<RigHub> up = rig.hubs.subList(0, 3);
+    MadeLog log = rig.preload(0, 10_000, rig.hubs);
+    up.forEach(hub -> rot(hub, log, 2));
+    rot(asker, log, 7);
+    up.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.run(20_000);
+
+    List<Finding> findings = survey(log, 4).findings();
+
+    assertThat(findings).anyMatch(found -> covers(found, 2) && found.verdict() == UNAVAILABLE);
+    assertThat(findings).noneMatch(found -> covers(found, 7) && found.verdict() == UNAVAILABLE);
+    assertThat(asker.store.damage()).singleElement().matches(range -> range.from() == 2);
+  }
+
+  @Test
+  void aHubThatCannotReadItsPeersInventoriesCallsNothingLost() {
+    MadeLog log = rig.preload(0, 10_000, others);
+    startWithNoRoomAtTheAsker(log);
+    rig.change(others.getFirst(), new RosterChange.ChangeHubs(List.of(), List.of(4), 1, 1, false));
+    rig.runUntil(() -> others.getFirst().shelf.last(log).certificate().epoch() == 1);
+    others.getLast().stop();
+    rig.run(40_000);
+
+    assertThat(asker.view.roster()).isEqualTo(rig.roster);
+    assertThat(survey(log, 4).findings())
+        .isNotEmpty()
+        .noneMatch(found -> found.verdict() == UNAVAILABLE);
+  }
+
+  @Test
+  void stripesThatCoverPartOfALogAreNotCalledAllOfIt() {
+    List<FieldRecord> records =
+        IntStream.range(0, 15)
+            .mapToObj(
+                n -> FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[900_000]))
+            .toList();
+    MadeLog log = MadeLog.of(rig.plan, 0, records);
+    others.forEach(hub -> log.writeTo(hub.store));
+    startWithNoRoomAtTheAsker(log);
+
+    Survey.Result result = survey(log, 2);
+
+    assertThat(result.findings().stream().mapToLong(found -> found.to() - found.from()).sum())
+        .isEqualTo(10);
+    assertThat(result.stripes()).isEqualTo(3);
+  }
+
+  private void startWithNoRoomAtTheAsker(MadeLog log) {
+    asker.start(Conduct.HONEST);
+    asker.disk.setFreeBytes(1 << 20);
+    asker.store.maintain();
+    others.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.runUntil(() -> others.stream().allMatch(hub -> hub.shelf.last(log) != null));
+    assertThat(asker.sizeOf(log)).isZero();
+  }
+
+  private Survey.Result survey(MadeLog log, int stripes) {
+    List<Survey.Result> results = new ArrayList<>();
+    asker.sampler().survey(log.entry().unit(), stripes, results::add);
+    rig.runUntil(() -> !results.isEmpty());
+    return results.getFirst();
+  }
+
+  private static void rot(RigHub hub, MadeLog log, int position) {
+    hub.stop();
+    hub.disk.rot(log.run().records().get(position).toArray());
+    hub.store.scrub(Long.MAX_VALUE / 2);
+  }
+
+  private static boolean covers(Finding found, long position) {
+    return found.from() <= position && position < found.to();
+  }
+}
