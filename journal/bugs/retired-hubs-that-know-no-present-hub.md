@@ -21,6 +21,10 @@ submitted could fork the roster.
 | Call only after a forced change | Disk images of hubs that were retired in the ordinary way have the same effect |
 | Stop calling once a hub has been told | The image may be older than that |
 
+**A mistake in the first version.** Any hub that served on its own roster called. So a new hub that was started before its change had been submitted
+would have spread it through the hubs that it retires, past the checks of `submit`. Now only a hub that counts in its epoch calls
+(`FormerHubsTest.aNewHubTellsNobodyOfAChangeThatHasNotTakenEffect`).
+
 **What no fix can cover.** A hub that has moved, and knows no present hub, shares no address with the cluster.
 
 **Tests.** `OperatorTrustTest.soDoHubsThatKnowNoneOfThePresentOnes`, which was expected to fail until now, and

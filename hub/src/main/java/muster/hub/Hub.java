@@ -101,7 +101,7 @@ public final class Hub implements AutoCloseable {
     index = own(QueryIndex.start(folder.index()));
     sampler = own(new Sampler(parts.clock()));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
-    RosterEnquiry enquiry = new RosterEnquiry(node.key(), () -> view, loop::ingest);
+    RosterEnquiry enquiry = new RosterEnquiry(node.key(), node.cluster(), () -> view, loop::ingest);
     rosterPush = new RosterPush(node.key(), parts.clock().get().millis());
     network =
         new Network(
@@ -113,7 +113,10 @@ public final class Hub implements AutoCloseable {
             sampler.before(loop::accept),
             pull -> donor.join().answer(pull),
             key -> Introducer.introduce(key, view, store),
-            enquiry::refusedBy,
+            peer -> {
+              enquiry.refusedBy(peer);
+              rosterPush.tell(peer, view);
+            },
             enquiry::broughtBy);
     reads =
         own(

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import muster.client.join.Introduction;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
@@ -30,6 +31,7 @@ final class RosterEnquiry {
   private static final Duration PAUSE_AFTER_ANSWER = Duration.ofMinutes(1);
 
   private final SigningKey key;
+  private final Hash cluster;
   private final Supplier<@Nullable HubView> view;
   private final Function<Run, CompletableFuture<@Nullable String>> ingest;
   private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
@@ -37,9 +39,11 @@ final class RosterEnquiry {
 
   RosterEnquiry(
       SigningKey key,
+      Hash cluster,
       Supplier<@Nullable HubView> view,
       Function<Run, CompletableFuture<@Nullable String>> ingest) {
     this.key = key;
+    this.cluster = cluster;
     this.view = view;
     this.ingest = ingest;
   }
@@ -54,19 +58,18 @@ final class RosterEnquiry {
 
   /** Nor does this. */
   void broughtBy(VerifyingKey caller, List<Run> runs) {
-    HubView now = view.get();
-    if (now != null && !storing.getAndSet(true)) {
-      Thread.ofVirtual().name("roster-enquiry").start(() -> take(caller, runs, now));
+    if (!storing.getAndSet(true)) {
+      Thread.ofVirtual().name("roster-enquiry").start(() -> take(caller, runs));
     }
   }
 
   /** Or else anyone who found a change that was never submitted could fork the roster with it. */
-  private void take(VerifyingKey caller, List<Run> runs, HubView own) {
+  private void take(VerifyingKey caller, List<Run> runs) {
     try {
-      SignedRoster signed = SignedRoster.of(own.roster().cluster(), runs).getFirst();
+      SignedRoster signed = SignedRoster.of(cluster, runs).getFirst();
       HubInfo hub = signed.roster().hubWithKey(caller);
       if (hub != null && signed.roster().quorum().contains(hub.id())) {
-        store(signed, own);
+        store(signed);
       }
     } catch (MalformedException e) {
       Hub.LOG.log(Level.DEBUG, "A roster was brought in vain: " + e.getMessage());
@@ -75,16 +78,16 @@ final class RosterEnquiry {
     }
   }
 
-  private void store(SignedRoster signed, HubView own) {
-    if (!own.roster().hasPrefix(signed.roster().entry())) {
-      signed.runs().forEach(run -> ingest.apply(run).join());
-    }
+  private void store(SignedRoster signed) {
+    signed.runs().forEach(run -> ingest.apply(run).join());
   }
 
   private void ask(HubInfo peer, HubView own) {
     try {
-      Introduction told = Introduction.ask(peer.host(), peer.port(), key, own.roster().cluster());
-      store(told.roster(), own);
+      Introduction told = Introduction.ask(peer.host(), peer.port(), key, cluster);
+      if (!own.roster().hasPrefix(told.roster().roster().entry())) {
+        store(told.roster());
+      }
       Thread.sleep(PAUSE_AFTER_ANSWER);
     } catch (IOException | MalformedException | InterruptedException e) {
       Hub.LOG.log(Level.DEBUG, "No roster from " + peer.name() + ": " + e.getMessage());

@@ -26,10 +26,12 @@ import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the roster to former hubs, for as long as the cluster lives. One that returns may know
- * none of the present hubs, and then has nobody to ask.
+ * Brings the roster to former hubs, for as long as the cluster lives, and to any hub that refuses a
+ * link. One that returns, or has lost its disk, may know none of the present hubs, and then has
+ * nobody to ask.
  */
 final class RosterPush {
   private static final long CALL_EVERY_MILLIS = 5_000;
@@ -54,35 +56,40 @@ final class RosterPush {
     List<HubInfo> due =
         view.formerHubs().stream().filter(hub -> !calling.contains(hub.key())).toList();
     if (!due.isEmpty()) {
-      HubInfo former = due.get(ThreadLocalRandom.current().nextInt(due.size()));
-      SignedRoster roster = Exporter.signed(view.holdings(), view.roster());
-      calling.add(former.key());
-      Thread.ofVirtual().name("roster-push").start(() -> call(former, roster));
+      tell(due.get(ThreadLocalRandom.current().nextInt(due.size())), view);
     }
   }
 
-  private void call(HubInfo former, SignedRoster roster) {
+  /** Calls a hub now, unless it has lately answered. It never blocks. */
+  void tell(HubInfo hub, @Nullable HubView view) {
+    if (view != null && view.speaksForRoster() && calling.add(hub.key())) {
+      SignedRoster roster = Exporter.signed(view.holdings(), view.roster());
+      Thread.ofVirtual().name("roster-push").start(() -> call(hub, roster));
+    }
+  }
+
+  private void call(HubInfo hub, SignedRoster roster) {
     try {
       Connector.Link link =
           AddressRace.run(
-              AddressBook.on(null), former.host(), at -> dial(former, at), RosterPush::hangUp);
+              AddressBook.on(null), hub.host(), at -> dial(hub, at), RosterPush::hangUp);
       offer(link, roster);
       Thread.sleep(PAUSE_AFTER_CONTACT);
     } catch (IOException | InterruptedException e) {
-      Hub.LOG.log(Level.DEBUG, "No answer from " + former.name() + ": " + e.getMessage());
+      Hub.LOG.log(Level.DEBUG, "No answer from " + hub.name() + ": " + e.getMessage());
     } finally {
-      calling.remove(former.key());
+      calling.remove(hub.key());
     }
   }
 
-  private Connector.Link dial(HubInfo former, InetAddress address) throws IOException {
+  private Connector.Link dial(HubInfo hub, InetAddress address) throws IOException {
     Socket tcp = new Socket();
     try {
       // Or else it could hold the port that a hub on this machine is about to bind.
       tcp.setReuseAddress(true);
-      tcp.connect(new InetSocketAddress(address, former.port()), TIMEOUT_MILLIS);
+      tcp.connect(new InetSocketAddress(address, hub.port()), TIMEOUT_MILLIS);
       tcp.setSoTimeout(TIMEOUT_MILLIS);
-      return TlsConnector.secure(tcp, key, former.key(), Tls.ROSTER_PROTOCOL);
+      return TlsConnector.secure(tcp, key, hub.key(), Tls.ROSTER_PROTOCOL);
     } catch (IOException e) {
       tcp.close();
       throw e;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -52,7 +53,8 @@ class FormerHubsTest {
 
   @Test
   void aForcedChangeIsNotSignedAtAHubThatLacksWhatAnotherSurvivorHolds() throws Exception {
-    site.start("h0", "h1", "h2").total("h1");
+    startAndLink();
+    site.total("h1");
     site.stop("h1");
     site.add("u0", "60s", 7).exitedWith(0);
     site.stop("h0");
@@ -68,7 +70,7 @@ class FormerHubsTest {
 
   @Test
   void aHubOfAnAbandonedBranchIsToldThoughItsIdHasPassedToAnother() throws Exception {
-    site.start("h0", "h1", "h2");
+    startAndLink();
     Path rival = root.resolve("rival");
     muster("roster", "add", site.copy("authority", "old"), site.csv(List.of("h3")), "-o", rival)
         .exitedWith(0);
@@ -119,6 +121,46 @@ class FormerHubsTest {
             now -> now.roster().equals(large.roster()));
 
     assertThat(view.holdings().rosterBranches()).hasSize(1);
+  }
+
+  @Test
+  void aNewHubTellsNobodyOfAChangeThatHasNotTakenEffect() throws Exception {
+    startAndLink();
+    site.sign("add", site.csv(List.of("h3")), "--retire=h2").exitedWith(0);
+    muster("join", site.dir("h3"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.start("h3");
+
+    assertThat(site.view("h3").formerHubs()).isEmpty();
+    assertThat(site.view("h0").roster().quorum().epoch()).isZero();
+
+    site.submit("h0").exitedWith(0);
+    eventually(() -> site.view("h3").formerHubs(), hubs -> hubs.size() == 1);
+  }
+
+  @Test
+  void aHubThatLosesItsDiskAfterItsFirstPeersWereReplacedIsToldOfTheirSuccessors()
+      throws Exception {
+    startAndLink();
+    site.add("u0", "60s", 5).exitedWith(0);
+    site.sign("add", site.csv(List.of("h3", "h4")), "--retire=h1,h2").exitedWith(0);
+    for (String hub : List.of("h3", "h4")) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start("h3", "h4").submit("h0").exitedWith(0);
+    site.total("h3");
+    site.total("h4");
+    site.stop("h0", "h1", "h2");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("lost"));
+
+    site.start("h0");
+
+    eventually(() -> status("h0"), now -> now.status().equals("complete"));
+    assertThat(site.total("h0")).isEqualTo(5);
+  }
+
+  private void startAndLink() throws Exception {
+    site.start("h0", "h1", "h2");
+    eventually(() -> status("h0"), now -> now.hubsSaving() == 3);
   }
 
   private void bring(SignedRoster roster, String caller) throws IOException {

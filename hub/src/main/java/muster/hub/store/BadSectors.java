@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Set;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
+import muster.protocol.replica.DamagedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a bad sector, whose bytes are gone, from a disk that gives no reads just now. The first is
@@ -22,6 +24,9 @@ final class BadSectors {
   /** Fewer than this may be one scratch, however small the store. */
   private static final int MIN_OUTAGE_SECTORS = 4;
 
+  /** Each is three attempts. Whatever share of reads fail, luck then seldom passes both tests. */
+  private static final int TRIES_ON_A_SHAKY_DISK = 24;
+
   private final Disk disk;
 
   private record Sector(String file, long offset) {}
@@ -32,14 +37,58 @@ final class BadSectors {
     this.disk = disk;
   }
 
-  /** Throws if most of the segments cannot be read, or no file can. */
-  void requireNoOutage() throws IOException {
+  /**
+   * The bytes, or null if they are gone. It goes by sectors once a read has failed, since a large
+   * read seldom gets through a disk that fails now and then.
+   *
+   * @throws IOException if that cannot be told, since most reads fail
+   */
+  byte @Nullable [] read(DiskFile file, long offset, int length) throws IOException {
+    byte[] whole = tryRead(file, offset, length);
+    if (whole != null || offset + length > file.size()) {
+      return whole;
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(length);
+    while (bytes.hasRemaining()) {
+      long at = offset + bytes.position();
+      byte[] piece =
+          insist(file, at, (int) Math.min(bytes.remaining(), SECTOR_BYTES - at % SECTOR_BYTES));
+      if (piece == null) {
+        return null;
+      }
+      bytes.put(piece);
+    }
+    return bytes.array();
+  }
+
+  /**
+   * Throws if most of the segments cannot be read, or no file can. Says whether any read failed.
+   */
+  private boolean requireNoOutage() throws IOException {
     List<String> names = disk.list();
     Sample segments = sample(names.stream().filter(SegmentFiles::isSegment).toList());
-    if (segments.failed() >= Math.max(MIN_OUTAGE_SECTORS, segments.read() + 1)
-        || sample(names).read() == 0) {
+    Sample all = sample(names);
+    if (segments.failed() >= Math.max(MIN_OUTAGE_SECTORS, segments.read() + 1) || all.read() == 0) {
       throw new IOException("most reads of the disk fail");
     }
+    return segments.failed() + all.failed() > 0;
+  }
+
+  /** A bad sector may take seconds to fail, so it is tried long only where others fail too. */
+  private byte @Nullable [] insist(DiskFile file, long offset, int length) throws IOException {
+    byte[] bytes = tryRead(file, offset, length);
+    if (bytes == null) {
+      int tries = requireNoOutage() ? TRIES_ON_A_SHAKY_DISK : 1;
+      for (; bytes == null && tries > 0; tries--) {
+        bytes = tryRead(file, offset, length);
+      }
+    }
+    return bytes;
+  }
+
+  /** What a reader is told when {@link #read} throws. */
+  static DamagedException outage(IOException cause) {
+    return new DamagedException("the store cannot be read just now: " + cause.getMessage());
   }
 
   /** Writes into a file. Any bad sector in the way is first turned into zeros, and so into rot. */
@@ -56,13 +105,9 @@ final class BadSectors {
     long size = file.size();
     long end = Math.min(size, offset + length);
     for (long at = offset / SECTOR_BYTES * SECTOR_BYTES; at < end; at += SECTOR_BYTES) {
-      if (isUnreadable(file, at)) {
-        requireNoOutage();
-        // An outage may have ended since the first look.
-        if (isUnreadable(file, at)) {
-          file.write(at, new byte[SECTOR_BYTES]);
-          file.truncate(size);
-        }
+      if (insist(file, at, 1) == null) {
+        file.write(at, new byte[SECTOR_BYTES]);
+        file.truncate(size);
       }
     }
   }
@@ -78,7 +123,7 @@ final class BadSectors {
         long offset = (long) (place % 1 * size) / SECTOR_BYTES * SECTOR_BYTES;
         if (size > 0 && tried.add(new Sector(name, offset))) {
           new CacheSweep(file::dropCached).cover(offset, offset + 1);
-          failed += isUnreadable(file, offset) ? 1 : 0;
+          failed += failsOnce(file, offset) ? 1 : 0;
         }
       } catch (NoSuchFileException _) {
         // It was a temporary file.
@@ -87,7 +132,17 @@ final class BadSectors {
     return new Sample(tried.size() - failed, failed);
   }
 
-  private static boolean isUnreadable(DiskFile file, long offset) {
-    return ReadAttempt.orNull(() -> ReadAttempt.read(file, offset, 1)) == null;
+  /** With retries, a disk that fails four reads in five would pass for half sound. */
+  private static boolean failsOnce(DiskFile file, long offset) {
+    try {
+      ReadAttempt.read(file, offset, 1);
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  private static byte @Nullable [] tryRead(DiskFile file, long offset, int length) {
+    return ReadAttempt.orNull(() -> ReadAttempt.read(file, offset, length));
   }
 }

@@ -3,6 +3,7 @@ package muster.hub.store;
 import java.io.IOException;
 import java.util.List;
 import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.protocol.replica.Damage;
@@ -34,8 +35,14 @@ record Checkpoint(BatchHeader last, long pageCount, long scrubAddress, List<Dama
   }
 
   /** Null if the file is absent, damaged or of another version, since it can be rebuilt. */
-  static @Nullable Found find(Disk disk) throws IOException {
-    byte[] block = disk.list().contains(NAME) ? ReadAttempt.orNull(() -> disk.readAll(NAME)) : null;
+  static @Nullable Found find(Disk disk, BadSectors badSectors) throws IOException {
+    if (!disk.list().contains(NAME)) {
+      return null;
+    }
+    byte[] block;
+    try (DiskFile file = disk.openToRead(NAME)) {
+      block = badSectors.read(file, 0, Math.toIntExact(file.size()));
+    }
     if (block == null || !Checksum.isBlock(block, 0, block.length, 0) || block[0] != VERSION) {
       return null;
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import muster.io.disk.DiskFile;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /** The tree file: full pages by number. A page stays in memory until a sync has covered it. */
@@ -70,16 +71,26 @@ final class PageFile implements Closeable {
     }
   }
 
-  /** The page, or null if it is damaged. */
+  /** The page, or null if it cannot be read just now. */
   @Nullable TreePage get(long number) {
     TreePage page = unsynced.get(number);
-    if (page != null) {
-      return page;
+    return page != null ? page : decode(tryRead(number), number);
+  }
+
+  /**
+   * The page, or null if it is damaged.
+   *
+   * @throws DamagedException if that cannot be told, since most reads fail
+   */
+  @Nullable TreePage getSurely(long number) {
+    TreePage page = unsynced.get(number);
+    try {
+      return page != null
+          ? page
+          : decode(badSectors.read(file, number * PAGE_BYTES, PAGE_BYTES), number);
+    } catch (IOException outage) {
+      throw BadSectors.outage(outage);
     }
-    byte[] block = readIntact(number);
-    return block == null
-        ? null
-        : TreePage.read(new Decoder(block, 1, block.length - 1), TreePage.SLOTS);
   }
 
   CacheSweep sweep() {
@@ -87,15 +98,21 @@ final class PageFile implements Closeable {
   }
 
   boolean intact(long number) {
-    return unsynced.containsKey(number) || readIntact(number) != null;
+    return unsynced.containsKey(number) || isIntact(tryRead(number), number);
   }
 
-  private byte @Nullable [] readIntact(long number) {
-    byte[] block =
-        ReadAttempt.orNull(() -> ReadAttempt.read(file, number * PAGE_BYTES, PAGE_BYTES));
-    boolean good =
-        block != null && block[0] == VERSION && Checksum.isBlock(block, 0, PAGE_BYTES, number);
-    return good ? block : null;
+  private byte @Nullable [] tryRead(long number) {
+    return ReadAttempt.orNull(() -> ReadAttempt.read(file, number * PAGE_BYTES, PAGE_BYTES));
+  }
+
+  private static boolean isIntact(byte @Nullable [] block, long number) {
+    return block != null && block[0] == VERSION && Checksum.isBlock(block, 0, PAGE_BYTES, number);
+  }
+
+  private static @Nullable TreePage decode(byte @Nullable [] block, long number) {
+    return block != null && isIntact(block, number)
+        ? TreePage.read(new Decoder(block, 1, block.length - 1), TreePage.SLOTS)
+        : null;
   }
 
   /** Makes the first pages durable. After a failure they are all written again the next time. */

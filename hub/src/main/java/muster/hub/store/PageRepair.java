@@ -6,8 +6,8 @@ import muster.proof.crypto.Hash;
 import muster.protocol.replica.DamagedException;
 
 /**
- * Mends the tree file while the store runs, from its parity, or else by replaying the segments from their start. Whoever
- * needs a damaged page waits for that; everyone else goes on.
+ * Mends the tree file while the store runs, from its parity, or else by replaying the segments from
+ * their start. Whoever needs a damaged page waits for that; everyone else goes on.
  */
 final class PageRepair {
   static final String BEYOND_REPAIR =
@@ -37,7 +37,7 @@ final class PageRepair {
   }
 
   private synchronized TreePage mend(long number, Predicate<TreePage> right) {
-    TreePage page = file.get(number);
+    TreePage page = file.getSurely(number);
     if (!file.abandoned() && (page == null || !right.test(page))) {
       TreePage recovered = parity.recover(number);
       if (recovered != null && right.test(recovered)) {
@@ -45,7 +45,7 @@ final class PageRepair {
       } else {
         replayAll(number, right);
       }
-      page = file.get(number);
+      page = file.getSurely(number);
     }
     if (page == null || !right.test(page)) {
       throw giveUp();
@@ -101,7 +101,7 @@ final class PageRepair {
 
     @Override
     public TreePage get(long number, Hash root) {
-      TreePage page = file.get(number);
+      TreePage page = file.getSurely(number);
       if (page == null || !page.root().equals(root)) {
         throw giveUp();
       }

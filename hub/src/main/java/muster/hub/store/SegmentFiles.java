@@ -2,7 +2,9 @@ package muster.hub.store;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -97,17 +99,17 @@ final class SegmentFiles implements Closeable {
    * @throws DamagedException if that cannot be told, since the disk gives no reads just now
    */
   byte @Nullable [] read(long address, int length) {
-    byte[] bytes = tryRead(address, length);
-    try {
-      if (bytes != null || bytesWithin(address, address + length) < length) {
-        return bytes;
-      }
-      badSectors.requireNoOutage();
-    } catch (IOException outage) {
-      throw new DamagedException("the store cannot be read just now: " + outage.getMessage());
+    Map.Entry<Long, String> segment = names.floorEntry(address);
+    if (segment == null) {
+      return null;
     }
-    // An outage may have ended since the first try.
-    return tryRead(address, length);
+    try (OpenFiles.Lease lease = files.leaseToRead(segment.getValue())) {
+      return badSectors.read(lease.file, address - segment.getKey(), length);
+    } catch (ClosedChannelException stopped) {
+      throw new UncheckedIOException("the read was stopped", stopped);
+    } catch (IOException outage) {
+      throw BadSectors.outage(outage);
+    }
   }
 
   /** The bytes, or null if they cannot be read just now. */

@@ -38,7 +38,7 @@ final class StoreRecovery {
   }
 
   private @Nullable Outcome run() throws IOException {
-    Checkpoint.Found found = Checkpoint.find(parts.disk);
+    Checkpoint.Found found = Checkpoint.find(parts.disk, parts.badSectors);
     long synced = knownSynced(found);
     if (segments.end() < synced) {
       // The hole that this leaves is lasting evidence of the loss.
@@ -79,7 +79,7 @@ final class StoreRecovery {
 
   /** An address below which nothing can be a torn write. */
   private long knownSynced(Checkpoint.@Nullable Found found) throws IOException {
-    OptionalLong recorded = parts.syncedEnd.load();
+    OptionalLong recorded = parts.syncedEnd.load(parts.badSectors);
     recordedSynced = recorded.orElse(0);
     if (recorded.isEmpty() && segments.isEmpty()) {
       parts.syncedEnd.create();
@@ -93,7 +93,6 @@ final class StoreRecovery {
   private @Nullable Checkpoint resumeFrom(Checkpoint.@Nullable Found found) throws IOException {
     if (found == null || !fits(found.checkpoint())) {
       if (parts.disk.list().contains(Checkpoint.NAME)) {
-        parts.badSectors.requireNoOutage();
         parts.disk.delete(Checkpoint.NAME);
       }
       if (parts.disk.list().contains(PageParity.NAME)) {

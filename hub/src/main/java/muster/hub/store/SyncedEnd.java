@@ -31,11 +31,11 @@ final class SyncedEnd implements Closeable {
     this.file = disk.open(NAME);
   }
 
-  synchronized OptionalLong load() {
+  synchronized OptionalLong load(BadSectors badSectors) throws IOException {
     long highest = -1;
     for (int slot = 0; slot < 2; slot++) {
       long offset = (long) slot * SLOT_BYTES;
-      byte[] block = ReadAttempt.orNull(() -> file.read(offset, BLOCK_BYTES));
+      byte[] block = badSectors.read(file, offset, BLOCK_BYTES);
       if (block != null && block[0] == VERSION && Checksum.isBlock(block, 0, BLOCK_BYTES, slot)) {
         long address = ByteBuffer.wrap(block).getLong(1);
         if (address > highest && address < Location.MAX_ADDRESS) {

@@ -31,7 +31,7 @@ public final class MemoryDisk implements Disk {
   private long failingCall = -1;
   private long firstDeadCall = Long.MAX_VALUE;
   private boolean syncsFail;
-  private boolean readsFail;
+  private double readFailures;
   private int openFiles;
 
   public MemoryDisk(long seed) {
@@ -84,7 +84,12 @@ public final class MemoryDisk implements Disk {
 
   /** While set, each read fails. */
   public synchronized void setReadsFail(boolean fail) {
-    readsFail = fail;
+    setReadFailures(fail ? 1 : 0);
+  }
+
+  /** Sets the chance that a read fails, for each 4 KiB of it. */
+  public synchronized void setReadFailures(double chance) {
+    readFailures = chance;
   }
 
   /** Makes the 4 KiB around a byte unreadable until they are written whole, as a bad sector is. */
@@ -214,6 +219,11 @@ public final class MemoryDisk implements Disk {
     }
   }
 
+  private boolean failsByChance(int bytes) {
+    return readFailures > 0
+        && random.nextDouble() >= Math.pow(1 - readFailures, Math.ceilDiv(bytes, 4096));
+  }
+
   private void call() throws IOException {
     long number = calls++;
     if (number == failingCall || number >= firstDeadCall) {
@@ -247,7 +257,7 @@ public final class MemoryDisk implements Disk {
         if (offset + into.remaining() > file.visible().size) {
           throw new EOFException("the file ends before byte " + (offset + into.remaining()));
         }
-        if (readsFail || !file.isReadable(offset, into.remaining())) {
+        if (failsByChance(into.remaining()) || !file.isReadable(offset, into.remaining())) {
           throw new IOException("Input/output error");
         }
         into.put(file.visible().bytes, (int) offset, into.remaining());

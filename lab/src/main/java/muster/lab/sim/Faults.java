@@ -230,7 +230,7 @@ final class Faults {
 
   /** This loses nothing, so it is outside the budget. The hub may stop, and is started again. */
   private void failReads(SimHub hub) {
-    hub.disk().setReadsFail(true);
+    hub.disk().setReadFailures(random.nextBoolean() ? 1 : random.nextDouble(0.2, 1));
     undo(() -> {
       hub.disk().setReadsFail(false);
       start(hub);

@@ -22,10 +22,13 @@ final class ShownRecords {
     ReceivedInventory own = view.witnesses().get(view.hub()).newest();
     for (int ordinal = 1; ordinal < held.count(); ordinal++) {
       long unit = held.unitAt(ordinal);
-      boolean listed = own != null && own.comparable(held) && ordinal < own.sizes().length;
-      long least = Math.min(held.sizeAt(ordinal), listed ? own.sizeAt(ordinal) : Long.MAX_VALUE);
+      long least = held.sizeAt(ordinal);
+      if (own != null && own.comparable(held) && ordinal < own.sizes().length) {
+        least = Math.min(least, own.sizeAt(ordinal));
+      }
       if (least < beforeStart.getOrDefault(unit, 0L)) {
-        throw new BrokenPromise("h" + view.hub() + " shows less of log " + unit + " since it started");
+        throw new BrokenPromise(
+            "h" + view.hub() + " shows less of log " + unit + " since it started");
       }
       sizes.put(unit, held.sizeAt(ordinal));
     }

@@ -1,15 +1,15 @@
 package muster.lab.sim;
 
-import muster.protocol.inventory.Witnesses;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import muster.hub.index.Index;
 import muster.hub.index.IndexHelpers;
 import muster.hub.index.Tuning;
@@ -30,6 +30,7 @@ import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.protocol.hub.HubNode;
 import muster.protocol.intake.Ledger;
+import muster.protocol.inventory.Witnesses;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
@@ -376,7 +377,13 @@ final class SimHub extends Machine {
             .forEach(branch -> held.addAll(world.truth.prefixes(branch.entry())));
       }
     }
-    if (!world.wasEverHarmed(this) && !held.containsAll(everSynced)) {
+    // A liar's made-up records stay at a log's end until the roster in force names its unit.
+    Predicate<Entry> isHeld =
+        entry ->
+            held.contains(entry)
+                || store.branches(entry.unit()).stream()
+                    .anyMatch(branch -> branch.holds(entry.size(), entry.root()));
+    if (!world.wasEverHarmed(this) && !everSynced.stream().allMatch(isHeld)) {
       throw new BrokenPromise(this + " has come back without records that it had synced");
     }
   }

@@ -56,8 +56,9 @@ class VerdictsTest {
   void stripesThatCoverPartOfALogAreNotCalledAllOfIt() {
     List<FieldRecord> records =
         IntStream.range(0, 15)
-            .mapToObj(
-                n -> FieldRecord.of("k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[900_000]))
+            .mapToObj(n ->
+                FieldRecord.of(
+                    "k", "k", Op.LOG, n, "", List.of(), new byte[] {'1'}, new byte[900_000]))
             .toList();
     MadeLog log = MadeLog.of(rig.plan, 0, records);
     others.forEach(hub -> log.writeTo(hub.store));

@@ -82,7 +82,8 @@ class KnownLimitsTest {
   private static void replaceAllHubs(ScriptedCluster stage) {
     SimAuthority authority = stage.world.authority;
     authority.changeHubs(
-        new RosterChange.ChangeHubs(authority.newHubs(3), List.of(0, 1, 2), authority.crashes(), 0, false));
+        new RosterChange.ChangeHubs(
+            authority.newHubs(3), List.of(0, 1, 2), authority.crashes(), 0, false));
     stage.settle();
   }
 

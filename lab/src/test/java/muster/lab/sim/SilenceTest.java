@@ -1,13 +1,13 @@
 package muster.lab.sim;
 
-import muster.protocol.wire.PeerMessage.Bundle;
-import muster.protocol.node.Event;
-import muster.proof.tree.Peaks;
-import muster.proof.log.Head;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import muster.proof.log.Head;
+import muster.proof.tree.Peaks;
+import muster.protocol.node.Event;
 import muster.protocol.prove.Reasons;
+import muster.protocol.wire.PeerMessage.Bundle;
 import org.junit.jupiter.api.Test;
 
 /** A hub that misses bundles still knows which units are silent. Here only unit 2 is. */

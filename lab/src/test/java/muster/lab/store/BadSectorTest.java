@@ -11,6 +11,8 @@ import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sector that cannot be read is mended as rot is. A disk that gives no reads is waited for. */
 class BadSectorTest {
@@ -103,6 +105,27 @@ class BadSectorTest {
     assertThatIOException().isThrownBy(() -> Stores.open(disk)).withMessageContaining("reads");
 
     disk.setReadsFail(false);
+    assertThat(disk.list()).contains("checkpoint");
+    workload.resume(Stores.open(disk), store.mark());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.2, 0.5, 0.7, 0.85, 0.95})
+  void aSpellInWhichOnlySomeReadsFailLeavesNoDoubt(double chance) throws IOException {
+    workload.grow(store, 1, 100);
+    Stores.commitAll(store);
+    disk.setReadFailures(chance);
+
+    for (int start = 0; start < 100; start++) {
+      try (Store restarted = Stores.open(disk)) {
+        assertThat(restarted.unsure()).isFalse();
+        Stores.scrubAll(restarted);
+      } catch (IOException | DamagedException stopped) {
+        assertThat(stopped).hasMessageContaining("reads");
+      }
+    }
+
+    disk.setReadFailures(0);
     assertThat(disk.list()).contains("checkpoint");
     workload.resume(Stores.open(disk), store.mark());
   }

@@ -21,7 +21,8 @@ final class Replays {
   /** Whether a head that its unit did sign shows that the unit is still alive. */
   boolean admit(Head head, Heard last, Moment now) {
     return IN_ORDER_OF_SIGNING.compare(head, last.head()) > 0
-        || (!last.isRecent(now) && stepsBack.merge(head.unit(), 1, Replays::more) <= MAX_STEPS_BACK);
+        || (!last.isRecent(now)
+            && stepsBack.merge(head.unit(), 1, Replays::more) <= MAX_STEPS_BACK);
   }
 
   /** A new record has come from the unit, or the unit itself has. */

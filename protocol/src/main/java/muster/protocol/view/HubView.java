@@ -9,6 +9,7 @@ import muster.proof.claim.Standing;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 
 /**
@@ -51,11 +52,11 @@ public record HubView(
 
   /**
    * The hubs that this one must tell of its roster: those of any branch that no longer serve, less
-   * any whose address a present hub has. There are none unless this hub serves on a chosen roster.
+   * any whose address a present hub has. There are none unless it {@link #speaksForRoster}.
    */
   public List<HubInfo> formerHubs() {
     Roster roster = roster();
-    if (!enrolled || holdings.rosterForked() || !roster.quorum().contains(hub)) {
+    if (!speaksForRoster()) {
       return List.of();
     }
     Set<VerifyingKey> keys = new HashSet<>();
@@ -70,5 +71,11 @@ public record HubView(
         .filter(other -> !addresses.contains(other.host() + ":" + other.port()))
         .filter(other -> keys.add(other.key()))
         .toList();
+  }
+
+  /** A new hub may have joined with a change that was never submitted, and must not spread that. */
+  public boolean speaksForRoster() {
+    Quorum quorum = roster().quorum();
+    return quorum.contains(hub) && standing.countsIn(roster(), quorum.epoch());
   }
 }
