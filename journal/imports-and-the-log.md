@@ -45,4 +45,7 @@ The independent test of this design found ten bugs in twenty minutes, and our ow
 ## Evidence
 
 `ImportHistoryTest` plays six seeds of 24 steps (imports, corrections, undos, appends, kills, restores and lost books) on
-real hubs against a list of the reports that stand. The bugs' scripts failed on f41f734; the new tests were not run there.
+real hubs against a list of the reports that stand. It also runs earlier commands again, which must change nothing. `-Dseeds=N`
+gives more, and seeds 7 to 126 passed once.
+
+The bugs' scripts failed on f41f734; the new tests were not run there.

@@ -268,6 +268,10 @@ final class LocalRoutes {
     Encoder before = new Encoder();
     try (Spool spool = new Spool(folder)) {
       spool.addAll(Spool.source(app.body()), _ -> {});
+      if (app.gone()) {
+        // The command was killed, and the next one may have looked for these records already.
+        throw new AppGoneException();
+      }
       handle.append(after, spool).before().write(before);
     }
     app.send(whole(HTTP_OK, BYTES, before.toByteArray()));

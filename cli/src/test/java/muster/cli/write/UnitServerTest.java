@@ -3,7 +3,14 @@ package muster.cli.write;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -12,12 +19,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
+import muster.client.input.RecordJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,10 +38,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** A unit's local API, with no hub running. */
 class UnitServerTest {
   private static final String TOKEN = "token";
+  private static final String TAKE = "{\"kind\":\"n\",\"key\":\"k\",\"op\":\"add\",\"value\":-1}";
 
   @TempDir private Path temp;
   private Path folder;
   private Unit unit;
+  private LocalRoutes routes;
   private UnitServer server;
 
   @BeforeEach
@@ -37,7 +51,7 @@ class UnitServerTest {
     var plan = ClusterPlan.of(ClusterPlan.loopback(1, FreePorts.consecutive(1)), 1, 0, 0);
     folder = ClusterFolder.create(temp.resolve("c"), plan).unit(0);
     unit = Unit.open(folder);
-    LocalRoutes routes =
+    routes =
         new LocalRoutes(
             UnitFolder.read(folder, UnitOptions.defaults()),
             new UnitHandle.Local(unit),
@@ -72,15 +86,58 @@ class UnitServerTest {
     }
   }
 
+  /** A killed import's rows may still be on their way in when the next import looks for them. */
+  @Test
+  void theEndOfTheLogIncludesAnAppendThatIsUnderWay() throws Exception {
+    unit.end();
+    FutureTask<Entry> end = new FutureTask<>(unit::end);
+    Thread asking = new Thread(end);
+    Stream<FieldRecord> slow =
+        Stream.of(TAKE)
+            .map(line -> {
+              asking.start();
+              while (asking.isAlive() && asking.getState() != Thread.State.WAITING) {
+                Thread.onSpinWait();
+              }
+              return RecordJson.parse(line);
+            });
+    unit.append(slow.iterator(), null);
+
+    assertThat(end.get().size()).isEqualTo(1);
+  }
+
+  @Test
+  void recordsAreDroppedIfTheirCommandIsGoneBeforeTheyAreAppended() throws IOException {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (Spool spool = new Spool(folder)) {
+      spool.add(RecordJson.parse(TAKE));
+      spool.copyTo(body);
+    }
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.POST,
+            LocalRoutes.RECORDS,
+            Unpooled.wrappedBuffer(body.toByteArray()));
+    request.headers().set("Authorization", "Bearer " + TOKEN);
+    EmbeddedChannel channel = new EmbeddedChannel();
+    LocalConnection command = new LocalConnection(channel);
+    channel.pipeline().addLast(command);
+    channel.writeInbound(request);
+    channel.finish();
+
+    assertThatThrownBy(() -> routes.answer(command.nextRequest(), command))
+        .isInstanceOf(LocalConnection.AppGoneException.class);
+    assertThat(unit.entry().size()).isZero();
+  }
+
   @Test
   void aCommandWritesNothingThroughAUnitOfAnEarlierRelease() throws IOException {
     // Those wrote no version.
     Files.writeString(
         folder.resolve(UnitAccess.FILE_NAME),
         "{\"url\": \"%s\", \"token\": \"%s\"}".formatted(server.url(), TOKEN));
-    Path take =
-        Files.writeString(
-            temp.resolve("take"), "{\"kind\":\"n\",\"key\":\"k\",\"op\":\"add\",\"value\":-1}");
+    Path take = Files.writeString(temp.resolve("take"), TAKE);
 
     assertThat(muster("append", folder, take, "--wait", "0s").exitedWith(1).err())
         .contains("Restart it");

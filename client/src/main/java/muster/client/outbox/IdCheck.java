@@ -109,6 +109,10 @@ final class IdCheck implements Closeable {
     }
     UsedIds opened = new UsedIds(disk);
     try {
+      if (opened.covered() == 0) {
+        // An opening that finds no table takes it that no record has an id.
+        disk.syncFolder();
+      }
       opened.forgetFrom(logSize);
       KeptRecords.visit(
           disk,

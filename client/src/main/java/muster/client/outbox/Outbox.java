@@ -269,6 +269,16 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
+  /** The log once an append that is under way has ended, or has been undone. */
+  public Peaks awaitAppended() {
+    appending.lock();
+    try {
+      return appended;
+    } finally {
+      appending.unlock();
+    }
+  }
+
   /** The log with every complete append, synced or not. */
   public Peaks appended() {
     return appended;

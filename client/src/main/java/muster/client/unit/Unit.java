@@ -103,12 +103,12 @@ public final class Unit implements Closeable {
   }
 
   /**
-   * Where the log ends, all of it queued. Like the first append, the first call waits briefly for a
-   * hub.
+   * Where the log ends after any append that is under way, all of it queued. Like the first append,
+   * the first call waits briefly for a hub.
    */
   public Entry end() throws IOException {
     awaitHubsOnce();
-    Entry end = entry();
+    Entry end = Entry.of(id(), outbox.awaitAppended());
     awaitQueued(end.size());
     return end;
   }

@@ -56,6 +56,20 @@ class UsedIdsTest {
   }
 
   @Test
+  void aPowerCutDoesNotTakeANewTableSoThatItsRecordsAreTrimmedUnnoted() throws IOException {
+    for (int seed = 0; seed < 8; seed++) {
+      MemoryDisk dying = new MemoryDisk(seed);
+      append(Outbox.open(dying, UNIT, 0), records(0, 1, 1));
+      MemoryDisk found = dying.afterPowerCut();
+      try (Outbox outbox = Outbox.open(found, UNIT, 0)) {
+        append(outbox, Records.of("large", 4, 1_000_000));
+        outbox.markSaved(outbox.queued().size());
+      }
+      requireRefused(Outbox.open(found, UNIT, 0), 0);
+    }
+  }
+
+  @Test
   void everyQueuedIdIsKnownAfterAPowerCutAtAnyStep() throws IOException {
     for (int call = 0; call < 150; call++) {
       MemoryDisk dying = new MemoryDisk(call);
