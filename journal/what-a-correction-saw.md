@@ -35,5 +35,9 @@ true stock.
 | And the doubts of [look-alike sums](bugs/emptied-look-alike-hides-its-doubt.md) | 12,000 | 2, both on forks |
 | And the counts | 60,000 | 0 |
 
+At first a resolve in the model gave just what the records added up to. It then passed 1,000 seeds with the vector
+taken out, since crossing resolves left other doubts behind. Now a count may find stock that is on no record. That
+fails at seed 9 without the vector, and passes 30,000 seeds with it.
+
 It also found that superseded records were compared by unit and position, which on a fork left a doubt after a
 resolve. They are compared by id.

@@ -15,7 +15,15 @@ settled keys never fill the page.
 A note cannot simply be dropped at the undo, since reads at older frontiers need it. Keys that have a take, a
 correction or an undo of 0.1 are now visited too.
 
-**Test.** None in the repository: it needs a count of the index's steps, which was not written. The script exits
-with 1.
+The scan would have to pass over a whole sheet at once. Three ways were weighed on paper, and none was built:
+
+| Way | Why not |
+|---|---|
+| Move a key's mark aside at its undo, and bring it back for older frontiers | The store cannot delete, and a revocation or another branch can cancel the undo |
+| Count the rows and the undos of each sheet, and skip a sheet whose counts agree | A second rule beside `DoubleCounts` that must never disagree with it, for speed alone |
+| Remember which keys had no doubt at an earlier frontier | Each read would have to find the keys that have changed since |
+
+**Test.** `IndexTest.theDoubtsOfAKindDoNotVisitEachKeyOfAnImportThatWasUndone`, expected to fail: 2,000 keys take
+9,075 moves of a cursor. The script exits with 1.
 
 **Cost.** The answers are right. A read by key or by a narrow prefix visits only its own keys.

@@ -12,6 +12,6 @@ Found by the independent test of dispatch at f41f734.
 Only a failed sync leaves a doubt. That is `AppendInDoubtException`, and a 500 and not a 503.
 
 **Test.** `WriteCommandsTest.appendsThatACloseCutsShortFailOnlyIfTheyLeaveNothing`. It was not run without the
-fix. The 500 has no test. The script exits with 0.
+fix. The 500 has [its own test](failed-sync-calls-decision-void.md). The script exits with 0.
 
 **Cost.** The local API has a new status, 500.

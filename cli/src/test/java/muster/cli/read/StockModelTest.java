@@ -48,7 +48,7 @@ class StockModelTest {
   private static final List<String> SPELLINGS = List.of("water", "Water");
   private static final Roster ROSTER = roster();
 
-  /** What a record means for the true stock. A correction means nothing. */
+  /** What a record means for the true stock. */
   private sealed interface Fact {}
 
   private record Moved(String name, long amount) implements Fact {}
@@ -262,15 +262,16 @@ class StockModelTest {
     }
   }
 
+  /** Its count may find stock that is on no record. Another unit's count may find the same. */
   private void resolve(int unit, Keys key) {
     View view = viewOf(unit);
+    Fact found = new Moved("found", 70L * random.nextInt(3));
+    long counted = view.with(logs.get(unit).plus(add(key, 0, "", List.of(), ""), found)).truth();
     Answer doubts = view.ask(Query.Doubts::new, key);
     Settlement settlement =
-        new Settlement(key, view.ask(Query.Values::new, key), doubts, Long.toString(view.truth()));
+        new Settlement(key, view.ask(Query.Values::new, key), doubts, Long.toString(counted));
     if (settlement.op() != null) {
-      settlement
-          .records(settlement.op(), serial++)
-          .forEach(record -> append(unit, record, new Moved("", 0)));
+      settlement.records(settlement.op(), serial++).forEach(record -> append(unit, record, found));
       reach("resolution");
     }
   }

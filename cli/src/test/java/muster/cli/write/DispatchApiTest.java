@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,6 +25,9 @@ import muster.client.read.ApiJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
+import muster.io.disk.FolderDisk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,13 +47,15 @@ class DispatchApiTest {
   private RunningCluster cluster;
   private Unit unit;
   private UnitServer server;
+  private volatile boolean syncsFail;
 
   @BeforeEach
   void start() throws IOException {
     cluster = new RunningCluster(temp);
     cluster.save(0, "{'kind':'supply','key':'depot-3/water','op':'add','value':250}");
     Path folder = cluster.folder.unit(2);
-    unit = Unit.open(folder);
+    Disk disk = failing(Disk.class, FolderDisk.at(folder.resolve("data")));
+    unit = Unit.open(folder, UnitOptions.defaults().withDisk(disk));
     var dispatch = new DispatchRoutes(folder, unit, cluster.folder.hub(0));
     server =
         new UnitServer(
@@ -172,6 +180,41 @@ class DispatchApiTest {
     assertThat(post(DECIDE, "{'ref':'T','require':['a:b:=c']}").status()).isEqualTo(422);
     Response override = post(DECIDE, "{'ref':'T','require':['a:b:=c'],'override':'no radio'}");
     assertThat(override.json().path("verdict").asText()).isEqualTo("override");
+  }
+
+  @Test
+  void aDecisionThatCouldNotBeSyncedIsNotCalledVoid() throws Exception {
+    syncsFail = true;
+
+    assertThat(take("T", 100).status()).isEqualTo(500);
+    syncsFail = false;
+  }
+
+  @Test
+  void aKindEndsAtItsFirstColonAndAnOverrideThatMissesItsKeyIsNoticed() throws Exception {
+    cluster.save(0, "{'kind':'aid:food','key':'rice','op':'add','value':9}");
+
+    assertThat(post(DECIDE, "{'ref':'T','take':['aid:food:rice=5']}").status()).isEqualTo(422);
+    post(DECIDE, "{'ref':'T','take':['aid:food:rice=5'],'override':'it is there'}");
+    assertThat(muster("query", cluster.folder.hub(1), "--kind=aid", "--fresh=60s").out())
+        .contains("food:rice is below zero");
+  }
+
+  /** A disk, or a file of one, whose syncs fail while {@link #syncsFail}. */
+  private <T> T failing(Class<T> type, T real) {
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          if (syncsFail && method.getName().equals("sync")) {
+            throw new IOException("Input/output error");
+          }
+          try {
+            Object result = method.invoke(real, arguments);
+            return result instanceof DiskFile file ? failing(DiskFile.class, file) : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, calls));
   }
 
   /** Does not wait for receipts, so the next take starts while this one is unsaved. */

@@ -16,6 +16,7 @@ final class FlakyHome implements StoreHome {
   boolean full;
   boolean corrupt;
   int erasures;
+  int cursorMoves;
 
   /** The next opening lacks some of the newest writes. */
   void losePower(Random random) {
@@ -41,7 +42,7 @@ final class FlakyHome implements StoreHome {
         if (corrupt) {
           throw new StoreException("bad checksum", true, null);
         }
-        return store.cursor();
+        return counting(store.cursor());
       }
 
       @Override
@@ -55,6 +56,32 @@ final class FlakyHome implements StoreHome {
 
       @Override
       public void close() {}
+    };
+  }
+
+  private OrderedStore.Cursor counting(OrderedStore.Cursor cursor) {
+    return new OrderedStore.Cursor() {
+      @Override
+      public byte[] seek(byte[] key) {
+        cursorMoves++;
+        return cursor.seek(key);
+      }
+
+      @Override
+      public byte[] step() {
+        cursorMoves++;
+        return cursor.step();
+      }
+
+      @Override
+      public byte[] value() {
+        return cursor.value();
+      }
+
+      @Override
+      public void close() {
+        cursor.close();
+      }
     };
   }
 

@@ -1,23 +1,30 @@
 package muster.hub.index;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.protocol.view.Holdings;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IndexTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
@@ -296,6 +303,41 @@ class IndexTest {
 
   private static List<Entry> unitEntries(Frontier frontier) {
     return frontier.entries().stream().filter(entry -> entry.unit() != UnitId.ROSTER).toList();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/undone-import-slows-kind.md")
+  void theDoubtsOfAKindDoNotVisitEachKeyOfAnImportThatWasUndone() {
+    int keys = 2_000;
+    RandomLogs logs = new RandomLogs(0);
+    List<FieldRecord> rows = sheet(keys, "", "1");
+    List<FieldRecord> undone =
+        Stream.concat(rows.stream(), sheet(keys, "undo:", "-1").stream()).toList();
+    Cut held = logs.of(List.of(rows, undone));
+    FlakyHome home = new FlakyHome();
+    Index index = new Index(home, new Tuning(1, 60, 60), IndexHelpers.NONE);
+    catchUp(index, logs.holdings(held));
+    home.cursorMoves = 0;
+
+    assertThat(ask(index, new Query.Doubts(Keys.all("supply"), Page.FIRST), held).results())
+        .isEmpty();
+    assertThat(home.cursorMoves).isLessThan(keys / 10);
+  }
+
+  private static List<FieldRecord> sheet(int keys, String role, String amount) {
+    byte[] blob = role.isEmpty() ? new byte[0] : DoubleCounts.undoBlob("0");
+    return IntStream.range(0, keys)
+        .mapToObj(row ->
+            FieldRecord.of(
+                "supply",
+                "item-" + row,
+                Op.ADD,
+                0,
+                "import:0123456789abcdef:" + role + row,
+                List.of(),
+                amount.getBytes(UTF_8),
+                blob))
+        .toList();
   }
 
   private static Answer ask(Index index, Query query, Cut at) {

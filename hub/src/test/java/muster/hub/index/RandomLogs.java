@@ -145,6 +145,21 @@ final class RandomLogs {
     return cut(logs, ROSTER);
   }
 
+  /** New logs of just these records. */
+  Cut of(List<List<FieldRecord>> byUnit) {
+    List<Log> logs = new ArrayList<>();
+    for (List<FieldRecord> records : byUnit) {
+      List<Hash> roots =
+          records.stream()
+              .gather(
+                  Gatherers.scan(() -> Peaks.EMPTY, (log, record) -> log.append(record.leafHash())))
+              .map(Peaks::root)
+              .toList();
+      logs.add(new Log(ROSTER.units().get(logs.size()).id(), records, roots));
+    }
+    return cut(logs, ROSTER);
+  }
+
   /** New logs of one record each, with a blob of at least this size. */
   Cut ofBlobs(int bytes) {
     written.clear();
