@@ -11,6 +11,6 @@ counted with its old disk, and a `complete` read gave 1 where 11 was saved.
 write. An empty disk and damage are found again at each start, but this flag is given once.
 
 **Fix.** With `--restored` a hub commits the mark before it listens, and otherwise exits with 1 and says to give the flag
-again. A marker file beside `data/` would usually be on the same disk.
+again. That holds for a full disk with no reserve too. A marker file beside `data/` would usually be on the same disk.
 
 **Test.** `RestoredHubTest`.

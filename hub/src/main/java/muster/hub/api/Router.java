@@ -13,6 +13,7 @@ import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.TreeSet;
 import muster.client.read.ApiException;
+import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a request's route, checks its token and parameters, and turns failures into replies. */
@@ -81,6 +82,9 @@ final class Router {
     } catch (InterruptedException e) {
       return Reply.error(503, "The hub is stopping. Ask another hub.");
     } catch (IOException | RuntimeException e) {
+      if (e instanceof DamagedException || e.getCause() instanceof DamagedException) {
+        return Reply.error(503, "This hub cannot read its disk just now. Ask another hub.");
+      }
       LOG.log(Level.ERROR, "An API request failed", e);
       return Reply.error(500, "The hub failed to answer; its log says why. Ask another hub.");
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import muster.protocol.replica.Damage;
 import org.jspecify.annotations.Nullable;
 
@@ -79,13 +78,14 @@ final class StoreRecovery {
 
   /** An address below which nothing can be a torn write. */
   private long knownSynced(Checkpoint.@Nullable Found found) throws IOException {
-    OptionalLong recorded = parts.syncedEnd.load(parts.badSectors);
-    recordedSynced = recorded.orElse(0);
-    if (recorded.isEmpty() && segments.isEmpty()) {
+    SyncedEnd.Found recorded = parts.syncedEnd.load(parts.badSectors);
+    recordedSynced = recorded.address();
+    if (!recorded.whole() && recordedSynced == 0 && segments.isEmpty()) {
       parts.syncedEnd.create();
     }
-    // That file is made before the first batch, so without it a tear cannot be told from a loss.
-    long synced = recorded.orElse(segments.end());
+    // That file is made before the first batch, so without all of it a tear cannot be told from a
+    // loss.
+    long synced = recorded.whole() ? recordedSynced : Math.max(recordedSynced, segments.end());
     return found == null ? synced : Math.max(synced, found.checkpoint().last().end());
   }
 

@@ -3,7 +3,6 @@ package muster.hub.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 
@@ -31,20 +30,30 @@ final class SyncedEnd implements Closeable {
     this.file = disk.open(NAME);
   }
 
-  synchronized OptionalLong load(BadSectors badSectors) throws IOException {
+  /**
+   * What the file says.
+   *
+   * @param address the highest in any slot that can be read, or 0
+   * @param whole false if a slot is lost, which may have had a higher one
+   */
+  record Found(long address, boolean whole) {}
+
+  synchronized Found load(BadSectors badSectors) throws IOException {
     long highest = -1;
+    int intact = 0;
     for (int slot = 0; slot < 2; slot++) {
       long offset = (long) slot * SLOT_BYTES;
       byte[] block = badSectors.read(file, offset, BLOCK_BYTES);
       if (block != null && block[0] == VERSION && Checksum.isBlock(block, 0, BLOCK_BYTES, slot)) {
         long address = ByteBuffer.wrap(block).getLong(1);
+        intact += address >= 0 && address < Location.MAX_ADDRESS ? 1 : 0;
         if (address > highest && address < Location.MAX_ADDRESS) {
           highest = address;
           nextSlot = 1 - slot;
         }
       }
     }
-    return highest < 0 ? OptionalLong.empty() : OptionalLong.of(highest);
+    return new Found(Math.max(0, highest), intact == 2);
   }
 
   /** Durably fills both slots, so that later writes need no space. */

@@ -44,6 +44,7 @@ import muster.hub.sample.Sampler;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.folder.BadFolderException;
 import muster.protocol.Moment;
+import muster.protocol.replica.DamagedException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,26 @@ class ApiServerTest {
             .as("%s with '%s'", path, token)
             .isEqualTo(!open);
       }
+    }
+  }
+
+  @Test
+  void aDiskThatGivesNoReadsIsAReasonToAskElsewhereAndNoInternalError() throws IOException {
+    DamagedException outage = new DamagedException("most reads of the disk fail");
+    for (RuntimeException failure :
+        List.of(outage, new IllegalStateException("no proof", outage))) {
+      Route reading =
+          Route.get(
+              "/v1/reading",
+              Role.READ,
+              Set.of(),
+              _ -> {
+                throw failure;
+              });
+      server.close();
+      server = ApiServer.start(folder, ApiListener.loopback(0), new StartingHub(), reading);
+
+      assertThat(send("GET /v1/reading", server.access().token(), "")).startsWith("HTTP/1.1 503");
     }
   }
 

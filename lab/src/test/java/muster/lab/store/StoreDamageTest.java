@@ -210,6 +210,20 @@ class StoreDamageTest {
     assertThat(restarted.damage()).containsExactly(new Damage(4, 0, 0, 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 512})
+  void norIsALastBatchThatLosesItsHeaderWhenASlotOfSyncedHasRotted(int slot) throws IOException {
+    String last = Stores.segments(disk).getLast();
+    int start = disk.readAll(last).length;
+    workload.grow(store, 3, 1);
+    store.commit();
+    assertThat(Stores.segments(disk)).last().isEqualTo(last);
+    overwrite(last, start, new byte[HEADER_BYTES]);
+    disk.rot("synced", slot + 4);
+
+    assertThat(Stores.open(disk.afterPowerCut()).unsure()).isTrue();
+  }
+
   @Test
   void aSyncedFileThatCannotBeWrittenIsReplaced() throws IOException {
     workload.grow(store, 3, 1);
