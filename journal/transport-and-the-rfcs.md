@@ -42,7 +42,7 @@ The change to `PathFinder` does nothing for the small timed scenarios. Over six 
 peak went from 311 to 329 ms, and that of the longer path from 1,214 to 1,035. Over 45, the sole holder's went from 409 to 457, in a range of 305 to 1,752.
 Its price is that a near link on which UDP really stops now stalls for 2 s, where it took 0.3.
 
-**Still open:** the probe timeout does not learn of pauses, a timeout shrinks no window, each size has one probe at a time, and many senders still overflow one link.
+**Still open:** the probe timeout does not learn of pauses, a timeout shrinks no window, each size has one probe at a time, and many senders still overflow one link ([since partly mended](bugs/j32-many-senders-overflow-a-downlink.md)).
 
 ## Deviations that are deliberate
 

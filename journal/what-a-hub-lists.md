@@ -29,8 +29,8 @@ cannot send. The lab's withholders are of that kind, so they no longer list thei
   signed for, and recover on it. Its inventories must then list it. So every change of standing lists all.
 - **Two sides of a partition add up to a save,** and one side may be a single hub. `StandingTest` failed.
   Letting any lone hub sign would have made a cut-off hub list its whole backlog. So a unit's hello says
-  whether it has other receipts, or another hub that answers, and a lone hub signs only then. One case is lost:
-  a unit that is carried among hubs which each reach no other, and never hears two at once, saves nothing.
+  whether it has other receipts, or another hub that answers, and a lone hub signs only then. That lost one case,
+  [mended later](bugs/j27-unit-carried-among-lone-hubs.md): a unit that never hears two hubs at once.
 - **A busy hub's proof** reached only as far as its own inventory of 250 ms before. It now takes the logs
   that were shortened there whole.
 - **Timers dilute the measure of lag.** A hub's own bundles at first waited among those that lack records, which

@@ -2,12 +2,30 @@
 
 Status: open
 
-Recorded in [transport-and-the-rfcs.md](../transport-and-the-rfcs.md).
+Recorded in [transport-and-the-rfcs.md](../transport-and-the-rfcs.md). It is mended for links of ordinary size, and open for
+one that is too thin for its number of peers.
 
-**How it shows.** In the timed simulator, four donors behind which a hub has 64 kbit/s keep its queue full and
-lose packets all the time. The hub now catches up all the same, in 2.5 times the link's least time.
+**How it showed.** Senders that always had more kept one downlink's queue full, and sent much of it twice.
 
-**Cause.** As recorded there: timeouts shrink no window. No window falls below four packets either, which is
-more than such a link holds.
+**Cause.** A window counted its path as full only while the loss was over 12%. As soon as a cut had ended the loss, the window grew
+back. The overflow was thus the steady state.
 
-**Fix.** None was tried.
+**Fix.** For 20 s after a path was full, its window goes by the queue alone: an eighth down above 150 ms, an eighth up
+below 100.
+
+| Share of bytes that were resends, at 10 Mbit/s | 4 senders | 19 | Why not |
+|---|---|---|---|
+| Before | 18% | 32% | |
+| Grow only below 30 ms, with windows down to two packets | 3% | 9% | The queue emptied, and the hub's measure of its downlink with it. `DownlinkTest` failed |
+| No band between growing and shrinking, likewise | 10% | 23% | |
+| The band | 6% | 10% | Windows stayed small after a queue in the sender's own uplink. `BroadcastTest` failed |
+| And forget once the queue is gone | 6% | 23% | Probably because a standing queue is soon taken for distance |
+| And forget while the pacer drains the uplink (kept) | 6% | 9% | |
+
+**What stays open.** No window falls below four packets, and a timeout shrinks none. Nineteen such windows are several times what
+512 kbit/s holds, and 76% of the bytes are resends, though the link still delivers. Windows of two packets gave 68%. In the timed
+simulator a hub of 20 behind that link catches up in 1.5 times its least time. Behind 64 kbit/s, of which idle reports alone need
+45, it stored nothing in 400 s. That needs a sender that can wait several round trips between packets, or a hub that links with few peers.
+
+**Test.** `DownlinkTest.sendersThatAlwaysHaveMoreLoseLittleOfItToTheLink`, whose bound of 13% the first row misses.
+`norToOneThatHoldsLessThanTheirLeastWindows` is expected to fail.

@@ -20,4 +20,8 @@ way, and needs a transport that can take messages back.
 
 **Test.** `DamagedLinksTest.receiptsDoNotOutrunAUnitsThinDownlink`, seen to fail without the fix.
 
+**The policer.** The same lead says that behind a policer with no queue a unit got a fifth of its link. That did not repeat on the transport
+alone: in 36 shapes, from 32 kbit/s to 2 Mbit/s, with buckets of one to eleven packets and round trips to 0.6 s, it got 59 to 94%. The
+unit's needless dials, [since mended](thin-unit-drowns-in-dials.md), may have been the cause.
+
 **Cost.** At a round trip of over a second, a record may wait for up to about half of one before it leaves.

@@ -18,7 +18,10 @@ The first version had two faults, found by reading. A hub that nobody echoes, be
 yet, would have found every link useless and asked nobody for routes. So the rule holds only while some peer does echo.
 And if only one end changed over, the other would have ignored it until the retry. So a route needs echoes too.
 
-**Test.** `DamagedLinksTest.aLinkThatIsAliveAndCarriesNextToNothingIsRoutedAround`, seen to fail without the fix. Its bound on
-the slowest save was first guessed at 25 s. At 8 kbit/s the link takes a while to fill, and the slowest took 29 s.
+**Test.** `DamagedLinksTest.aLinkThatIsAliveAndCarriesNextToNothingIsRoutedAround`, seen to fail without the fix.
 
-**Cost.** While such a link stays so, each retry holds up what needs that peer for 15 to 30 s.
+**A second fix.** After a change to the congestion window that test failed: at 8 kbit/s a retry limped along for over 40 s, just inside
+the limit. A link that is tried again now gets a third of the patience for a minute. Over six runs of 420 s, from 1 to 32 kbit/s, retries then
+held saves up by 4 to 9 s.
+
+**Cost.** Those seconds, every two minutes, for as long as the link stays so. A link whose echoes take just under 15 s is kept.

@@ -95,6 +95,26 @@ class ListingTest {
   }
 
   @Test
+  void soDoesOneThatIsCarriedAmongThemAndNeverHearsTwoAtOnce() {
+    ScriptedCluster apart = new ScriptedCluster(3, 1, 0);
+    SimUnit roamer = apart.unit(0);
+    for (int hub = 0; hub < 3; hub++) {
+      apart.world.network.separate(apart.hub(hub), apart.hub((hub + 1) % 3));
+    }
+    apart.run(3 * ScriptedCluster.MAX_AGE_MILLIS);
+    apart.add(roamer, 1);
+
+    for (int hub = 0; hub < 3; hub++) {
+      apart.world.network.isolate(List.of(roamer), apart.world.machines());
+      apart.run(30_000);
+      apart.isolate(roamer, hub);
+      apart.run(30_000);
+    }
+
+    assertThat(roamer.unsaved()).isZero();
+  }
+
+  @Test
   void whereOneReceiptSavesAHubWaitsForNoPeer() {
     ScriptedCluster lone = new ScriptedCluster(3, 0, 0);
     lone.isolate(lone.unit(0), 0);

@@ -13,6 +13,7 @@ import muster.protocol.wire.Wire;
 import muster.transport.flow.Batching;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heavy unit and a light one share hub 0, while hubs are too slow to get any receipt out. */
 class OverloadTest {
@@ -36,6 +37,22 @@ class OverloadTest {
       boolean lost = receiptsLost && message instanceof PeerMessage.BundleReceipt;
       return lost ? List.of() : List.of(frame);
     });
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/j43-no-disk-quota.md")
+  void aUnitThatWritesMoreThanTheDisksHoldLeavesRoomForOthers() {
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(20L * RECORD_BYTES));
+    heavy.append(
+        Stream.generate(() -> stage.record(heavy, Op.LOG, "1", "", RECORD_BYTES))
+            .limit(60)
+            .toList());
+    stage.run(20_000);
+
+    light.append(List.of(stage.record(light, Op.LOG, "1", "", RECORD_BYTES)));
+    stage.run(20_000);
+
+    assertThat(light.unsaved()).isZero();
   }
 
   @Test

@@ -201,7 +201,7 @@ class DamagedLinksTest {
 
     assertThat(run.violations()).isEmpty();
     assertThat(run.ackMs().p50()).isLessThan(1_000);
-    assertThat(run.ackMs().max()).isLessThan(35_000);
+    assertThat(run.ackMs().max()).isLessThan(25_000);
   }
 
   @Test

@@ -35,6 +35,9 @@ public final class Peer {
   /** When the way to it last changed. */
   long routedAtMillis = NEVER;
 
+  /** When its link was last tried again, after it had been passed over. */
+  long retriedAtMillis = NEVER;
+
   /** When we made the newest inventory that it has echoed. */
   long echoedAtMillis = NEVER;
 

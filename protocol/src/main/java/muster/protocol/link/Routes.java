@@ -35,6 +35,9 @@ public final class Routes {
   /** Both ends pass a link over at about the same time, and so try it again together. */
   private static final long RETRY_LINK_MILLIS = 120_000;
 
+  /** For so long after that it gets a third of the patience, since saving may be waiting for it. */
+  private static final long TRIAL_MILLIS = 60_000;
+
   private final Peers peers;
   private final Turn turn;
   private long askedAtMillis;
@@ -59,7 +62,8 @@ public final class Routes {
     }
     askedAtMillis = turn.millis();
     uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
-    echoed = peers.all().stream().anyMatch(peer -> isRecent(peer.echoedAtMillis));
+    echoed =
+        peers.all().stream().anyMatch(peer -> turn.millis() - peer.echoedAtMillis < uselessMillis);
     List<Integer> unreached = new ArrayList<>();
     List<Peer> neighbours = new ArrayList<>();
     for (Peer peer : peers.all()) {
@@ -86,6 +90,7 @@ public final class Routes {
       peer.silentRoutes = Math.min(MAX_DOUBLINGS, peer.silentRoutes + 1);
     }
     if (broken || isLinkDue(peer)) {
+      peer.retriedAtMillis = peer.linked ? turn.millis() : peer.retriedAtMillis;
       peer.goBy(List.of(), turn.millis());
     }
   }
@@ -158,11 +163,9 @@ public final class Routes {
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */
   private boolean isUseless(Peer peer) {
-    return echoed && !isRecent(Math.max(peer.echoedAtMillis, peer.routedAtMillis));
-  }
-
-  private boolean isRecent(long atMillis) {
-    return turn.millis() - atMillis < uselessMillis;
+    boolean onTrial = peer.direct && turn.millis() - peer.retriedAtMillis < TRIAL_MILLIS;
+    long unechoedMillis = turn.millis() - Math.max(peer.echoedAtMillis, peer.routedAtMillis);
+    return echoed && unechoedMillis >= (onTrial ? uselessMillis / 3 : uselessMillis);
   }
 
   private boolean works(Peer peer) {

@@ -63,6 +63,7 @@ public final class UnitNode {
   private boolean everWelcomed;
   private long links;
   private long accepted;
+  private @Nullable HubInfo acceptedBy;
 
   private @Nullable Settling settling;
   private long inquiries;
@@ -263,7 +264,9 @@ public final class UnitNode {
     effects.add(new UnitEffect.Dial(session.link, hub));
     HubSession active = failover.active();
     boolean roaming =
-        copies.have() > 0 || (active != null && now.millis() < active.window.answerDueMillis());
+        copies.have() > 0
+            || (accepted > log.saved() && !hub.equals(acceptedBy))
+            || (active != null && now.millis() < active.window.answerDueMillis());
     session.send(new Hello(roster().entry(), signer.entry(log.queued()), roaming, bytesPerSecond));
     return session;
   }
@@ -434,6 +437,7 @@ public final class UnitNode {
     if (size <= session.sent()) {
       session.window.answered(size, now.millis());
       accepted = Math.max(accepted, size);
+      acceptedBy = session.hub;
     }
   }
 

@@ -12,7 +12,8 @@ public sealed interface UnitMessage extends Message {
   /**
    * The first message on a connection: how much the unit holds of the roster and its log.
    *
-   * @param roaming whether it has receipts from elsewhere to add to, or another hub that answers
+   * @param roaming whether it has receipts from elsewhere to add to, unsaved records at another
+   *     hub, or another hub that answers
    * @param bytesPerSecond how fast it has lately been writing
    */
   record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond)

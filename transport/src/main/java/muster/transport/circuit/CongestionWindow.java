@@ -18,13 +18,21 @@ final class CongestionWindow {
 
   /**
    * A path is also full if its queue stays longer than this, and it loses more than a damaged link
-   * does. Delay alone may be a longer way round. The window then shrinks toward what the path
-   * delivers in a round trip, the delay of an acknowledgment and this long, so that many senders do
-   * not overflow one link.
+   * does. Delay alone may be a longer way round.
    */
   private static final int FULL_QUEUE_MILLIS = 150;
 
   private static final double FULL_LOSS = 0.12;
+
+  /**
+   * For so long after that the window goes by the queue alone, or many senders would overflow the
+   * link again as soon as its loss had ended.
+   */
+  private static final long CROWDED_MICROS = 20_000_000;
+
+  private static final int SHORT_QUEUE_MILLIS = 100;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** A damaged link loses up to a tenth for good, and up to half for moments. */
   private static final double HEAVY_LOSS = 0.25;
@@ -36,7 +44,8 @@ final class CongestionWindow {
   private long roundArrivedBytes;
   private long roundLostBytes;
   private int leastQueueMillis = Integer.MAX_VALUE;
-  private boolean full;
+  private long fullAtMicros = NEVER;
+  private boolean crowded;
   private double loss;
 
   CongestionWindow(long nowMicros) {
@@ -53,7 +62,7 @@ final class CongestionWindow {
 
   void arrived(int packetBytes) {
     roundArrivedBytes += packetBytes;
-    if (!full && !isLossHeavy() && 2 * roundArrivedBytes > bytes) {
+    if (!crowded && !isLossHeavy() && 2 * roundArrivedBytes > bytes) {
       bytes = (int) Math.min(MAX_BYTES, 2 * roundArrivedBytes);
     }
   }
@@ -64,8 +73,9 @@ final class CongestionWindow {
 
   /**
    * @param emptyRoundTripMicros the round trip less the queue on the way out
+   * @param uplinkFull whether the queue is in this node's own link, which the pacer will drain
    */
-  void review(long emptyRoundTripMicros, int queueMillis, long nowMicros) {
+  void review(long emptyRoundTripMicros, int queueMillis, boolean uplinkFull, long nowMicros) {
     leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
     long roundMicros = emptyRoundTripMicros + SLACK_MICROS;
     long elapsedMicros = nowMicros - roundSinceMicros;
@@ -75,15 +85,16 @@ final class CongestionWindow {
     double lostShare = (double) roundLostBytes / (roundArrivedBytes + roundLostBytes);
     loss += (lostShare - loss) * roundMicros / (roundMicros + LOSS_MEMORY_MICROS);
     double bytesPerMicro = (double) roundArrivedBytes / elapsedMicros;
-    full = leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS;
+    boolean full = leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS;
+    fullAtMicros = uplinkFull ? NEVER : full ? nowMicros : fullAtMicros;
+    crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
     long next;
     if (isLossHeavy() && lostShare > HEAVY_LOSS) {
       next = Math.min(bytes, (long) (bytesPerMicro * emptyRoundTripMicros));
-    } else if (full) {
-      next =
-          Math.max(
-              bytes - bytes / 5,
-              (long) (bytesPerMicro * (3 * emptyRoundTripMicros / 2 + 1000L * FULL_QUEUE_MILLIS)));
+    } else if (crowded && leastQueueMillis > FULL_QUEUE_MILLIS) {
+      next = (long) bytes - bytes / 8;
+    } else if (crowded) {
+      next = leastQueueMillis > SHORT_QUEUE_MILLIS ? bytes : 9L * bytes / 8;
     } else {
       next =
           Math.max(

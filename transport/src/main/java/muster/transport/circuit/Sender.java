@@ -181,7 +181,11 @@ final class Sender {
           1000L * Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
       int queueMillis = outward.sample(ack.delayMillis(), nowMicros);
       rtt.sample(roundTripMicros);
-      window.review(Math.max(0, roundTripMicros - 1000L * queueMillis), queueMillis, nowMicros);
+      window.review(
+          Math.max(0, roundTripMicros - 1000L * queueMillis),
+          queueMillis,
+          endpoint.uplink.isDraining(),
+          nowMicros);
       long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
       if (setup.betweenHubs() || endpoint.isUnit) {
         // A unit has no other paths against which to tell jitter, or its hub's pauses, from a

@@ -120,6 +120,10 @@ final class UplinkRate {
     this.loss = new UplinkLoss(nowMicros);
   }
 
+  boolean isDraining() {
+    return drain > 0;
+  }
+
   boolean isBelowFirstGuess() {
     return bytesPerSecond() < firstBytesPerSecond;
   }

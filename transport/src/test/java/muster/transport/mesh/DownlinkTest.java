@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.function.LongSupplier;
 import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five hubs send to one, which measures the queue on its way in. */
 class DownlinkTest {
@@ -61,12 +63,53 @@ class DownlinkTest {
     assertThat(resentBytes() - resent).isLessThan((long) (0.3 * 8 * 500e3));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4, 19})
+  void sendersThatAlwaysHaveMoreLoseLittleOfItToTheLink(int count) {
+    assertThat(resentShare(count, 1.25e6)).isLessThan(0.13);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/j32-many-senders-overflow-a-downlink.md")
+  void norToOneThatHoldsLessThanTheirLeastWindows() {
+    assertThat(resentShare(19, 64e3)).isLessThan(0.13);
+  }
+
   @Test
   void oneSlowPeerIsNoQueueHere() {
     queueMillis(2_000, 1e6);
     senders.getFirst().delayMicros += 200_000;
 
     assertThat(queueMillis(4_000, 1e6).getMax()).isLessThan(25);
+  }
+
+  private static double resentShare(int count, double downBytesPerSecond) {
+    Cluster crowd = new Cluster(count + 1);
+    crowd.hub(0).downBytesPerSecond = downBytesPerSecond;
+    List<Cluster.Hub> donors = crowd.hubs.subList(1, count + 1);
+    byte[] block = crowd.bytes(8_000);
+    Runnable load =
+        () -> {
+          for (Cluster.Hub donor : donors) {
+            while (donor.circuits.get(0).queuedBytes(TrafficClass.BULK) < 2 * block.length) {
+              donor.send(0, TrafficClass.BULK, block, false);
+            }
+            for (int next = 0; next < 3; next++) {
+              donor.send(
+                  (donor.id + next) % count + 1, TrafficClass.CONTROL, crowd.bytes(20), false);
+            }
+          }
+        };
+    LongSupplier resent = () -> donors.stream().mapToLong(hub -> hub.tally.bytesResent()).sum();
+    LongSupplier sent =
+        () ->
+            resent.getAsLong()
+                + donors.stream().mapToLong(hub -> hub.tally.bytesSent(TrafficClass.BULK)).sum();
+    crowd.run(20_000, 20, load);
+    long resentBefore = resent.getAsLong();
+    long sentBefore = sent.getAsLong();
+    crowd.run(40_000, 20, load);
+    return (double) (resent.getAsLong() - resentBefore) / (sent.getAsLong() - sentBefore);
   }
 
   private long resentBytes() {
