@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import muster.proof.crypto.Signature;
+import muster.protocol.node.Event;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.PeerMessage.Routed;
+import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
@@ -78,6 +84,43 @@ class StandingTest {
 
     stage.settle();
     assertThat(stage.total(0)).isEqualTo(7);
+  }
+
+  /** Hub 0 is set up again, and reaches only hub 1, which lies. */
+  @Test
+  void aRelayCannotGreetAHubThatIsSetUpAgainInOthersNames() {
+    ScriptedCluster stage = new ScriptedCluster(5, 1, 1);
+    stage.isolate(stage.unit(0), 2, 3, 4);
+    stage.hub(0).replaceDisk(new SimHub.Copy(new MemoryDisk(0), true), false);
+    stage.hub(0).start();
+    stage.world.network.tamper(
+        (from, frame) ->
+            List.of(
+                from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Greeting(_, boolean asks)
+                    ? Wire.encode(new Greeting(null, asks))
+                    : frame));
+    stage.run(1_000);
+
+    for (int other = 2; other < 5; other++) {
+      Greeting neverSeen = new Greeting(null, false);
+      Signature forged = stage.hub(1).key().sign(new byte[0]);
+      for (Message lie :
+          List.of(
+              neverSeen,
+              new RoutedGreeting(neverSeen, 0, null),
+              new RoutedGreeting(neverSeen, 0, forged))) {
+        stage.hub(0).handle(new Event.FromPeer(1, new Routed(List.of(other, 1, 0), lie)));
+      }
+    }
+
+    stage.throughout(() -> stage.view(0).standing().settledEpoch() == Standing.NO_EPOCH);
+    assertThat(stage.view(0).standing().lost()).isFalse();
+
+    for (int other = 2; other < 5; other++) {
+      stage.world.network.separate(stage.hub(0), stage.hub(other));
+    }
+    stage.world.network.heal();
+    stage.until(() -> !stage.view(0).standing().notices().isEmpty());
   }
 
   @Test

@@ -14,7 +14,8 @@ public enum Domain {
   MANIFEST("manifest"),
   NONCE("nonce"),
   DECISION("decision"),
-  STRIPE("stripe");
+  STRIPE("stripe"),
+  GREETING("greeting");
 
   private static final int VERSION = 1;
   private static final int USUAL_BYTES = 128;

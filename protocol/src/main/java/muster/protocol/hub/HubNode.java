@@ -59,6 +59,7 @@ import muster.protocol.wire.PeerMessage.Resync;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import muster.protocol.wire.PeerMessage.RouteQuery;
 import muster.protocol.wire.PeerMessage.Routed;
+import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Want;
@@ -134,7 +135,7 @@ public final class HubNode implements Node {
 
     routes = new Routes(peers, turn);
     witnesses = new Witnesses(self, replica, turn);
-    greetings = new Greetings(peers, turn, witnesses::lastSeen);
+    greetings = new Greetings(new Greetings.Self(setup.cluster(), setup.key(), identity.boot()), peers, turn, witnesses::lastSeen);
     announcer =
         new InventoryAnnouncer(
             ledger, listing, currentStanding, peers, witnesses, monitor, random, turn);
@@ -241,7 +242,15 @@ public final class HubNode implements Node {
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
-      case Greeting greeting -> greeting(peer, greeting);
+      case Greeting greeting -> {
+        greetedBy(peer, greeting);
+        greetings.greeted(peer, greeting);
+      }
+      case RoutedGreeting routed -> {
+        if (greetings.greeted(peer, routed, ledger.roster())) {
+          greetedBy(peer, routed.greeting());
+        }
+      }
       case Message.StandingBody(Standing standing) -> {
         standing(peer, standing);
         listener.takeEarly(peer, share);
@@ -265,6 +274,7 @@ public final class HubNode implements Node {
     } else if (source != null
         && !(message instanceof Pull
             || message instanceof RouteOffer
+            || message instanceof Greeting
             || message.carriesRecords())) {
       fromPeer(source, message, share);
     }
@@ -320,10 +330,9 @@ public final class HubNode implements Node {
     }
   }
 
-  private void greeting(Peer peer, Greeting greeting) {
+  private void greetedBy(Peer peer, Greeting greeting) {
     identity.greetedBy(peer.hub(), greeting.yours(), ledger.roster());
     refreshStanding();
-    greetings.greeted(peer, greeting);
     announcer.stir();
   }
 

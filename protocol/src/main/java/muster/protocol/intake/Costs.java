@@ -44,6 +44,7 @@ public final class Costs {
       case PeerMessage.BundleReceipt receipt -> SIGNATURE + receipt.receipt().except().size();
       case PeerMessage.Greeting greeting ->
           SIGNATURE + (greeting.yours() == null ? 0 : ofStanding(greeting.yours().standing()));
+      case PeerMessage.RoutedGreeting routed -> 2 * SIGNATURE + ofContents(routed.greeting());
       case PeerMessage.Report report -> SIGNATURE + report.spelled().size();
       case PeerMessage.Explain explain -> LOOKUP * explain.units().size();
       case PeerMessage.Resync resync -> resync.spellAll() ? SPELLING_ALL : SIGNATURE;

@@ -10,6 +10,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.Signature;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
@@ -36,6 +37,26 @@ public sealed interface PeerMessage extends Message {
 
     static Greeting read(Decoder in) {
       return new Greeting(in.bool() ? Statement.read(in) : null, in.bool());
+    }
+  }
+
+  /**
+   * A greeting that goes through other hubs. They could leave out what it shows, so only a signed
+   * one counts. An unsigned one merely asks.
+   *
+   * @param boot names the sender's run, for the answer to sign
+   * @param signature covers what the greeting shows, and the receiver's run
+   */
+  record RoutedGreeting(Greeting greeting, long boot, @Nullable Signature signature)
+      implements PeerMessage {
+    @Override
+    public void write(Encoder out) {
+      greeting.write(out);
+      out.i64(boot).optional(signature, Signature::write);
+    }
+
+    static RoutedGreeting read(Decoder in) {
+      return new RoutedGreeting(Greeting.read(in), in.i64(), in.optional(Signature::read));
     }
   }
 

@@ -110,6 +110,7 @@ public final class Wire {
       case RouteQuery _ -> 18;
       case RouteOffer _ -> 19;
       case Routed _ -> 20;
+      case PeerMessage.RoutedGreeting _ -> 42;
       case HubMessage.Credit _ -> 21;
       case UnitMessage.Reserve _ -> 28;
       case HubMessage.Reserved _ -> 29;
@@ -156,6 +157,7 @@ public final class Wire {
       case 18 -> new RouteQuery(readHubs(in));
 
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));
+      case 42 -> PeerMessage.RoutedGreeting.read(in);
       case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
       case 28 -> new UnitMessage.Reserve(in.varint(), in.varint());
       case 29 -> new HubMessage.Reserved(in.varint());

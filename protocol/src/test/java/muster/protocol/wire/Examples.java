@@ -93,6 +93,7 @@ final class Examples {
     return List.of(
         new PeerMessage.Greeting(new Statement(INVENTORY, STANDING), false),
         new PeerMessage.Greeting(null, true),
+        new PeerMessage.RoutedGreeting(new PeerMessage.Greeting(null, true), -7, SIGNATURE),
         new PeerMessage.Bundle(1, 2, List.of(RUN), List.of(ENTRY), List.of(HEAD)),
         new PeerMessage.BundleReceipt(2, Hash.ZERO, RECEIPT),
         new PeerMessage.Report(INVENTORY, 0, BYTES, List.of(ROSTER, ENTRY), echo),
