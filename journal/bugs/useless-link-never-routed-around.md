@@ -24,4 +24,8 @@ And if only one end changed over, the other would have ignored it until the retr
 the limit. A link that is tried again now gets a third of the patience for a minute. Over six runs of 420 s, from 1 to 32 kbit/s, retries then
 held saves up by 4 to 9 s.
 
+**A third.** Signed greetings shifted the timing, and the two ends then changed over 5.3 s apart. The first gave its route up after 5 s,
+since the other still ignored it, and they took turns for good. A route in place of a link now gets twice the link's patience. Having the
+second end follow at once was the other way, but a liar could then have unseated any slow link. Twelve runs at 8 and 12 kbit/s passed.
+
 **Cost.** Those seconds, every two minutes, for as long as the link stays so. A link whose echoes take just under 15 s is kept.

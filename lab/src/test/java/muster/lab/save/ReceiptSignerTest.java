@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import muster.proof.crypto.SigningKey;
 import muster.cli.cluster.ClusterPlan;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -70,7 +70,13 @@ class ReceiptSignerTest {
     peers.enrol(OTHERS, OTHERS);
     for (Peer peer : peers.all()) {
       peers.linked(peer.hub(), true);
-      new Greetings(new Greetings.Self(Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0), peers, turn, _ -> null).greeted(peer, new Greeting(null, false));
+      new Greetings(
+              new Greetings.Self(
+                  Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0),
+              peers,
+              turn,
+              _ -> null)
+          .greeted(peer, new Greeting(null, false));
     }
   }
 

@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.proof.crypto.Signature;
-import muster.protocol.node.Event;
-import muster.protocol.wire.Message;
-import muster.protocol.wire.PeerMessage.Greeting;
-import muster.protocol.wire.PeerMessage.Routed;
-import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Signature;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.protocol.node.Event;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage.Greeting;
 import muster.protocol.wire.PeerMessage.Report;
+import muster.protocol.wire.PeerMessage.Routed;
+import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,12 +93,11 @@ class StandingTest {
     stage.isolate(stage.unit(0), 2, 3, 4);
     stage.hub(0).replaceDisk(new SimHub.Copy(new MemoryDisk(0), true), false);
     stage.hub(0).start();
-    stage.world.network.tamper(
-        (from, frame) ->
-            List.of(
-                from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Greeting(_, boolean asks)
-                    ? Wire.encode(new Greeting(null, asks))
-                    : frame));
+    stage.world.network.tamper((from, frame) ->
+        List.of(
+            from.equals(stage.hub(1)) && Wire.decode(frame) instanceof Greeting(_, boolean asks)
+                ? Wire.encode(new Greeting(null, asks))
+                : frame));
     stage.run(1_000);
 
     for (int other = 2; other < 5; other++) {

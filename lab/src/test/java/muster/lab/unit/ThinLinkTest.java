@@ -74,6 +74,20 @@ class ThinLinkTest {
   }
 
   @Test
+  void aPhotoThatWasSlowToSendGetsAsLongToBeSavedBeforeItIsSentElsewhere() {
+    rig.uplinkBytesPerMilli = BYTES_PER_MILLI_AT_128_KBIT;
+    rig.scripts.get(0).signers = List.of();
+    rig.append(Records.of("photo", 1, 700_000));
+    long sendMillis = rig.runUntil(() -> rig.node.progress().accepted() == 2);
+    rig.deliver(UnitRig.CROWDED);
+
+    rig.runFor(sendMillis / 2);
+
+    assertThat(rig.dials).containsExactly(0);
+    assertThat(rig.runUntilSaved()).isLessThan(2 * sendMillis);
+  }
+
+  @Test
   void aStreamOfPhotosDoesNotKeepTheUnitAtAHubThatCannotSave() {
     rig.uplinkBytesPerMilli = BYTES_PER_MILLI_AT_128_KBIT;
     rig.scripts.get(0).signers = List.of();

@@ -135,7 +135,12 @@ public final class HubNode implements Node {
 
     routes = new Routes(peers, turn);
     witnesses = new Witnesses(self, replica, turn);
-    greetings = new Greetings(new Greetings.Self(setup.cluster(), setup.key(), identity.boot()), peers, turn, witnesses::lastSeen);
+    greetings =
+        new Greetings(
+            new Greetings.Self(setup.cluster(), setup.key(), identity.boot()),
+            peers,
+            turn,
+            witnesses::lastSeen);
     announcer =
         new InventoryAnnouncer(
             ledger, listing, currentStanding, peers, witnesses, monitor, random, turn);

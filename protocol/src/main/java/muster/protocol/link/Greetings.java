@@ -8,9 +8,9 @@ import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
-import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 

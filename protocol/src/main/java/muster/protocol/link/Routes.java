@@ -163,16 +163,25 @@ public final class Routes {
 
   /** Of the way in use. An echo needs both directions, so both ends come to the same view. */
   private boolean isUseless(Peer peer) {
-    boolean onTrial = peer.direct && turn.millis() - peer.retriedAtMillis < TRIAL_MILLIS;
     long unechoedMillis = turn.millis() - Math.max(peer.echoedAtMillis, peer.routedAtMillis);
-    return echoed && unechoedMillis >= (onTrial ? uselessMillis / 3 : uselessMillis);
+    return echoed && unechoedMillis >= echoPatienceMillis(peer);
+  }
+
+  /** A route must outwait the other end, which ignores it until it too has given up the link. */
+  private long echoPatienceMillis(Peer peer) {
+    if (!peer.direct) {
+      return 2 * uselessMillis;
+    }
+    return turn.millis() - peer.retriedAtMillis < TRIAL_MILLIS ? uselessMillis / 3 : uselessMillis;
   }
 
   private boolean works(Peer peer) {
     Peer first = peers.get(peer.route.getFirst());
     return first != null
         && first.direct
-        && (isHeard(peer) || turn.millis() - peer.routedAtMillis < patienceMillis(peer));
+        && (peer.linked
+            || isHeard(peer)
+            || turn.millis() - peer.routedAtMillis < patienceMillis(peer));
   }
 
   private boolean isHeard(Peer peer) {

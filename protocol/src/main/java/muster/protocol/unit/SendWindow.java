@@ -54,7 +54,8 @@ final class SendWindow {
     }
   }
 
-  private record Answered(long end, boolean large, long answeredAtMillis) {}
+  /** {@code crawledMillis} is how long it took to send, if that was slow. */
+  private record Answered(long end, boolean large, long crawledMillis, long answeredAtMillis) {}
 
   private final ReplyTimeout forAnswer;
   private final ReplyTimeout forSave;
@@ -232,12 +233,16 @@ final class SendWindow {
         };
   }
 
-  /** Whether the link is full of the unit's records, so that a handshake would hold them up. */
+  /** Whether the link is full of the unit's records, or would be again at another hub. */
   boolean isCrowded() {
-    return !unanswered.isEmpty() && (crawled || oldestMoving.isCrawling());
+    return (!unanswered.isEmpty() && (crawled || oldestMoving.isCrawling()))
+        || (!unsaved.isEmpty() && unsaved.getLast().crawledMillis > 0);
   }
 
-  /** When the oldest answered batch should have been saved. */
+  /**
+   * When the oldest answered batch should have been saved. It gets as long as sending it again
+   * would take.
+   */
   long saveDueMillis() {
     if (isWorthStaying()) {
       return NEVER;
@@ -247,7 +252,7 @@ final class SendWindow {
         oldest == null
             ? NEVER
             : Math.max(oldest.answeredAtMillis, Math.max(savedAtMillis, filledAtMillis))
-                + forSave.millis();
+                + Math.max(forSave.millis(), oldest.crawledMillis);
     return excused(Math.min(dueMillis, sluggishSinceMillis + MAX_SLUGGISH_MILLIS));
   }
 
@@ -288,7 +293,11 @@ final class SendWindow {
       if (unsaved.size() == MAX_BATCHES) {
         unsaved.removeLast();
       }
-      unsaved.add(new Answered(batch.end, batch.isLarge(), nowMillis));
+      long crawledMillis =
+          batch.isLarge() && oldestMoving.isCrawling() ? nowMillis - oldestMoving.startMillis() : 0;
+      unsaved.add(
+          new Answered(
+              batch.end, batch.isLarge(), Math.min(crawledMillis, MAX_SLUGGISH_MILLIS), nowMillis));
     }
   }
 

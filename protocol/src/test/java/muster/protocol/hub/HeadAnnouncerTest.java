@@ -38,7 +38,13 @@ class HeadAnnouncerTest {
     peers.enrol(List.of(1, 2), List.of(1, 2));
     for (Peer peer : peers.all()) {
       peers.linked(peer.hub(), true);
-      new Greetings(new Greetings.Self(Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0), peers, turn, _ -> null).greeted(peer, new Greeting(null, false));
+      new Greetings(
+              new Greetings.Self(
+                  Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0),
+              peers,
+              turn,
+              _ -> null)
+          .greeted(peer, new Greeting(null, false));
     }
     HubLoad behind = new HubLoad(Feeding.CATCHING_UP, 0, 0, 0, 0);
     monitor.measured(new LinkState(1e6, LinkState.UNMEASURED.own(), Map.of(2, behind)));
