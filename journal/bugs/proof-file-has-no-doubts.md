@@ -9,8 +9,8 @@ warning, also after a full audit.
 
 **Cause.** Doubts travel beside the signed answer, and the file holds only what is signed.
 
-**Fix.** If the answer has doubts, `query -o` asks for the signed answer to the query of doubts at the same
-proof, and adds it to the file. The API gave that only for one key, so `doubts=true` now also goes with a prefix.
+**Fix.** If the answer has doubts, `query -o` asks for the signed doubts of each such key at the same
+proof, and adds them to the file. (One question for the whole prefix [failed at old hubs](new-readers-fail-at-old-hubs.md).)
 `verify` words the doubts from the signed rows, as the hub does, and a full audit recomputes them.
 
 **Why not always.** A file that always had the doubts would let `verify` notice their absence. But 0.2's `verify`

@@ -95,6 +95,9 @@ test('a cluster with a history, one node at a time', async (t) => {
     });
 
     assert.equal(waterAt(site, NEW, hubs[1]), total - UNSENT);
+    site.run(NEW, `query ${hubs[1]} --kind=supply --fresh=60s -o early.proof`);
+    site.run(NEW, `verify early.proof ${TRUST}`);
+    if (FROM !== '0.1.0') site.run(NEW, `query ${hubs[1]} --kind=supply --fresh=60s --cursor=early.cursor`);
     assert.match(site.run(NEW, `status ${hubs[1]}`).text, new RegExp(`Version +${FROM}`));
     assert.match(site.run(NEW, `${DECIDE} --hub=${hubs[1]} --ref=EARLY --wait=0`, { exits: [1] }).text, /NO-GO/);
   });

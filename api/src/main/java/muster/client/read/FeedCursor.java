@@ -33,7 +33,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
    */
   public record Prefix(long size, int tag) {}
 
-  /** How this cursor names the first {@code size} records of a branch. 0.2 drew no salt. */
+  /** How this cursor names the first {@code size} records of a branch. */
   public Prefix prefix(Hash clusterId, long size, Hash root) {
     long salt = cluster ^ clusterId.w0();
     Hash salted = salt == 0 ? root : Hash.of(new Encoder().i64(salt).hash(root));
@@ -42,12 +42,24 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
 
   /** Before every record. */
   public static FeedCursor start(Hash cluster) {
-    return new FeedCursor(cluster.w0() ^ SALTS.nextLong(1, 1L << Integer.SIZE), 1, List.of());
+    return new FeedCursor(cluster.w0(), 1, List.of());
   }
 
   /** Past exactly the records of a frontier. */
   public static FeedCursor at(Hash cluster, Frontier frontier) {
-    FeedCursor start = start(cluster);
+    return at(start(cluster), cluster, frontier);
+  }
+
+  /** This cursor, which is at that frontier, with a salt. A reader makes its first with none. */
+  public FeedCursor salted(Hash clusterId, Frontier frontier) {
+    if (cluster != clusterId.w0()) {
+      return this;
+    }
+    long salt = SALTS.nextLong(1, 1L << Integer.SIZE);
+    return at(new FeedCursor(cluster ^ salt, 1, List.of()), clusterId, frontier);
+  }
+
+  private static FeedCursor at(FeedCursor start, Hash cluster, Frontier frontier) {
     List<List<Prefix>> logs = new ArrayList<>();
     for (Entry entry : frontier.entries()) {
       int ordinal = UnitId.ordinal(entry.unit());

@@ -32,9 +32,6 @@ public record Question(
   /** The records and look-alike keys that put one key's value in doubt. */
   public record DoubtsOn(String kind, String key) implements Subject {}
 
-  /** The records that put in doubt the keys of a kind that start with the prefix. */
-  public record DoubtsAmong(String kind, String prefix) implements Subject {}
-
   /** The newest report on one key's sum that is dated no later than this. */
   public record NewestOn(String kind, String key, long untilMillis) implements Subject {}
 
@@ -115,11 +112,6 @@ public record Question(
       case DoubtsOn(String kind, String key) -> {
         parameters.put("kind", kind);
         parameters.put("key", key);
-        parameters.put("doubts", "true");
-      }
-      case DoubtsAmong(String kind, String prefix) -> {
-        parameters.put("kind", kind);
-        parameters.put("prefix", prefix);
         parameters.put("doubts", "true");
       }
       case NewestOn(String kind, String key, long untilMillis) -> {

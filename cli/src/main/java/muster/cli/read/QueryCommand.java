@@ -111,18 +111,11 @@ public final class QueryCommand implements Callable<Integer> {
       AnswerPrinter printer = printing.with(label);
       print(client, question, first, label, printer);
       printer.finish();
-      if (file != null
-          && first.doubts() != null
-          && first.evidence() != null
-          && question.subject()
-              instanceof Question.Keyed(String kind, String text, boolean exact, _)) {
-        Question.Subject doubts =
-            exact ? new Question.DoubtsOn(kind, text) : new Question.DoubtsAmong(kind, text);
-        keepEvidence(
-            first,
-            client.query(
-                Question.of(doubts).withLimit(KeyDoubt.ROWS).canonicalOnly(),
-                atProofOf(first.evidence(), options)));
+      if (file != null && first.evidence() != null) {
+        ReadOptions same = atProofOf(first.evidence(), options);
+        for (Question doubts : doubtsBehind(label.reading(), question.subject())) {
+          keepEvidence(first, client.query(doubts, same));
+        }
       }
       return first;
     }
@@ -140,6 +133,23 @@ public final class QueryCommand implements Callable<Integer> {
     }
     printer.finish();
     return first;
+  }
+
+  /** The questions whose signed answers show an answer's doubts to an outsider. */
+  private static List<Question> doubtsBehind(Reading answer, Question.Subject about) {
+    if (answer.doubts() == null || !(about instanceof Question.Keyed keyed)) {
+      return List.of();
+    }
+    return answer.doubts().stream()
+        .filter(doubt -> doubt.cause() != KeyDoubt.Cause.MORE)
+        .map(doubt -> keyed.exact() ? keyed.text() : doubt.key())
+        .distinct()
+        .limit(KeyDoubt.ROWS)
+        .map(key ->
+            Question.of(new Question.DoubtsOn(keyed.kind(), key))
+                .withLimit(KeyDoubt.ROWS)
+                .canonicalOnly())
+        .toList();
   }
 
   /** A current proof may have the same hash as a past one, and would give its own label. */

@@ -112,7 +112,13 @@ class FollowerTruthTest {
     site.stop("h0");
     site.start("h1", "h2").add("thief", "60s", 500).exitedWith(0);
     site.submit("h1").exitedWith(0);
-    FeedCursor cursor = page("h1", null).cursor();
+    FeedCursor before = page("h1", null).cursor();
+    site.add("u1", "60s", 0).exitedWith(0);
+    Changes resting = page("h1", before);
+    assertThat(resting.reading().doubts())
+        .extracting(KeyDoubt::cause)
+        .containsExactly(KeyDoubt.Cause.LACKED_CUT_OFF);
+    FeedCursor cursor = resting.cursor();
     site.start("h0");
     eventually(() -> site.total("h1"), total -> total == 6);
 

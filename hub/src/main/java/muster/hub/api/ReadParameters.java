@@ -89,13 +89,10 @@ final class ReadParameters {
       }
       return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
     }
-    if (doubts && aspects == 1 && kind != null && key == null && !history && !aboutUnit) {
-      return new Question.DoubtsAmong(kind, Objects.requireNonNullElse(prefix, ""));
-    }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(
-            "One of overruled, doubts, candidate, newest_until_ms and request_id goes with kind and key alone; doubts also with prefix.");
+            "One of overruled, doubts, candidate, newest_until_ms and request_id goes with kind and key alone.");
       }
       if (doubts) {
         return new Question.DoubtsOn(kind, key);

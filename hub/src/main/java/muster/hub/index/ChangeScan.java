@@ -129,9 +129,10 @@ public final class ChangeScan {
     readAgain |=
         records.stream().anyMatch(listed -> listed.record().op() == Op.LOG)
             && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
+    FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs);
     return new Found(
         records,
-        new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs),
+        more || !heldBack.isEmpty() ? next : next.salted(roster.cluster(), frontier),
         more,
         readAgain,
         lowIds,

@@ -173,13 +173,14 @@ public final class Overview {
   /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
   private List<KeyDoubt> doubtsOn(List<Report> reports, Basis basis) {
     PageDoubts doubts = answerer.doubtsAt(basis.proof());
+    boolean lacked = !reports.isEmpty() && doubts.someCutOffIsLacked();
     List<KeyDoubt> found =
         reports.stream()
             .filter(
                 report -> report.status() == Report.Status.REPEAT || report.series().op() == Op.ADD)
             .map(report -> Keys.one(report.series().kind(), report.series().key()))
             .distinct()
-            .flatMap(key -> doubts.ofKeys(key).stream())
+            .flatMap(key -> doubts.ofKey(key, lacked).stream())
             .limit(KeyDoubt.ROWS + 1)
             .collect(Collectors.toCollection(ArrayList::new));
     if (found.size() > KeyDoubt.ROWS) {

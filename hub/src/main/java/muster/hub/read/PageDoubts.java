@@ -39,7 +39,17 @@ record PageDoubts(SharedProof proof, Holdings held, Function<Query, Answer> inde
     return doubts.stream().distinct().toList();
   }
 
-  List<KeyDoubt> ofKeys(Keys keys) {
+  /** Those that a query of this key would have. Its value is read only if that can add one. */
+  List<KeyDoubt> ofKey(Keys key, boolean someCutOffIsLacked) {
+    Query.Values value = new Query.Values(key, Page.FIRST.abridging());
+    return someCutOffIsLacked ? ofValues(value, index.apply(value)) : ofKeys(key);
+  }
+
+  boolean someCutOffIsLacked() {
+    return proof.claim().roster().units().stream().anyMatch(unit -> lacksCutOff(unit.id()));
+  }
+
+  private List<KeyDoubt> ofKeys(Keys keys) {
     Answer answer = index.apply(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()));
     return KeyDoubt.firstIn(answer, keys, names());
   }

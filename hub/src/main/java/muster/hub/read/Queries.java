@@ -33,8 +33,6 @@ final class Queries {
             new Query.Overruled(Keys.one(kind, key), page);
         case Question.DoubtsOn(String kind, String key) ->
             new Query.Doubts(Keys.one(kind, key), page);
-        case Question.DoubtsAmong(String kind, String prefix) ->
-            new Query.Doubts(Keys.prefix(kind, prefix), page);
         case Question.NewestOn(String kind, String key, long untilMillis) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, page);
         case Question.RequestedOn(String kind, String key, String unit, String requestId) ->

@@ -74,7 +74,14 @@ class ChangeScanTest {
         new Cut(
             List.of(new RandomLogs.Log(first.unit(), first.records(), List.of(ground))),
             passed.roster());
-    FeedCursor cursor = FeedCursor.at(passed.roster().cluster(), passed.frontier());
+    FeedCursor made = FeedCursor.at(passed.roster().cluster(), passed.frontier());
+    assertThat(made.cluster())
+        .as("as a hub of 0.2 needs it")
+        .isEqualTo(passed.roster().cluster().w0());
+    FeedCursor cursor =
+        new ChangeScan(logs.holdings(passed), made, _ -> true, _ -> true, 10)
+            .upTo(passed.frontier(), passed.roster())
+            .next();
 
     var found =
         new ChangeScan(logs.holdings(other), cursor, _ -> true, _ -> true, 10)
