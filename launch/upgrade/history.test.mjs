@@ -171,7 +171,9 @@ test('a cluster with a history, one node at a time', async (t) => {
     site.run(NEW, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s -o new.proof`);
     assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, / version 3/);
 
-    assert.match(site.run(OLD, `${DECIDE} --hub=${hubs[1]} --ref=LATE --wait=0`, NOT_YET).text, /^GO/);
+    // 0.1 asks for no doubts. 0.2 does, and must not go ahead on doubts that it cannot read.
+    const [exit, verdict] = FROM === '0.1.0' ? [3, /^GO/] : [1, /^NO-GO/];
+    assert.match(site.run(OLD, `${DECIDE} --hub=${hubs[1]} --ref=LATE --wait=0`, { exits: [exit] }).text, verdict);
     site.run(NEW, `flush ${unit(7)} --wait=60s`);
     site.run(NEW, `query ${hubs[1]} --kind=decision --key=LATE --fresh=60s -o late.proof`);
     site.run(NEW, `verify late.proof ${TRUST} --audit=${hubs[1]} --full`);
