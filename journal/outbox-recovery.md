@@ -19,4 +19,5 @@ explicit, and lets an opening check the chain from headers alone. Replaying ever
 MiB for each command. An identity in each header would miss a file from a backup of the same folder.
 
 `OutboxModelTest` plays appends, refusals, full disks, kills, rot, restores and carries against a list of what
-was confirmed. It runs 40 seeds, and `-Dseeds=N` gives more.
+was confirmed. It runs 41 seeds, and `-Dseeds=N` gives more. Of 2,001, one failed, for
+[a table of ids that was lost](bugs/new-table-of-ids-lost-in-power-cut.md). All passed after that fix.
