@@ -182,7 +182,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
               "is dated %s, and is hidden by a report with an earlier time"
                   .formatted(Instant.ofEpochMilli(report.timeMillis()));
           case CORRECTED_TWICE ->
-              "may count twice, because the sum has also been corrected by someone who had not seen it";
+              "may count twice, because the sum has also been corrected by someone who had not seen it, or a revocation has excluded what it made up for";
           default ->
               "may count twice, because another unit has added the same rows, or a version of them";
         };

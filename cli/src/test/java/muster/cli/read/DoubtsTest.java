@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
 class DoubtsTest {
@@ -75,6 +76,43 @@ class DoubtsTest {
         "{'kind':'stock','key':'salt','op':'add','value':1,'time':'2090-01-02'}",
         "{'kind':'stock','key':'salt','op':'add','value':40,'time':'2020-01-02'}");
     decideOnAge("salt").exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/late-waybill-revives-stocktake.md")
+  void norDoesItHideATakeThatEmptiedTheDepotAfterAStocktake() throws IOException {
+    String amount = "{'kind':'stock','key':'rope','op':'%s','value':%d,'time':'2020-01-0%d'}";
+    cluster.save(
+        0,
+        amount.formatted("add", 100, 1),
+        amount.formatted("add", -80, 4),
+        amount.formatted("add", -20, 2));
+    cluster.save(1, amount.formatted("set", 80, 3));
+
+    muster(
+            "decide",
+            cluster.folder.unit(3),
+            "--hub",
+            cluster.folder.hub(0),
+            "--ref=T",
+            "--fresh=60s",
+            "--wait=60s",
+            "--require=stock:rope:>=80")
+        .exitedWith(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/row-replaced-in-01-keeps-count-fresh.md")
+  void aRowThatTheFirstReleaseTookBackIsNoReport() throws IOException {
+    String row =
+        "{'kind':'stock','key':'tarp','op':'add','value':%d,'id':'import:0123456789abcdef:%s'}";
+    cluster.save(
+        0,
+        "{'kind':'stock','key':'tarp','op':'add','value':500,'time':'2020-01-02'}",
+        row.formatted(7, "0"),
+        row.formatted(-7, "undo:0"));
+
+    decideOnAge("tarp").exitedWith(1);
   }
 
   @Test

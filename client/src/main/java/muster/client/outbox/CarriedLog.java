@@ -16,7 +16,10 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.Retries;
+import muster.proof.merge.SeenSum;
+import muster.proof.merge.Series;
 import muster.proof.tree.Peaks;
 
 /** The end of one unit's log, rewritten as the start of another's. */
@@ -39,6 +42,9 @@ public final class CarriedLog {
 
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
+
+  /** The copies so far in each sum. */
+  private final Map<Series, SeenSum.Share> copiedAmounts = new HashMap<>();
 
   private boolean hasUnplacedId;
   private Peaks copied = Peaks.EMPTY;
@@ -78,8 +84,14 @@ public final class CarriedLog {
     }
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && isCarried(record, id)) {
-        FieldRecord copy = renamed(record);
+        FieldRecord copy = renamed(record, newUnit);
         sink.add(copy);
+        if (copy.op() == Op.ADD) {
+          copiedAmounts.merge(
+              Series.of(copy),
+              new SeenSum.Share(copied.size(), 1),
+              (before, last) -> new SeenSum.Share(last.position(), before.count() + 1));
+        }
         copied = copied.append(copy.leafHash());
         if (superseded.containsKey(id)) {
           superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
@@ -192,7 +204,14 @@ public final class CarriedLog {
     }
   }
 
-  private FieldRecord renamed(FieldRecord record) {
+  /** A correction saw the unit's own earlier amounts, so it has seen their copies. */
+  private FieldRecord renamed(FieldRecord record, long newUnit) {
+    BatchName batch = BatchName.of(record.op(), record.requestId());
+    SeenSum seen =
+        batch != null && batch.role() == BatchName.Role.CORRECTION
+            ? SeenSum.decode(record.blob())
+            : null;
+    SeenSum.Share copies = copiedAmounts.get(Series.of(record));
     return FieldRecord.of(
         record.kind(),
         record.key(),
@@ -201,6 +220,8 @@ public final class CarriedLog {
         record.requestId(),
         record.supersedes().stream().map(id -> superseded.getOrDefault(id, id)).toList(),
         record.value(),
-        record.blob());
+        seen == null || copies == null
+            ? record.blob()
+            : seen.moved(cutOff.unit(), newUnit, copies).encode());
   }
 }

@@ -34,11 +34,15 @@ final class Scope {
   private int strandCount;
   private final AtomicLong epochGuess = new AtomicLong(Long.MAX_VALUE);
 
-  private Scope() {}
+  private final Roster roster;
+
+  private Scope(Roster roster) {
+    this.roster = roster;
+  }
 
   /** Returns null unless every record at or below the frontier is indexed, checked by hash. */
   static @Nullable Scope of(Frontier frontier, Roster roster, Map<Long, IndexedLog> logs) {
-    Scope scope = new Scope();
+    Scope scope = new Scope(roster);
     List<Entry> entries = frontier.entries();
     for (int first = 0, past = 1; first < entries.size(); first = past++) {
       long id = entries.get(first).unit();
@@ -109,6 +113,10 @@ final class Scope {
   boolean forked(int strand) {
     UnitScope unit = isAlone(strand) ? null : withSeveralStrands.get(units[strand]);
     return unit != null && unit.branches().size() > 1;
+  }
+
+  boolean isRevoked(long unit) {
+    return Revocation.of(roster, unit) != null;
   }
 
   /** Whether that unit is revoked at a record that the frontier lacks. */

@@ -56,16 +56,17 @@ final class SumDoubts {
     return DoubleCounts.among(
             starts.keySet(),
             start -> source.marks().superseded(source.idAt(spotOf(start))),
-            unit -> forkedPositions.computeIfAbsent(unit, this::positionsIfForked))
+            unit -> forkedPositions.computeIfAbsent(unit, this::positionsIfForkedOrRevoked),
+            source.scope()::isRevoked)
         .stream()
         .map(this::spotOf)
         .toList();
   }
 
-  private List<Long> positionsIfForked(long unit) {
+  private List<Long> positionsIfForkedOrRevoked(long unit) {
     List<Long> positions = new ArrayList<>();
     UnitScope scope = source.scope().unit(unit);
-    if (scope != null && scope.branches().size() > 1) {
+    if (scope != null && (scope.branches().size() > 1 || source.scope().isRevoked(unit))) {
       source
           .store()
           .read(view, series)

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,12 +62,13 @@ public final class DoubleCounts {
    * The doubted ones among the counted starts of one sum. Some may be superseded.
    *
    * @param forked the positions of a unit's counted records in the sum, or none unless it has
-   *     several standing branches
+   *     several standing branches or is revoked
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
-      LongFunction<List<Long>> forked) {
+      LongFunction<List<Long>> forked,
+      LongPredicate revoked) {
     DoubleCounts counts = new DoubleCounts(starts, superseded, forked);
     List<BatchStart> imports =
         counts.all(Role.IMPORT).stream().filter(rows -> !counts.isUndone(rows)).toList();
@@ -76,6 +78,9 @@ public final class DoubleCounts {
     }
     counts.findCorrectedTwice();
     counts.all(Role.CORRECTION).forEach(counts::findUnseenBy);
+    counts
+        .all(Role.CORRECTION)
+        .forEach(correction -> counts.findExcludedSince(correction, revoked));
     return counts.doubted;
   }
 
@@ -202,6 +207,16 @@ public final class DoubleCounts {
     Stream.concat(corrections, undosOfSeenRows)
         .filter(other -> !saw(correction, other))
         .forEach(other -> doubted.addAll(List.of(correction, other)));
+  }
+
+  /** A revocation also makes up for what it excludes. */
+  private void findExcludedSince(BatchStart correction, LongPredicate revoked) {
+    SeenSum seen = correction.seen();
+    if (seen != null
+        && seen.byUnit().keySet().stream()
+            .anyMatch(unit -> revoked.test(unit) && seen.surplus(unit, forked.apply(unit)) < 0)) {
+      doubted.add(correction);
+    }
   }
 
   /**

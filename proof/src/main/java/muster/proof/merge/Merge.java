@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -38,8 +39,10 @@ public final class Merge {
   public Merge(List<Query> queries, Frontier frontier, Roster roster) {
     this.frontier = frontier;
     this.roster = roster;
+    LongPredicate revoked = unit -> Revocation.of(roster, unit) != null;
     for (Query query : queries) {
-      pages.add(pages.isEmpty() ? new Rows(query) : pages.getFirst().beside(query));
+      pages.add(
+          pages.isEmpty() ? new Rows(query, revoked) : pages.getFirst().beside(query, revoked));
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -38,22 +39,26 @@ final class Rows {
       new NewestReport<>(Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id));
   private final Set<RecordId> oldTakes;
 
-  Rows(Query query) {
-    this(query, new Supersessions(), new HashSet<>(), new HashSet<>());
+  Rows(Query query, LongPredicate revoked) {
+    this(query, revoked, new Supersessions(), new HashSet<>(), new HashSet<>());
   }
 
   /** Another page of the same question, which learns from this one what is superseded. */
-  Rows beside(Query other) {
-    return new Rows(other, superseded, overruled, oldTakes);
+  Rows beside(Query other, LongPredicate revoked) {
+    return new Rows(other, revoked, superseded, overruled, oldTakes);
   }
 
   private Rows(
-      Query query, Supersessions superseded, Set<RecordId> overruled, Set<RecordId> oldTakes) {
+      Query query,
+      LongPredicate revoked,
+      Supersessions superseded,
+      Set<RecordId> overruled,
+      Set<RecordId> oldTakes) {
     this.oldTakes = oldTakes;
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
-    this.doubted = query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts) : null;
+    this.doubted = query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts, revoked) : null;
     this.page = new PageBuilder(query);
   }
 

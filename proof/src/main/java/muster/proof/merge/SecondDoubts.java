@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -21,6 +22,7 @@ final class SecondDoubts implements DoubtedRecords {
   private record UnitSum(long unit, Series series) {}
 
   private final Keys keys;
+  private final LongPredicate revoked;
 
   /** Records that are in doubt unless they turn out to be superseded. */
   private final List<Report> listed = new ArrayList<>();
@@ -36,7 +38,8 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
   private final Map<UnitSum, List<Long>> forkedPositions = new HashMap<>();
 
-  SecondDoubts(Keys keys) {
+  SecondDoubts(Keys keys, LongPredicate revoked) {
+    this.revoked = revoked;
     this.keys = keys;
   }
 
@@ -59,7 +62,7 @@ final class SecondDoubts implements DoubtedRecords {
           .computeIfAbsent(series, _ -> new HashMap<>())
           .putIfAbsent(new UnitBatch(start.unit(), start.batch()), record);
     }
-    if (counted && record.forked() && series.op() == Op.ADD) {
+    if (counted && (record.forked() || revoked.test(report.id().unit())) && series.op() == Op.ADD) {
       forkedPositions
           .computeIfAbsent(new UnitSum(report.id().unit(), series), _ -> new ArrayList<>())
           .add(report.id().position());
@@ -102,7 +105,8 @@ final class SecondDoubts implements DoubtedRecords {
       DoubleCounts.among(
               starts.keySet(),
               start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
-              unit -> forkedPositions.getOrDefault(new UnitSum(unit, series), List.of()))
+              unit -> forkedPositions.getOrDefault(new UnitSum(unit, series), List.of()),
+              revoked)
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
     found.removeIf(report -> supersessions.contains(report.id()));

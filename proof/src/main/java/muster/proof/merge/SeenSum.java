@@ -36,6 +36,15 @@ public record SeenSum(Map<Long, Share> byUnit) {
     return out.toByteArray();
   }
 
+  /** The same, once the last of what it saw of a unit's records are another's. */
+  public SeenSum moved(long fromUnit, long toUnit, Share copies) {
+    Map<Long, Share> shares = new TreeMap<>(byUnit);
+    shares.computeIfPresent(
+        fromUnit, (_, all) -> new Share(all.position, Math.max(0, all.count - copies.count)));
+    shares.put(toUnit, copies);
+    return new SeenSum(shares);
+  }
+
   /** Whether it went as far along that unit's log. On a fork it may have gone another way. */
   boolean reaches(BatchStart start) {
     Share share = byUnit.get(start.unit());

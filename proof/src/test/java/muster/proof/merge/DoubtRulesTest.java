@@ -124,6 +124,21 @@ class DoubtRulesTest {
   }
 
   @Test
+  void aCorrectionIsInDoubtOnceARevocationExcludesWhatItSaw() {
+    TestLog robbed = log(first, record("a", Op.ADD, "-1000", 7, ""));
+    TestLog corrected = log(U1, seeing(1, 1000, robbed));
+
+    revoke(robbed);
+    expect(NONE, NONE, robbed, corrected);
+    revoke(first);
+    expect(NONE, "1000", robbed, corrected);
+    expect(NONE, "1000", first, corrected);
+    expect(NONE, NONE, robbed, log(U1, seeing(1, 5, first)));
+    revoke(U0);
+    expect(NONE, "1000", robbed, corrected);
+  }
+
+  @Test
   void anUndoOfRowsThatACorrectionSawIsInDoubt() {
     TestLog undone = log(first, undo(SHEET, -100, "0", lastId(first)));
 

@@ -1,0 +1,47 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A unit's corrections mean after {@code carry} what they meant before it. */
+class CarriedCorrectionsTest {
+  @Test
+  void twoThatWereMadeInTurnAreInNoDoubt(@TempDir Path root) throws Exception {
+    try (AdministeredCluster site = new AdministeredCluster(root).start("h0", "h1")) {
+      Path hub = site.dir("h0");
+      site.add("u0", "60s", 60, 40).exitedWith(0);
+      for (int truth : new int[] {110, 120}) {
+        site.append("u1", "60s", "{'kind':'supply','key':'Water','op':'add','value':10}")
+            .exitedWith(0);
+        muster(
+                "resolve",
+                site.dir("u0"),
+                "--hub",
+                hub,
+                "--kind=supply",
+                "--key=water",
+                "--value=" + truth,
+                "--fresh=60s",
+                "--wait=60s")
+            .exitedWith(0);
+      }
+      site.total("h0");
+      site.sign("revoke", "u0", "--keep", 1, "--hub", hub).exitedWith(0);
+      site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+      site.submit("h0").exitedWith(0);
+      site.join("new", 0).exitedWith(0);
+
+      muster("carry", site.dir("u0"), site.dir("new"), "--wait", "60s").exitedWith(0);
+
+      JsonNode water =
+          muster("query", hub, "--kind=supply", "--key=water", "--fresh=60s", "--json").json();
+      assertThat(water.at("/results/0/value").asInt()).isEqualTo(120);
+      assertThat(water.path("doubts")).isEmpty();
+    }
+  }
+}
