@@ -10,7 +10,8 @@ then, from the dispatcher's unit, a waybill of -20 from three hours ago. The sum
 **Cause.** `Grounds.standingValues` passes over a sum that was back at zero before the key was last set, so that a slip
 of the op does not block a key for good. It judges that by each unit's *last* record, whose time need not be its latest.
 
-**Where it stands.** No fix has been tried. Never passing a sum over would bring back the key that is blocked for good.
+**Where it stands.** No fix has been built. Never passing a sum over would bring back the key that is blocked for good, and
+keeping every sum that has a take would refuse a go on a depot that was emptied and then counted anew.
 The answer to Newest could also carry the newest record of any sort, and a decision could ask for it whenever a sum of
 zero stands beside a `set`.
 

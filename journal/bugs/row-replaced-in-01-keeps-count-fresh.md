@@ -1,6 +1,6 @@
 # A row that 0.1 took back still dates a sum
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes to decisions, at ff3f4db3.
 
@@ -9,7 +9,7 @@ an upgrade on the same day, `@age<=6h` was a go.
 
 **Cause.** Newest knows a row that was taken back by its being superseded, and the undos of 0.1 supersede nothing.
 
-**Where it stands.** No fix has been tried. Newest could leave out an import whose undo has a start in the sum, as the
-doubts do. It shows only while such a row is younger than the requirement's limit.
+**Fix.** Newest goes from the newest record down, so it meets an undo before its rows. It now remembers the undo's name,
+and passes over that unit's rows of it. Rows that are dated after their own undo would still count, until they age.
 
-**Test.** `DoubtsTest.aRowThatTheFirstReleaseTookBackIsNoReport`, expected to fail.
+**Test.** `DoubtsTest.aRowThatTheFirstReleaseTookBackIsNoReport`, which failed before.

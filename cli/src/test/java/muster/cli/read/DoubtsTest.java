@@ -102,7 +102,6 @@ class DoubtsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/row-replaced-in-01-keeps-count-fresh.md")
   void aRowThatTheFirstReleaseTookBackIsNoReport() throws IOException {
     String row =
         "{'kind':'stock','key':'tarp','op':'add','value':%d,'id':'import:0123456789abcdef:%s'}";

@@ -21,7 +21,8 @@ final class NewestReader {
 
   static Optional<Report> find(QuerySource source, Query.Newest query) {
     NewestReader reader = new NewestReader(source);
-    return Optional.ofNullable(reader.newestRecords(query).first(reader::isReport))
+    return Optional.ofNullable(
+            reader.newestRecords(query).first(Dated::unit, reader::requestIdOf, reader::mayReport))
         .map(found -> source.report(found.spot(), query.page().blobs()));
   }
 
@@ -50,10 +51,13 @@ final class NewestReader {
     return newest;
   }
 
-  private boolean isReport(Dated dated) {
+  private String requestIdOf(Dated dated) {
+    return read(dated, dated.spot().position()).requestId();
+  }
+
+  private boolean mayReport(Dated dated) {
     FieldRecord record = read(dated, dated.spot().position());
-    return !NewestReport.namesNoReport(record.requestId())
-        && !source.marks().superseded(source.idAt(dated.spot()))
+    return !source.marks().superseded(source.idAt(dated.spot()))
         && !(NewestReport.mayBeOldTake(record, dated.timeMillis()) && followsDecision(dated));
   }
 

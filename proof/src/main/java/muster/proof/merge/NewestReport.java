@@ -1,12 +1,15 @@
 package muster.proof.merge;
 
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.BatchName.Role;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +43,34 @@ public final class NewestReport<T> {
     }
   }
 
-  public @Nullable T first(Predicate<T> isReport) {
-    Stream<T> newestFirst = newest.stream().sorted(oldestFirst.reversed());
-    return newestFirst.filter(isReport).findFirst().orElse(null);
-  }
-
-  /** Whether the request id of an {@code add} record is that of a take or an undo. */
-  public static boolean namesNoReport(String requestId) {
-    BatchName batch = BatchName.of(Op.ADD, requestId);
-    return batch != null && (batch.role() == Role.TAKE || batch.role() == Role.UNDO);
+  /**
+   * An undo of Muster 0.1 supersedes nothing, so rows are also passed over once their undo has
+   * been.
+   *
+   * @param mayReport whether the record is neither superseded nor a take of Muster 0.2
+   */
+  public @Nullable T first(
+      ToLongFunction<T> unitOf, Function<T, String> requestIdOf, Predicate<T> mayReport) {
+    Set<Map.Entry<Long, String>> undone = new HashSet<>();
+    for (T record : newest.stream().sorted(oldestFirst.reversed()).toList()) {
+      BatchName batch = BatchName.of(Op.ADD, requestIdOf.apply(record));
+      boolean reports =
+          batch == null
+              || switch (batch.role()) {
+                case CORRECTION -> true;
+                case IMPORT ->
+                    !undone.contains(Map.entry(unitOf.applyAsLong(record), batch.name()));
+                case TAKE -> false;
+                case UNDO -> {
+                  undone.add(Map.entry(unitOf.applyAsLong(record), batch.name()));
+                  yield false;
+                }
+              };
+      if (reports && mayReport.test(record)) {
+        return record;
+      }
+    }
+    return null;
   }
 
   /** Whether the record has the form that Muster 0.2 gave the takes of a decision at that time. */

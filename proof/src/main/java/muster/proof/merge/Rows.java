@@ -167,7 +167,7 @@ final class Rows {
       }
       doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
-    Report found = newest.first(this::isReport);
+    Report found = newest.first(record -> record.id().unit(), Report::requestId, this::mayReport);
     if (found != null) {
       page.add(found);
     }
@@ -186,10 +186,8 @@ final class Rows {
     return page.build();
   }
 
-  private boolean isReport(Report record) {
-    return !NewestReport.namesNoReport(record.requestId())
-        && !oldTakes.contains(record.id())
-        && !superseded.contains(record.id());
+  private boolean mayReport(Report record) {
+    return !oldTakes.contains(record.id()) && !superseded.contains(record.id());
   }
 
   private static Row empty(Series series) {
