@@ -139,3 +139,11 @@ Threads, sockets, TLS, the read service and its shared proofs, RocksDB, sampling
 A hub's pause of a unit's connection is ignored. Logs have hundreds of records, so no byte bound is
 reached. A roster change gets no acknowledgment here, so claim 2 is checked for units' records only.
 Changes of hubs keep `b`. A paused machine's monotonic clock runs on.
+
+## Redeployed hubs, rotten last batches and hubs that return
+
+These three faults were added after their bugs had been found by hand. With the two flaws of the first two put back together, 2 of seeds 1 to 800 fail
+with a stale `complete`, so the scripted tests remain the surer guard. The calls that tell former hubs are modelled, and only the choice of whom to call is real code.
+
+Of 11,500 seeds run with them on three builds, two failed, [both for one cause](bugs/new-store-with-only-bad-sectors.md). A seed of the tests' own list showed
+[a false alarm in the judge](bugs/judge-misses-records-under-a-bad-head.md).

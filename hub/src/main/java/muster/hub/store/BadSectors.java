@@ -20,6 +20,7 @@ final class BadSectors {
   private static final int SECTOR_BYTES = 4096;
 
   private static final int SAMPLES = 32;
+  private static final String PROBE = "probe.tmp";
 
   /** Fewer than this may be one scratch, however small the store. */
   private static final int MIN_OUTAGE_SECTORS = 4;
@@ -68,10 +69,23 @@ final class BadSectors {
     List<String> names = disk.list();
     Sample segments = sample(names.stream().filter(SegmentFiles::isSegment).toList());
     Sample all = sample(names);
-    if (segments.failed() >= Math.max(MIN_OUTAGE_SECTORS, segments.read() + 1) || all.read() == 0) {
+    if (segments.failed() >= Math.max(MIN_OUTAGE_SECTORS, segments.read() + 1)
+        || (all.read() == 0 && (all.failed() >= MIN_OUTAGE_SECTORS || !readsANewFile()))) {
       throw new IOException("most reads of the disk fail");
     }
     return segments.failed() + all.failed() > 0;
+  }
+
+  /** A store that has only just begun may have no other sector to compare a bad one with. */
+  private synchronized boolean readsANewFile() throws IOException {
+    try (DiskFile file = disk.open(PROBE)) {
+      file.write(0, new byte[] {1});
+      file.sync();
+      new CacheSweep(file::dropCached).cover(0, 1);
+      return !failsOnce(file, 0);
+    } finally {
+      disk.delete(PROBE);
+    }
   }
 
   /** A bad sector may take seconds to fail, so it is tried long only where others fail too. */

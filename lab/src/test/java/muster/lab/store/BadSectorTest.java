@@ -130,6 +130,21 @@ class BadSectorTest {
     workload.resume(Stores.open(disk), store.mark());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNewStoreWhoseEverySectorIsBadStillOpens(int records) throws IOException {
+    MemoryDisk small = new MemoryDisk(1);
+    Store first = Stores.open(small);
+    if (records > 0) {
+      new StoreWorkload(1).grow(first, 1, records);
+      first.commit();
+      small.spoil(Stores.segments(small).getFirst(), 0);
+    }
+    small.spoil("synced", 0);
+
+    assertThat(Stores.open(small).unsure()).isEqualTo(records > 0);
+  }
+
   @Test
   void aStoreOpensOnADiskThatFailsWritesAndResumesByItself() throws IOException {
     store.close();
