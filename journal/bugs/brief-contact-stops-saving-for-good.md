@@ -14,6 +14,10 @@ inventory, in reach or not, and a hub that took no pushes was sent no bundle, so
 choice: see [healed-split-stops-saving](healed-split-stops-saving.md).
 
 **Test.** `DamagedLinksTest.aBriefContactWithHubsFarAheadStopsNoSaving`. Without the fix its run saved 24 of 142
-records, and with it all. The script exits with 0.
+records, and with it all. The script exited with 0.
+
+Since links with no echoes are passed over, the script often ends with no verdict: it waits for all three hubs to have a
+*direct* link to the far hub. That hub's uplink is full for the first 20 s, on 0.2 as well, so two of the three now reach it by
+a route. A copy that takes either way as contact was right in two runs of two, with all three hubs over 99,000 records behind.
 
 **Cost.** None seen. `status` still counts what hubs out of reach hold.
