@@ -5,7 +5,7 @@ from reading the changes and the journal. No test was run against an undone fix.
 
 | Test or row | What changed | Verdict and why |
 |---|---|---|
-| `OperatorTrustTest`, forced change with lost hubs | The case that was expected to fail was deleted with the fix | **Weakened.** `HandOverTest` has the story in the simulator, but not through the commands and real disks |
+| `OperatorTrustTest`, forced change with lost hubs | The case that was expected to fail was deleted with the fix | **Weakened.** `HandOverTest` has the story in the simulator, but not through the commands and real disks. The case has since been put back as it was, without the mark |
 | `SimulationTest.ONCE_FAILED` | No seed is gone, and six more paths must be reached. `Faults` has five more kinds, and `SimWorkload` draws in another order | **Weakened in effect.** A seed now gives another history than the one that failed. Only scripted cases would keep those |
 | `OperatorTrustTest`, retired hubs | Only the mark is gone | As strict |
 | `ImportHistoryTest`, undo at a forked unit | The plain undo must exit with 2, and one with `--hub` must work. The whole answer is compared | Justified, though the first form would still fail: [the fix](bugs/undo-on-forked-unit-does-nothing.md) asks for a hub |

@@ -34,6 +34,19 @@ class OperatorTrustTest {
   }
 
   @Test
+  void aForcedChangeEndsTheWaitOfHubsThatAreLost() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.stop("h1", "h2");
+    for (String hub : List.of("h1", "h2")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
+    }
+    site.start("h1", "h2").sign("set", "--force", "--hub", site.dir("h0")).exitedWith(0);
+
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "20s").exitedWith(0);
+  }
+
+  @Test
   void hubsThatMissedTheirRetirementLearnOfItFromOneThatRefusesThem() throws Exception {
     site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
     assertThat(site.total("h2")).isEqualTo(1);
