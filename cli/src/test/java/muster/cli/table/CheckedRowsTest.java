@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A file gives the right records, or is refused with its row. In these, ~ ends a line. */
@@ -113,6 +114,29 @@ class CheckedRowsTest {
   void theMarkBetweenThousandsIsNoPartOfAJsonNumber(String json, String result) throws IOException {
     Path file = Files.writeString(temp.resolve("map"), "\uFEFF" + map("A", json));
     assertThat(read(new GeoJsonTable(file, UTF_8), mapping("add --thousands ."))).contains(result);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/ditto-swallows-row-with-size.md")
+  void dittoMarksBesideASizeAreRefused() throws IOException {
+    assertThat(
+            csv("k,n,size,note~Z,5,50 kg,rice~A,4,100 kg,\"~B,3,100 kg,\"~C,2,100 kg,oil", "add"))
+        .contains("a stray quote");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/total-damage-taken-for-a-total.md")
+  void aRowOfTotalDamageIsNoTotal() throws IOException {
+    assertThat(
+            csv("k,n,damage~G,5,partial~D,7,partial~Subtotal,12,~G,5,total", "add --totals skip"))
+        .isEqualTo("G=5 D=7 G=5");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/note-ending-in-thousands-refused.md")
+  void aNoteWhoseLinesEndInThousandsIsRead() throws IOException {
+    assertThat(csv("k,note,n~A,\"Dead: 1,200~Injured: 3,400\",5~B,x,2", "add"))
+        .isEqualTo("A=5 B=2");
   }
 
   private static String map(String key, String json) {

@@ -15,6 +15,7 @@ import muster.proof.log.RecordId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
@@ -271,6 +272,44 @@ class DoubtRulesTest {
       assertThat(query.encode()[1]).isEqualTo((byte) (rules == DoubtRules.FIRST ? 4 : 6));
       assertThat(Query.decode(query.encode())).isEqualTo(query);
     }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/raised-cut-off-doubles-resolved-sum.md")
+  void aCorrectionIsInDoubtOnceARaisedCutOffCountsMore() {
+    TestLog whileExcluded = log(U1, seeing(1, 100));
+    roster = roster.apply(new RosterChange.Revoke(U0.entry()).toRecord(0));
+    roster = roster.apply(new RosterChange.Revoke(first.entry()).toRecord(0));
+
+    assertThat(doubts(DoubtRules.SECOND, first, whileExcluded)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/undo-outlives-its-import.md")
+  void anUndoWhoseRowsAreExcludedIsInDoubt() {
+    TestLog otherBranch = log(U0, undo(SHEET, -100, "0", lastId(first)));
+    revoke(otherBranch);
+
+    assertThat(doubts(DoubtRules.SECOND, first, otherBranch)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/carry-ends-doubt-of-undo.md")
+  void anUndoThatWasCarriedStillMeetsACorrection() {
+    TestLog corrected = log(second, correction(1, -100, lastId(first), lastId(second)));
+    TestLog successor = log(U2, undo(SHEET, -100, "0", lastId(first)));
+    revoke(first);
+
+    assertThat(doubts(DoubtRules.SECOND, first, corrected, successor)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/carry-ends-doubt-of-replacement.md")
+  void aReplacementThatWasCarriedStillDoublesItsSheet() {
+    TestLog successor = log(U2, undo(SHEET, -100, EDITED, lastId(first)), rows(EDITED, 110));
+    revoke(first);
+
+    assertThat(doubts(DoubtRules.SECOND, first, second, successor)).isNotEmpty();
   }
 
   private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {
