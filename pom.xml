@@ -113,6 +113,13 @@
           <!-- One JVM for each eight cores, and at least one. Many tests wait for real hubs. -->
           <forkCount>0.125C</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.timeout.default = 15 m
+              junit.jupiter.execution.timeout.threaddump.enabled = true
+            </configurationParameters>
+          </properties>
           <systemPropertyVariables>
             <muster.root>${maven.multiModuleProjectDirectory}</muster.root>
             <muster.shared>${maven.multiModuleProjectDirectory}/../shared</muster.shared>

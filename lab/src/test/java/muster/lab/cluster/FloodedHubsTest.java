@@ -3,6 +3,7 @@ package muster.lab.cluster;
 import static muster.lab.cluster.Typed.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -112,10 +113,11 @@ class FloodedHubsTest {
   private void sendAsUnit(byte[] frame, long endNanos) {
     HubInfo hub = roster.hub(VICTIMS.getFirst());
     try (Socket socket = new Socket(hub.host(), hub.port())) {
-      // A hub may stop reading, and then only closing the socket ends the send.
-      Thread.startVirtualThread(() -> closeAt(socket, endNanos));
+      closeAt(socket, endNanos);
       try (Connector.Link link =
           TlsConnector.secure(socket, plan.keyOf("u1"), hub.key(), Tls.UNIT_PROTOCOL)) {
+        // Nobody reads this link, so it may never notice that its socket was closed.
+        closeAt(link, endNanos);
         link.send(
             List.of(
                 Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen), false))));
@@ -128,12 +130,15 @@ class FloodedHubsTest {
     }
   }
 
-  private static void closeAt(Socket socket, long endNanos) {
-    try (socket) {
-      Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
-    } catch (IOException | InterruptedException _) {
-      // It is closed either way.
-    }
+  /** A hub may stop reading, and then only closing ends a handshake or a send. */
+  private static void closeAt(Closeable open, long endNanos) {
+    Thread.startVirtualThread(() -> {
+      try (open) {
+        Thread.sleep(Duration.ofNanos(endNanos - System.nanoTime()));
+      } catch (IOException | InterruptedException _) {
+        // It is closed either way.
+      }
+    });
   }
 
   /** Sends the present lie at every event, which is as often as the links take it. */
