@@ -121,7 +121,7 @@ public final class ImportCommand implements Callable<Integer> {
           // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
           submitter.end();
         }
-        Imports imports = new Imports(book, new OwnHistory(submitter.folder(), hub));
+        Imports imports = new Imports(book, OwnHistory.of(submitter.folder(), hub));
         plan = sheet == null ? ImportPlan.undoing(toUndo(imports, unnamed)) : plan(imports, sheet);
         if (dryRun) {
           report(plan, sheet, null);

@@ -90,6 +90,9 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
         return entry;
       }
     }
+    if (imports.hasUnreadHole()) {
+      throw OwnHistory.hubNeeded("import " + id);
+    }
     throw CommandFailure.badInput(
         "This unit has made no import " + id + ".",
         "Give the id that `muster import` printed.\n" + listing(entries));

@@ -11,7 +11,6 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OtherCopies;
 import muster.client.outbox.Outbox;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitStatus;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
@@ -35,14 +34,23 @@ final class OwnHistory {
     static final Reach ALL = new Reach(0, 0);
   }
 
-  private final UnitFolder unit;
-  private final UnitStatus status;
-  private final @Nullable LogAtHub hub;
+  /** All that is saved of the log. */
+  interface Saved {
+    void visit(LogAtHub.Visitor visitor) throws IOException;
+  }
 
-  OwnHistory(UnitFolder unit, @Nullable Path hub) throws IOException {
-    this.status = UnitStatus.stored(unit);
+  private final UnitFolder unit;
+  private final Outbox.Sizes sizes;
+  private final @Nullable Saved hub;
+
+  OwnHistory(UnitFolder unit, @Nullable Saved hub) throws IOException {
+    this.sizes = Outbox.peek(unit.disk(), unit.self().id());
     this.unit = unit;
-    this.hub = hub == null ? null : new LogAtHub(hub, unit);
+    this.hub = hub;
+  }
+
+  static OwnHistory of(UnitFolder unit, @Nullable Path hub) throws IOException {
+    return new OwnHistory(unit, hub == null ? null : new LogAtHub(hub, unit)::visit);
   }
 
   static CommandFailure hubNeeded(String unknown) {
@@ -52,7 +60,7 @@ final class OwnHistory {
   }
 
   long size() {
-    return status.queued();
+    return sizes.queued();
   }
 
   boolean hasHub() {
@@ -74,39 +82,42 @@ final class OwnHistory {
     return first != null && first.position() < id.position();
   }
 
-  OwnBranch branch() throws IOException {
-    long othersEnd = hub == null ? 0 : OtherCopies.end(unit.disk());
-    OwnBranch branch = new OwnBranch(size(), othersEnd);
-    if (othersEnd > 0) {
-      visitKept((_, id, _) -> branch.noteKept(id));
-    }
-    return branch;
+  Reach visit(Visitor visitor) throws IOException {
+    return visit(new Branches(), visitor);
   }
 
-  Reach visit(Visitor visitor) throws IOException {
+  /** The same, and each record is in {@code branches} by the time that it is visited. */
+  Reach visit(Branches branches, Visitor visitor) throws IOException {
     if (hub == null) {
       Reach kept = visitKept(visitor);
       long others = OtherCopies.end(unit.disk());
       return new Reach(Math.max(kept.from(), others), Math.max(kept.holeEnd(), others));
     }
     // A complete read has all that is saved, and the outbox all that is not.
-    long saved = status.saved();
+    long saved = sizes.saved();
     Set<RecordId> supersededHere = new HashSet<>();
     KeptRecords.visit(
         unit.disk(), saved, size(), (record, _) -> supersededHere.addAll(record.supersedes()));
     Set<RecordId> alsoKept = new HashSet<>();
     hub.visit(report -> {
       RecordId id = report.id();
+      FieldRecord record = report.toRecord();
+      branches.add(record, id);
+      // What only the outbox has may go on from any position that is not saved.
+      branches.forget(0, Math.min(id.position(), saved));
+      branches.forget(size() + 1, id.position());
       if (id.position() >= saved) {
         alsoKept.add(id);
       }
       if (report.status() == Report.Status.COUNTED) {
-        visitor.visit(report.toRecord(), id, report.superseded() || supersededHere.contains(id));
+        visitor.visit(record, id, report.superseded() || supersededHere.contains(id));
       }
     });
     Reach kept =
         visitKept((record, id, _) -> {
           if (id.position() >= saved && !alsoKept.contains(id)) {
+            branches.add(record, id);
+            branches.forget(0, id.position());
             visitor.visit(record, id, supersededHere.contains(id));
           }
         });
@@ -114,6 +125,7 @@ final class OwnHistory {
       throw new IOException(
           "The outbox was trimmed while it was read. Nothing was written; try again.");
     }
+    branches.endOwnAt(size(), sizes.root());
     return Reach.ALL;
   }
 
@@ -132,7 +144,7 @@ final class OwnHistory {
             reach = new Reach(to, trimmed ? reach.holeEnd() : to);
           }
         };
-    KeptRecords.walk(unit.disk(), unit.self().id(), status.queued(), walker);
+    KeptRecords.walk(unit.disk(), unit.self().id(), sizes.queued(), walker);
     return walker.reach;
   }
 }

@@ -1,17 +1,33 @@
 package muster.cli.table;
 
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 
 /**
  * Knows a {@code set} row again when {@link RestoredReports} has said it a second time: it is the
- * same record, time included, with no request id.
+ * same record, time included, with no request id, and does not come before the row on its branch.
  */
 final class Restatements {
+  private record Placed(RecordId id, Branch branch) {}
+
+  private final String kind;
+  private final Branches branches;
   private final Set<Long> rows = new HashSet<>();
+
+  /** Records that may restate a row which lies further along another branch. */
+  private final Map<Long, List<Placed>> early = new HashMap<>();
+
+  Restatements(String kind, Branches branches) {
+    this.kind = kind;
+    this.branches = branches;
+  }
 
   static FieldRecord of(FieldRecord said) {
     return FieldRecord.of(
@@ -25,16 +41,43 @@ final class Restatements {
         said.blob());
   }
 
+  /** The same for a record and its restatements. */
+  static long hashOf(FieldRecord said) {
+    return of(said).leafHash().w0();
+  }
+
   /**
-   * Takes the log's records in order, and says of each if it is one of the rows, or restates one.
+   * Takes the record that {@link Branches} took last.
+   *
+   * @return the rows and restatements that it shows: itself, or earlier ones of other branches
    */
-  boolean isOrRestates(FieldRecord record, boolean isRow) {
-    if (record.op() != Op.SET) {
-      return isRow;
+  List<RecordId> shownBy(FieldRecord record, RecordId id, boolean isRow) {
+    if (record.op() != Op.SET || !record.kind().equals(kind)) {
+      return isRow ? List.of(id) : List.of();
     }
+    Branch branch = branches.ofLast();
     if (isRow) {
-      rows.add(of(record).leafHash().w0());
+      long hash = hashOf(record);
+      rows.add(hash);
+      List<RecordId> shown = new ArrayList<>(List.of(id));
+      for (Placed other : early.getOrDefault(hash, List.of())) {
+        if (!branch.has(other.branch, other.id.position())) {
+          shown.add(other.id);
+        }
+      }
+      return shown;
     }
-    return isRow || rows.contains(record.leafHash().w0());
+    long hash = record.leafHash().w0();
+    if (rows.contains(hash)) {
+      return List.of(id);
+    }
+    if (branches.all().size() == 1) {
+      // Whatever came before this record is on every branch.
+      early.clear();
+    }
+    if (record.requestId().isEmpty()) {
+      early.computeIfAbsent(hash, _ -> new ArrayList<>()).add(new Placed(id, branch));
+    }
+    return List.of();
   }
 }

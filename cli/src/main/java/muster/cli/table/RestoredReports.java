@@ -1,9 +1,12 @@
 package muster.cli.table;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.cli.write.Spool;
@@ -17,28 +20,41 @@ import org.jspecify.annotations.Nullable;
  * brings no earlier record back, so those keys would otherwise have no value from this unit.
  */
 final class RestoredReports {
-  /** A key's last record outside the imports that no longer count. */
+  private static final Comparator<Word> PREFERRED =
+      Comparator.comparingLong((Word word) -> word.timeMillis).thenComparing(word -> word.id);
+
+  /** A record of one of the keys. */
   private static final class Word {
-    private final long offset;
     private final RecordId id;
+    private final Branch branch;
     private final long timeMillis;
+    private final long hash;
+
+    /** Where it is held, unless it is a row that is taken back. */
+    private long offset;
+
+    /** Whether it is, or restates, a row of an import that no longer counts. */
+    private boolean takenBack;
+
     private boolean superseded;
+    private boolean repeat;
 
     /** Whether it may be a retry of a record that another copy of the unit wrote. */
     private boolean mayBeRepeat;
 
-    /** Whether a row of the import that is being taken back came after it. */
-    private boolean hidden;
-
-    Word(long offset, RecordId id, long timeMillis, boolean superseded) {
-      this.offset = offset;
-      this.timeMillis = timeMillis;
+    Word(FieldRecord record, RecordId id, Branch branch) {
       this.id = id;
-      this.superseded = superseded;
+      this.branch = branch;
+      this.timeMillis = record.timeMillis();
+      this.hash = Restatements.hashOf(record);
     }
 
-    boolean returns() {
-      return hidden && !superseded;
+    boolean isOn(Branch tip) {
+      return tip.has(branch, id.position());
+    }
+
+    boolean comesBefore(Word other) {
+      return id.position() < other.id.position() && isOn(other.branch);
     }
   }
 
@@ -53,19 +69,17 @@ final class RestoredReports {
   /** Imports whose rows, where the outbox has them, only repeat ones that it lacks. */
   private final Set<String> firstUsedInHole = new HashSet<>();
 
-  private final Restatements ofVoid = new Restatements();
-  private final Restatements ofWithdrawn = new Restatements();
-  private final Set<String> usedIds = new HashSet<>();
-  private final Map<Long, Word> words = new LinkedHashMap<>();
-  private final Map<Long, Word> otherBranchesWords = new LinkedHashMap<>();
-  private final OwnBranch branch;
-  private final Map<RecordId, Word> wordsById = new HashMap<>();
+  private final Branches branches = new Branches();
+  private final Restatements ofVoid;
+  private final Map<String, Word> firstUses = new HashMap<>();
+  private final Map<Long, List<Word>> wordsByKey = new LinkedHashMap<>();
+  private final Map<RecordId, Word> heldById = new HashMap<>();
 
   RestoredReports(Imports imports, ImportEntry withdrawn, @Nullable Sheet successor)
       throws IOException {
     this.imports = imports;
     this.withdrawn = withdrawn;
-    this.branch = imports.history().branch();
+    this.ofVoid = new Restatements(withdrawn.kind(), branches);
     imports
         .history()
         .visit((record, _, _) -> {
@@ -100,37 +114,63 @@ final class RestoredReports {
       long seenFrom =
           imports
               .history()
-              .visit((record, id, superseded) -> note(record, id, superseded, held))
+              .visit(branches, (record, id, superseded) -> note(record, id, superseded, held))
               .from();
       long sure =
-          words.values().stream()
-              .filter(word -> word.id.position() >= seenFrom && !word.mayBeRepeat)
+          wordsByKey.values().stream()
+              .map(words -> lastOn(branches.own(), words, false))
+              .filter(word -> word != null && word.id.position() >= seenFrom && !word.mayBeRepeat)
               .count();
       if (seenFrom > 0 && sure < orphans.size()) {
         throw OwnHistory.hubNeeded("what it had reported before import " + withdrawn.id());
       }
-      // Only this branch can be written to. Of two words it says the one that readers would prefer.
-      otherBranchesWords.forEach((key, other) -> {
-        if (other.returns()) {
-          words.merge(
-              key,
-              other,
-              (own, _) -> own.superseded || own.timeMillis < other.timeMillis ? other : own);
-        }
-      });
-      for (Word word : words.values()) {
-        if (word.returns()) {
+      for (List<Word> words : wordsByKey.values()) {
+        Word word = returning(words);
+        if (word != null) {
           out.add(Restatements.of(held.at(word.offset)));
         }
       }
     }
   }
 
+  /**
+   * Of the reports that would be candidates but for the rows, the one that readers would prefer.
+   * Only this folder's branch can be written to, and it has room for one.
+   */
+  private @Nullable Word returning(List<Word> words) {
+    List<Word> hidden = new ArrayList<>();
+    List<Word> standing = new ArrayList<>();
+    Word own = null;
+    for (Branch tip : branches.all()) {
+      Word word = lastOn(tip, words, false);
+      if (word != null && !isSuperseded(word, words)) {
+        boolean stands = word.equals(lastOn(tip, words, true));
+        (stands ? standing : hidden).add(word);
+        own = stands && tip.equals(branches.own()) ? word : own;
+      }
+    }
+    hidden.removeIf(word -> standing.stream().anyMatch(other -> other.hash == word.hash));
+    Word best = hidden.stream().max(PREFERRED).orElse(null);
+    return best == null || (own != null && own.timeMillis >= best.timeMillis) ? null : best;
+  }
+
+  private static @Nullable Word lastOn(Branch tip, List<Word> words, boolean evenTakenBack) {
+    return words.reversed().stream()
+        .filter(word -> word.isOn(tip) && !word.repeat && (evenTakenBack || !word.takenBack))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A report goes with its restatement, which may be on another branch. */
+  private static boolean isSuperseded(Word word, List<Word> words) {
+    return words.stream()
+        .anyMatch(other -> other.superseded && !other.takenBack && other.hash == word.hash && !other.comesBefore(word));
+  }
+
   private void note(FieldRecord record, RecordId id, boolean superseded, Spool held)
       throws IOException {
-    Map<Long, Word> latest = branch.lacks(id) ? otherBranchesWords : words;
     for (RecordId target : record.supersedes()) {
-      Word word = wordsById.get(target);
+      Word word = heldById.get(target);
       if (word != null) {
         word.superseded = true;
       }
@@ -139,8 +179,7 @@ final class RestoredReports {
       return;
     }
     long key = CheckedRows.keyHash(record);
-    if (!orphans.contains(key)
-        || (!record.requestId().isEmpty() && !usedIds.add(record.requestId()))) {
+    if (!orphans.contains(key)) {
       return;
     }
     String origin = RowId.importOf(record);
@@ -149,21 +188,27 @@ final class RestoredReports {
         || (hasAppsId && imports.reach().from() > 0 && imports.history().isRepeat(record, id))) {
       return;
     }
-    boolean isWithdrawn = ofWithdrawn.isOrRestates(record, origin.equals(withdrawn.id()));
-    Word last = latest.get(key);
-    if (!ofVoid.isOrRestates(record, voidImports.contains(origin))) {
-      if (last != null && record.timeMillis() < last.timeMillis && branch.mayPart(last.id, id)) {
-        return;
-      }
-      Word word = new Word(held.add(record), id, record.timeMillis(), superseded);
-      word.mayBeRepeat = hasAppsId && imports.reach().holeEnd() > 0;
-      latest.put(key, word);
-      wordsById.put(id, word);
-      if (last != null) {
-        wordsById.remove(last.id);
-      }
-    } else if (last != null && isWithdrawn) {
-      last.hidden = true;
+    Word word = new Word(record, id, branches.ofLast());
+    word.superseded = superseded;
+    word.mayBeRepeat = hasAppsId && imports.reach().holeEnd() > 0;
+    word.takenBack = voidImports.contains(origin);
+    wordsByKey.computeIfAbsent(key, _ -> new ArrayList<>(2)).add(word);
+    if (!record.requestId().isEmpty()) {
+      firstUses.merge(record.requestId(), word, RestoredReports::firstOf);
     }
+    if (!word.takenBack) {
+      word.offset = held.add(record);
+      heldById.put(id, word);
+    }
+    for (RecordId shown : ofVoid.shownBy(record, id, word.takenBack)) {
+      heldById.getOrDefault(shown, word).takenBack = true;
+    }
+  }
+
+  /** A record that no hub has yet may take a request id from one that counts for now. */
+  private static Word firstOf(Word one, Word other) {
+    boolean inOrder = one.id.compareTo(other.id) < 0;
+    (inOrder ? other : one).repeat = true;
+    return inOrder ? one : other;
   }
 }

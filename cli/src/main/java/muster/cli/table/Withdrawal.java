@@ -50,17 +50,20 @@ final class Withdrawal {
   void write(ImportEntry successor, Spool out) throws IOException {
     byte[] blob = DoubleCounts.undoBlob(successor.id());
     long before = out.count();
-    Restatements restatements = new Restatements();
+    Branches branches = new Branches();
+    Restatements restatements = new Restatements(entry.kind(), branches);
     OwnHistory.Reach reach =
-        history.visit((record, id, _) -> {
+        history.visit(branches, (record, id, _) -> {
           RowId row = RowId.of(record);
           boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
           if (row != null && own && record.op() == Op.ADD) {
             oppose(record, row.index(), id, blob, out);
-          } else if (restatements.isOrRestates(record, own)) {
-            superseded.add(id);
-            if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
-              addNotice(blob, out);
+          } else {
+            for (RecordId target : restatements.shownBy(record, id, own)) {
+              superseded.add(target);
+              if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
+                addNotice(blob, out);
+              }
             }
           }
         });

@@ -153,6 +153,18 @@ class ImportHistoryTest {
   }
 
   @Test
+  void andAsksForAHubIfItIsGivenAnIdThatItSkipped() throws IOException {
+    Path backup = copy(unit);
+    String id = idOf(add(sheet("water,100")));
+    restore(backup);
+    Path file = sheet("water,120");
+
+    assertThat(add(file, "--replaces", id).exitedWith(2).err()).contains("Give --hub");
+    add(file, "--replaces", id, "--hub", cluster.folder.hub(0)).exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("water", "120"));
+  }
+
+  @Test
   void theHubOfAnotherClusterIsRefused(@TempDir Path elsewhere) throws IOException {
     Path file = sheet("water,100");
     add(file).exitedWith(0);
