@@ -1,6 +1,6 @@
 # A restored unit says that it "has made no import" of a true id, and does not ask for `--hub`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -15,6 +15,6 @@ The import stands, and the same command works with `--hub`.
 
 **Control.** No restore.
 
-**Where it stands.** No fix has been tried.
+**Fix.** A unit that has not read what its other copy wrote asks for `--hub` when it is given an id that it does not know.
 
-**Test.** None yet.
+**Test.** `ImportHistoryTest.andAsksForAHubIfItIsGivenAnIdThatItSkipped`, seen to fail without the fix. The script exits with 0.

@@ -14,8 +14,6 @@ on each, the later is said again, since only one branch can be written to. Where
 records from the fork on, as it does between branches for readers. The winner is then right unless the unit's clock went back,
 but a key that was contested between the branches may no longer be.
 
-**Another way.** Hashing the hub's records would rebuild each branch exactly. It needs the outbox too, for a branch that no hub has
-yet, and was not built.
+**Since then** [the branches are rebuilt exactly](undo-mixes-two-other-branches.md), and `OwnBranch` is gone.
 
-**Test.** `ImportHistoryTest.anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches`, seen to fail without the fix, and
-`OwnBranchTest`.
+**Test.** `ImportHistoryTest.anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches`, seen to fail without the fix.

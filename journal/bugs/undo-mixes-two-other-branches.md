@@ -1,6 +1,6 @@
 # With three branches, an undo brings back the wrong report
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -15,6 +15,20 @@ Kind: wrong (minor: the key is in doubt, though not contested). Nothing is trimm
 
 **Control.** No Monday: `closed on tuesday` returns.
 
-**Where it stands.** No fix has been tried.
+**Fix.** The guessing by position and time is gone. `Branches` hashes the records that the hub lists, and so knows exactly which
+record each one follows. `RestoredReports` then asks one question of every branch: which report would be its last but for the rows?
+Of those that stand nowhere, it says again the one that readers would prefer, unless its own branch has a later one.
 
-**Test.** None yet.
+Two more faults of the kind were found while this was designed:
+
+- A row that had been said again on a shorter branch was listed before its original, so the undo of its own import missed it. Without
+  that part of the fix, 2 of 40 seeds fail.
+- A row that only the outbox had could take its request id from one at the hub, and was yet taken for the repeat.
+
+**Limit.** A branch has one last word for a key. If an import hid different reports on two branches, the later returns, and the key
+is no longer contested between them.
+
+**Cost.** With `--hub`, each pass hashes the unit's log. An undo holds a small object for each report of its keys, not only the last.
+
+**Test.** `UndoOnBranchesTest` plays reports, imports, undos and forking restores against "the latest report that was not taken back".
+Of its 40 seeds, 11 fail without the fix. With it, 400 passed. It replaces `OwnBranchTest`, whose class is gone. The script exits with 0.

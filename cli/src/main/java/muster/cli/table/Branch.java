@@ -15,6 +15,7 @@ final class Branch {
 
   /** Whether it has the record that was written at that position of {@code origin}. */
   boolean has(Branch origin, long position) {
-    return equals(origin) || (position < sharedSize && parent != null && parent.has(origin, position));
+    return equals(origin)
+        || (position < sharedSize && parent != null && parent.has(origin, position));
   }
 }

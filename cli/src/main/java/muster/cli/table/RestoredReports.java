@@ -164,7 +164,11 @@ final class RestoredReports {
   /** A report goes with its restatement, which may be on another branch. */
   private static boolean isSuperseded(Word word, List<Word> words) {
     return words.stream()
-        .anyMatch(other -> other.superseded && !other.takenBack && other.hash == word.hash && !other.comesBefore(word));
+        .anyMatch(other ->
+            other.superseded
+                && !other.takenBack
+                && other.hash == word.hash
+                && !other.comesBefore(word));
   }
 
   private void note(FieldRecord record, RecordId id, boolean superseded, Spool held)

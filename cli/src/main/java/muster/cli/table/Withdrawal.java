@@ -53,20 +53,22 @@ final class Withdrawal {
     Branches branches = new Branches();
     Restatements restatements = new Restatements(entry.kind(), branches);
     OwnHistory.Reach reach =
-        history.visit(branches, (record, id, _) -> {
-          RowId row = RowId.of(record);
-          boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
-          if (row != null && own && record.op() == Op.ADD) {
-            oppose(record, row.index(), id, blob, out);
-          } else {
-            for (RecordId target : restatements.shownBy(record, id, own)) {
-              superseded.add(target);
-              if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
-                addNotice(blob, out);
+        history.visit(
+            branches,
+            (record, id, _) -> {
+              RowId row = RowId.of(record);
+              boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
+              if (row != null && own && record.op() == Op.ADD) {
+                oppose(record, row.index(), id, blob, out);
+              } else {
+                for (RecordId target : restatements.shownBy(record, id, own)) {
+                  superseded.add(target);
+                  if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
+                    addNotice(blob, out);
+                  }
+                }
               }
-            }
-          }
-        });
+            });
     if (entry.rows() > 0 && reach.from() > entry.from()) {
       // A running unit has trimmed the outbox since it was last read.
       throw OwnHistory.hubNeeded("all of import " + entry.id());
