@@ -1,6 +1,6 @@
 # `verify` shows doubled sums with no doubt, and does not say that its list is cut short
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -14,6 +14,11 @@ Kind: promise, minor. The headline still says IN DOUBT, but the list looks whole
 
 **Control.** 10 rows: all are named.
 
-**Where it stands.** No fix has been tried.
+**Fix.** A hub signs doubts key by key, so no file can show that a prefix has no others. `verify` now ends the list with `more`
+whenever the file has doubts, and no signed answer on those of the very keys that were asked for. That holds for any file, however
+it was made. The plain report says when it leaves lines out.
 
-**Test.** None yet.
+Signing the doubts of a prefix would be more exact, but hubs of 0.2 refuse that question
+([new-readers-fail-at-old-hubs](new-readers-fail-at-old-hubs.md)).
+
+**Test.** `DoubtsTest.aProofFileThatNamesSomeDoubtsSaysThatThereAreMore`, which fails without the fix. The script exits with 0.

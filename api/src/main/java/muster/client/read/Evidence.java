@@ -9,6 +9,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Answer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,11 @@ public record Evidence(
 
   Evidence withProof(byte @Nullable [] other) {
     return new Evidence(proofHash, attestation, query, answer, other, unitProof);
+  }
+
+  /** The signed answer to a query. */
+  public Answer decoded() {
+    return Answer.decode(attested().answer().toArray());
   }
 
   /** The attestation with its answer, as a proof file holds them. */

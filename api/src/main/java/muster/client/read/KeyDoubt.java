@@ -47,7 +47,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     IMPORTED_TWICE,
     @JsonProperty("lacked_cut_off")
     LACKED_CUT_OFF,
-    /** There are more than the list has. Its key is the prefix that was read. */
+    /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,
     /** One that a later release's hub knows. */
@@ -61,7 +61,9 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         keys.kind(),
         keys.text(),
         Cause.MORE,
-        "There may be more doubts than are named here. Read a key by itself to see its own.");
+        keys.exact()
+            ? keys.text() + " may have more doubts than are named here."
+            : "There may be more doubts than are named here. Read a key by itself to see its own.");
   }
 
   public static KeyDoubt lackedCutOff(Series series, String unit) {

@@ -32,8 +32,9 @@ public record Question(
   /** The records and look-alike keys that put one key's value in doubt. */
   public record DoubtsOn(String kind, String key) implements Subject {}
 
-  /** The newest report on one key's sum that is dated no later than this. */
-  public record NewestOn(String kind, String key, long untilMillis) implements Subject {}
+  /** The newest report on one key's sum that is dated no later than this, or any such change. */
+  public record NewestOn(String kind, String key, long untilMillis, boolean anyChange)
+      implements Subject {}
 
   /** The record on one key that counts under a unit's request id. */
   public record RequestedOn(String kind, String key, String unit, String requestId)
@@ -114,10 +115,11 @@ public record Question(
         parameters.put("key", key);
         parameters.put("doubts", "true");
       }
-      case NewestOn(String kind, String key, long untilMillis) -> {
+      case NewestOn(String kind, String key, long untilMillis, boolean anyChange) -> {
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("newest_until_ms", untilMillis);
+        parameters.put("any_change", anyChange ? "true" : null);
       }
       case RequestedOn(String kind, String key, String unit, String requestId) -> {
         parameters.put("kind", kind);

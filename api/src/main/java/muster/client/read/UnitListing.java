@@ -8,7 +8,6 @@ import muster.proof.file.Attestation;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitProof;
-import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
@@ -40,7 +39,7 @@ public final class UnitListing {
   }
 
   public void add(Evidence page) {
-    for (Result result : Answer.decode(page.attested().answer().toArray()).results()) {
+    for (Result result : page.decoded().results()) {
       if (result instanceof Report report) {
         unlistedEnds.remove(report.id());
       }

@@ -1,6 +1,7 @@
 package muster.cli.read;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class FileAnswers {
 
   FileAnswers(ProofFile file, Names names) {
     @Nullable Place expected = null;
+    Set<Keys> examined = new HashSet<>();
     for (Attested read : file.reads()) {
       if (!read.attestation().hasQuery()) {
         continue;
@@ -35,6 +37,7 @@ final class FileAnswers {
       Answer answer = Answer.decode(read.answer().toArray());
       if (query instanceof Query.Doubts(Keys keys, _, _)) {
         doubts.addAll(KeyDoubt.firstIn(answer, keys, names));
+        examined.add(keys);
         continue;
       }
       if (query instanceof Query.Values) {
@@ -51,6 +54,14 @@ final class FileAnswers {
       results.addAll(answer.results());
     }
     whole &= expected == null;
+    for (Query question : questions) {
+      // A hub signs doubts key by key, so no file shows that a prefix has no others.
+      if (!doubts.isEmpty()
+          && question instanceof Query.Values(Keys keys, _)
+          && !examined.contains(keys)) {
+        doubts.add(KeyDoubt.more(keys));
+      }
+    }
   }
 
   /** Each page is signed alone, so a valid file may still lack some. */

@@ -96,17 +96,17 @@ public final class Resolver {
     List<Evidence> doubts = doubtPages(hub, Hash.fromHex(signed.proofHash()));
     Verdict.Valid proof =
         checked(Stream.concat(Stream.of(signed), doubts.stream()).toList(), known);
-    known.noteShown(Stream.concat(Stream.of(signed), doubts.stream()).map(Resolver::answerIn));
+    known.noteShown(Stream.concat(Stream.of(signed), doubts.stream()).map(Evidence::decoded));
     // Even after a provisional read, the new record would bury this unit's own by its position.
     if (reading.complete()) {
       known.require(proof);
     } else {
       known.requireOwnRecords(proof.frontier());
     }
-    Answer values = answerIn(signed);
+    Answer values = signed.decoded();
     Answer doubted =
         new Answer(
-            doubts.stream().flatMap(page -> answerIn(page).results().stream()).toList(), null);
+            doubts.stream().flatMap(page -> page.decoded().results().stream()).toList(), null);
     Settlement settlement = new Settlement(keys, values, doubted, json);
     if (!seen.isEmpty()) {
       requireSeen(
@@ -171,10 +171,6 @@ public final class Resolver {
       throw new IOException(String.join(" ", reading.reasons()));
     }
     return reading.evidence();
-  }
-
-  private static Answer answerIn(Evidence evidence) {
-    return Answer.decode(evidence.attested().answer().toArray());
   }
 
   private List<FieldRecord> records(Reading reading, Settlement settlement) {

@@ -245,6 +245,9 @@ final class VerifyReport {
       json.set("doubts", ApiJson.MAPPER.valueToTree(doubts));
       warn("Its answer is IN DOUBT.");
       doubts.stream().limit(MAX_RESULT_LINES).forEach(doubt -> fact("Doubt", "%s", doubt.text()));
+      if (doubts.size() > MAX_RESULT_LINES) {
+        fact("", "and more doubts; --json lists all that this file has");
+      }
     }
   }
 

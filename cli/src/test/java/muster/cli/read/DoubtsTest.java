@@ -6,17 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
 import muster.proof.merge.Page;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no writer could know is told to readers, is no go, and is settled by {@code resolve}. */
 class DoubtsTest {
@@ -58,6 +64,56 @@ class DoubtsTest {
   }
 
   @Test
+  void lookAlikesDoNotCrowdOutTheDoubtsOnAKeyItself() throws IOException {
+    String passing = "{'kind':'road','key':'R4','op':'log','value':1}";
+    cluster.save(1, Collections.nCopies(KeyDoubt.ROWS + 1, passing).toArray(String[]::new));
+    cluster.save(
+        0,
+        "{'kind':'road','key':'r4','op':'set','value':'closed','time':'2020-01-09'}",
+        "{'kind':'road','key':'r4','op':'set','value':'open','time':'2020-01-02'}");
+
+    Ran read = muster("query", cluster.folder.hub(0), "--kind=road", "--key=r4", "--fresh=60s");
+    assertThat(read.out())
+        .contains("is hidden by a report", "has a log", "more doubts")
+        .doesNotContain("by itself");
+  }
+
+  @Test
+  void aProofFileThatNamesSomeDoubtsSaysThatThereAreMore() throws IOException {
+    String row = "{'kind':'sheet','key':'k%1$d','op':'add','value':1,'id':'import:%1$016x:0'}";
+    String[] rows = IntStream.range(0, 80).mapToObj(row::formatted).toArray(String[]::new);
+    cluster.save(0, rows);
+    cluster.save(1, rows);
+    Path file = temp.resolve("sheet.proof");
+    Path hub = cluster.folder.hub(0);
+    Path trust = cluster.folder.trust();
+
+    muster("query", hub, "--kind=sheet", "--fresh=60s", "-o", file).exitedWith(0);
+    assertThat(muster("verify", file, "--trust", trust, "--json").json().findValuesAsText("cause"))
+        .endsWith("more");
+    assertThat(muster("verify", file, "--trust", trust).out()).contains("more doubts");
+
+    muster("query", hub, "--kind=sheet", "--key=k7", "--fresh=60s", "-o", file).exitedWith(0);
+    assertThat(muster("verify", file, "--trust", trust, "--json").json().findValuesAsText("cause"))
+        .containsOnly("imported_twice");
+  }
+
+  @Test
+  void eachPageHasTheDoubtsOnItsOwnKeys() throws IOException {
+    String taken = "{'kind':'bin','key':'k%1$d','op':'add','value':-1,'id':'take:bin%1$d'}";
+    cluster.save(0, IntStream.range(0, 5).mapToObj(taken::formatted).toArray(String[]::new));
+    HubClient hub = cluster.client(0);
+    Question question = Question.ofPrefix("bin", "").withLimit(2);
+
+    Reading page = hub.query(question, ReadOptions.RECENT.withFresh(Duration.ofSeconds(60)));
+    assertThat(page.doubts()).extracting(KeyDoubt::key).containsExactly("k0", "k1");
+    page = hub.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
+    assertThat(page.doubts()).extracting(KeyDoubt::key).containsExactly("k2", "k3");
+    page = hub.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
+    assertThat(page.doubts()).extracting(KeyDoubt::key).containsExactly("k4");
+  }
+
+  @Test
   void aSumThatIsOverdrawn() throws IOException {
     cluster.save(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
     for (String read : List.of("--prefix=", "--prefix=fu", "--json", "--format=csv")) {
@@ -79,26 +135,33 @@ class DoubtsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/late-waybill-revives-stocktake.md")
   void norDoesItHideATakeThatEmptiedTheDepotAfterAStocktake() throws IOException {
-    String amount = "{'kind':'stock','key':'rope','op':'%s','value':%d,'time':'2020-01-0%d'}";
+    String amount = "{'kind':'stock','key':'rope','op':'%s','value':%d,'time':'2020-01-0%d'%s}";
     cluster.save(
         0,
-        amount.formatted("add", 100, 1),
-        amount.formatted("add", -80, 4),
-        amount.formatted("add", -20, 2));
-    cluster.save(1, amount.formatted("set", 80, 3));
+        amount.formatted("add", 100, 1, ""),
+        amount.formatted("add", -80, 4, ",'id':'take:rope'"),
+        amount.formatted("add", -20, 2, ""));
+    cluster.save(1, amount.formatted("set", 80, 3, ""));
+    decideOn("rope:>=80").exitedWith(1);
 
-    muster(
-            "decide",
-            cluster.folder.unit(3),
-            "--hub",
-            cluster.folder.hub(0),
-            "--ref=T",
-            "--fresh=60s",
-            "--wait=60s",
-            "--require=stock:rope:>=80")
-        .exitedWith(1);
+    cluster.save(1, amount.formatted("set", 80, 5, ""));
+    decideOn("rope:>=80").exitedWith(0);
+
+    Path hub = cluster.folder.hub(0);
+    Path file = temp.resolve("rope.proof");
+    muster("query", hub, "--kind=decision", "--fresh=60s", "-o", file).exitedWith(0);
+    muster("verify", file, "--trust", cluster.folder.trust(), "--audit", hub, "--full")
+        .exitedWith(0);
+  }
+
+  @Test
+  void norDoesAStocktakeWhoseClockIsAhead() throws IOException {
+    cluster.save(1, "{'kind':'stock','key':'nets','op':'set','value':80,'time':'2090-01-01'}");
+    String amount = "{'kind':'stock','key':'nets','op':'add','value':%d}";
+    cluster.save(0, amount.formatted(80), amount.formatted(-80));
+
+    decideOn("nets:>=80").exitedWith(1);
   }
 
   @Test
@@ -154,6 +217,10 @@ class DoubtsTest {
   }
 
   private static Ran decideOnAge(String key) {
+    return decideOn(key + ":@age<=6h");
+  }
+
+  private static Ran decideOn(String requirement) {
     return muster(
         "decide",
         cluster.folder.unit(3),
@@ -162,7 +229,7 @@ class DoubtsTest {
         "--ref=T",
         "--fresh=60s",
         "--wait=60s",
-        "--require=stock:" + key + ":@age<=6h");
+        "--require=stock:" + requirement);
   }
 
   @Test

@@ -26,7 +26,6 @@ import muster.proof.check.Verdict;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
-import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 
@@ -157,7 +156,7 @@ final class Decider {
     if (evidence == null) {
       throw new IOException(String.join(" ", found.reasons()));
     }
-    return !Answer.decode(evidence.attested().answer().toArray()).results().isEmpty();
+    return !evidence.decoded().results().isEmpty();
   }
 
   private Ruling unread(String cause) {
@@ -200,7 +199,7 @@ final class Decider {
     for (Item item : terms.dated()) {
       Keys keys = item.keys();
       questions.put(
-          Question.of(new Question.NewestOn(keys.kind(), keys.text(), untilMillis)), item);
+          Question.of(new Question.NewestOn(keys.kind(), keys.text(), untilMillis, false)), item);
     }
     return questions;
   }
@@ -215,8 +214,9 @@ final class Decider {
     }
     List<Reading> readings = new ArrayList<>();
     ReadOptions options = first;
-    for (Map.Entry<Question, Item> asked : questions.entrySet()) {
-      boolean last = readings.size() == questions.size() - 1;
+    while (!questions.isEmpty()) {
+      Map.Entry<Question, Item> asked = questions.pollFirstEntry();
+      boolean last = questions.isEmpty();
       Reading reading;
       try {
         reading = hub.query(asked.getKey().canonicalOnly(), last ? options.withProof() : options);
@@ -231,6 +231,12 @@ final class Decider {
         break;
       }
       options = ReadOptions.RECENT.citing(Hash.fromHex(reading.evidence().proofHash()));
+      Item item = asked.getValue();
+      if (asked.getKey().subject() instanceof Question.Keyed(String kind, String key, _, _)
+          && terms.judged().contains(item)
+          && Grounds.needsLastChange(reading.evidence().decoded())) {
+        questions.put(Question.of(new Question.NewestOn(kind, key, Long.MAX_VALUE, true)), item);
+      }
     }
     return readings;
   }

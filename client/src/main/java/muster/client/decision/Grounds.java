@@ -16,6 +16,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -66,25 +67,48 @@ public final class Grounds {
    * Without what a mistake leaves behind for good: a log whose entries are all withdrawn, and a sum
    * that was back at zero before the key was last set.
    */
-  Answer standingValues(Item item) {
+  Answer standingValues(Item item, Occasion now) {
     Answer all = values(item);
-    long setMillis =
-        all.results().stream()
-            .mapToLong(row ->
-                row instanceof Result.Latest set ? set.winner().timeMillis() : Long.MIN_VALUE)
-            .max()
-            .orElse(Long.MIN_VALUE);
     Predicate<Result> stands =
-        row ->
-            KeyDoubt.isOpen(row)
-                || (row instanceof Result.Sum sum
-                    && sum.parts().stream().anyMatch(part -> part.timeMillis() >= setMillis));
+        row -> KeyDoubt.isOpen(row) || (row instanceof Result.Sum && !isSetSinceItsSum(item, now));
     return new Answer(all.results().stream().filter(stands).toList(), all.next());
   }
 
-  /** The same, with a sum's newest report in its place. A sum that has none has no parts. */
-  Answer datedValues(Item item) {
-    Answer standing = standingValues(item);
+  /** Whether the values alone cannot tell if the key was set after its sum came to zero. */
+  static boolean needsLastChange(Answer values) {
+    long setMillis = setMillis(values);
+    return values.results().stream()
+        .anyMatch(row ->
+            row instanceof Result.Sum sum
+                && !KeyDoubt.isOpen(sum)
+                && sum.parts().stream().allMatch(part -> part.timeMillis() < setMillis));
+  }
+
+  /** A part has the time of its unit's last record, and a late one can follow a newer one. */
+  private boolean isSetSinceItsSum(Item item, Occasion now) {
+    Answer values = values(item);
+    long setMillis = setMillis(values);
+    return needsLastChange(values)
+        && setMillis <= now.timeMillis() + ReportAge.MAX_AHEAD.toMillis()
+        && answer(new Query.Newest(item.keys(), Long.MAX_VALUE, true, Page.FIRST), item)
+            .results()
+            .stream()
+            .allMatch(row -> row instanceof Report last && last.timeMillis() < setMillis);
+  }
+
+  private static long setMillis(Answer values) {
+    return values.results().stream()
+        .mapToLong(
+            row -> row instanceof Result.Latest set ? set.winner().timeMillis() : Long.MIN_VALUE)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  /**
+   * The standing values, with a sum's newest report in its place. A sum that has none has no parts.
+   */
+  Answer datedValues(Item item, Occasion now) {
+    Answer standing = standingValues(item, now);
     List<Result> rows =
         standing.results().stream()
             .map(row -> row instanceof Result.Sum sum ? newestReport(sum, item) : row)
@@ -96,7 +120,10 @@ public final class Grounds {
   private Result newestReport(Result.Sum sum, Item item) {
     Query asked =
         firstPages.keySet().stream()
-            .filter(query -> query instanceof Query.Newest one && one.keys().equals(item.keys()))
+            .filter(query ->
+                query instanceof Query.Newest one
+                    && !one.anyChange()
+                    && one.keys().equals(item.keys()))
             .findFirst()
             .orElseThrow(() -> unanswered(item));
     List<Result> found = answer(asked, item).results();

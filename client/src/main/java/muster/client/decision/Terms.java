@@ -115,14 +115,10 @@ public record Terms(
           unmet,
           one.text(),
           objection(
-              one.item(),
-              one.limitsAge(),
-              grounds,
-              occasion,
-              answer -> one.objection(answer, now)));
+              one.item(), one.limitsAge(), grounds, now, answer -> one.objection(answer, now)));
     }
     for (Take one : takes) {
-      note(unmet, one.text(), objection(one.item(), false, grounds, occasion, one::objection));
+      note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
     }
     String refusal = override == null ? Decision.NO_GO : Decision.OVERRIDE;
     return new Decision(
@@ -173,6 +169,7 @@ public record Terms(
     if (occasion.isBeforeThirdVersion()) {
       return test.apply(grounds.values(item));
     }
-    return test.apply(dated ? grounds.datedValues(item) : grounds.standingValues(item));
+    return test.apply(
+        dated ? grounds.datedValues(item, occasion) : grounds.standingValues(item, occasion));
   }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts candidate unit from last limit blobs"
-          + " newest_until_ms request_unit request_id contested abridged canonical_only cursor include_proof";
+          + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
@@ -74,6 +74,10 @@ final class ReadParameters {
     String candidate = request.text("candidate");
     boolean doubts = request.flag("doubts");
     Long untilMillis = request.number("newest_until_ms", Long.MAX_VALUE);
+    boolean anyChange = request.flag("any_change");
+    if (anyChange && untilMillis == null) {
+      throw ApiException.badRequest("any_change goes with newest_until_ms.");
+    }
     String requestUnit = request.text("request_unit");
     String requestId = request.text("request_id");
     if ((requestUnit == null) != (requestId == null)) {
@@ -98,7 +102,7 @@ final class ReadParameters {
         return new Question.DoubtsOn(kind, key);
       }
       if (untilMillis != null) {
-        return new Question.NewestOn(kind, key, untilMillis);
+        return new Question.NewestOn(kind, key, untilMillis, anyChange);
       }
       if (requestUnit != null && requestId != null) {
         return new Question.RequestedOn(kind, key, requestUnit, requestId);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import muster.client.read.FeedCursor;
@@ -48,8 +49,6 @@ public final class ChangeScan {
    * One page.
    *
    * @param readAgain whether records that earlier pages listed may have stopped counting
-   * @param lowIds request ids that were read below the end of a branch that the cursor has passed.
-   *     Of two records with one id the lower counts, so each displaces any listed use of it
    * @param heldBack for each log that was passed over, its unit and the size that the cursor has
    */
   public record Found(
@@ -57,8 +56,17 @@ public final class ChangeScan {
       FeedCursor next,
       boolean more,
       boolean readAgain,
-      List<UnitsId> lowIds,
       Map<Long, Long> heldBack) {}
+
+  /**
+   * What the records of a page cannot show.
+   *
+   * @param anyHasRivals whether one of these request ids is also used on another branch
+   * @param wasNeverSaved whether a unit's log of this size, which the frontier lacks, would have
+   *     come by now if it had been saved
+   */
+  public record Hindsight(
+      Predicate<List<UnitsId>> anyHasRivals, BiPredicate<Long, Long> wasNeverSaved) {}
 
   /** A request id of one unit. */
   public record UnitsId(long unit, String requestId) {}
@@ -70,7 +78,10 @@ public final class ChangeScan {
   private final LongPredicate wantedUnits;
   private final int limit;
   private final List<HeldRecord> records = new ArrayList<>();
+
+  /** Those that were read below the end of a branch that the cursor has passed. */
   private final List<UnitsId> lowIds = new ArrayList<>();
+
   private final Map<Long, Long> heldBack = new LinkedHashMap<>();
   private long pageBytes;
   private long readRecords;
@@ -93,7 +104,7 @@ public final class ChangeScan {
   }
 
   /** The holdings must include the frontier. */
-  public Found upTo(Frontier frontier, Roster roster) {
+  public Found upTo(Frontier frontier, Roster roster, Hindsight hindsight) {
     List<UnitInfo> units = roster.units();
     while (logs.size() <= units.size()) {
       logs.add(List.of());
@@ -102,7 +113,7 @@ public final class ChangeScan {
     readAgain = advance(0, frontier.entriesOf(UnitId.ROSTER), false) && !atStart;
     if (!heldBack.isEmpty()) {
       // The follower knows of a roster that may exclude what this one would list as counted.
-      return new Found(records, cursor, false, false, lowIds, heldBack);
+      return new Found(records, cursor, false, hasPassedUnsaved(hindsight), heldBack);
     }
     skipOthersUntilSomeIsListed(frontier, units);
     int ordinal = cursor.nextOrdinal();
@@ -129,14 +140,24 @@ public final class ChangeScan {
     readAgain |=
         records.stream().anyMatch(listed -> listed.record().op() == Op.LOG)
             && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
+    // Of two records with one id the lower counts, so each displaces any listed use of it.
+    readAgain = readAgain || hindsight.anyHasRivals().test(lowIds) || hasPassedUnsaved(hindsight);
     FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs);
     return new Found(
         records,
         more || !heldBack.isEmpty() ? next : next.salted(roster.cluster(), frontier),
         more,
         readAgain,
-        lowIds,
         heldBack);
+  }
+
+  /** Such records may never come, and the follower has counted them. Each log is asked about. */
+  private boolean hasPassedUnsaved(Hindsight hindsight) {
+    boolean unsaved = false;
+    for (Map.Entry<Long, Long> log : heldBack.entrySet()) {
+      unsaved |= hindsight.wasNeverSaved().test(log.getKey(), log.getValue());
+    }
+    return unsaved;
   }
 
   /** Other units' records matter only in that they may supersede some that were listed. */

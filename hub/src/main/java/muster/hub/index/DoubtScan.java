@@ -18,10 +18,14 @@ final class DoubtScan implements AutoCloseable {
   private final byte[] prefix;
 
   private final Seeker stored;
-  private byte[] from = {};
+  private final @Nullable Series last;
+  private byte[] from;
 
-  DoubtScan(BufferedStore store, Keys keys) {
+  /** The scan of a prefix may be kept to the series past {@code after} and up to {@code last}. */
+  DoubtScan(BufferedStore store, Keys keys, @Nullable Series after, @Nullable Series last) {
     this.keys = keys;
+    this.last = last;
+    this.from = after == null ? new byte[0] : IndexKeys.pastSeries(IndexKeys.series(after));
     if (keys.exact()) {
       String kind = Spelling.fold(keys.kind());
       String text = Spelling.fold(keys.text());
@@ -39,7 +43,8 @@ final class DoubtScan implements AutoCloseable {
 
   @Nullable Series next() {
     while (true) {
-      byte[] key = stored.moveTo(from.length == 0 ? prefix : storedKeyOf(from));
+      byte[] resume = from.length == 0 ? prefix : storedKeyOf(from);
+      byte[] key = stored.moveTo(Arrays.compareUnsigned(resume, prefix) > 0 ? resume : prefix);
       if (key != null && IndexKeys.startsWith(key, prefix)) {
         ahead.add(
             keys.exact()
@@ -52,6 +57,9 @@ final class DoubtScan implements AutoCloseable {
       }
       from = IndexKeys.pastSeries(next);
       Series series = IndexKeys.parse(next);
+      if (last != null && series.compareTo(last) > 0) {
+        return null;
+      }
       if (keys.contains(series) || keys.resembles(series)) {
         return series;
       }

@@ -13,6 +13,7 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one query at one frontier, by visiting its series in order. */
 final class Lookup {
@@ -41,7 +42,7 @@ final class Lookup {
       case Query.Values merged -> visit(merged.keys());
       case Query.History history -> visit(history.keys());
       case Query.Overruled overruled -> visit(overruled.keys());
-      case Query.Doubts doubts -> visitDoubts(doubts);
+      case Query.Doubts doubts -> visitDoubts(doubts, null, null);
       case Query.Contested contested -> visit(contested.keys());
       case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
       case Query.Requested one -> findRequested(one);
@@ -53,6 +54,14 @@ final class Lookup {
       }
     }
     return page.build();
+  }
+
+  /** See {@link QueryIndex#doubtsBetween}. */
+  static Answer doubtsBetween(
+      Query.Doubts query, @Nullable Series after, @Nullable Series last, QuerySource source) {
+    Lookup lookup = new Lookup(query, source);
+    lookup.visitDoubts(query, after, last);
+    return lookup.page.build();
   }
 
   private void visit(Keys keys) {
@@ -75,12 +84,12 @@ final class Lookup {
         .forEach(page::add);
   }
 
-  private void visitDoubts(Query.Doubts asked) {
+  private void visitDoubts(Query.Doubts asked, @Nullable Series past, @Nullable Series last) {
     if (asked.rules() != DoubtRules.SECOND) {
       throw new IllegalArgumentException("the index holds only what the latest rules need");
     }
     Keys keys = asked.keys();
-    try (DoubtScan scan = new DoubtScan(source.store(), keys);
+    try (DoubtScan scan = new DoubtScan(source.store(), keys, past, last);
         DoubtReader doubts = new DoubtReader(whole, asked, page);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {

@@ -22,7 +22,14 @@ final class NewestReader {
   static Optional<Report> find(QuerySource source, Query.Newest query) {
     NewestReader reader = new NewestReader(source);
     return Optional.ofNullable(
-            reader.newestRecords(query).first(Dated::unit, reader::requestIdOf, reader::mayReport))
+            reader
+                .newestRecords(query)
+                .answer(
+                    query,
+                    Dated::unit,
+                    reader::requestIdOf,
+                    reader::isSuperseded,
+                    reader::isOldTake))
         .map(found -> source.report(found.spot(), query.page().blobs()));
   }
 
@@ -55,10 +62,13 @@ final class NewestReader {
     return read(dated, dated.spot().position()).requestId();
   }
 
-  private boolean mayReport(Dated dated) {
-    FieldRecord record = read(dated, dated.spot().position());
-    return !source.marks().superseded(source.idAt(dated.spot()))
-        && !(NewestReport.mayBeOldTake(record, dated.timeMillis()) && followsDecision(dated));
+  private boolean isSuperseded(Dated dated) {
+    return source.marks().superseded(source.idAt(dated.spot()));
+  }
+
+  private boolean isOldTake(Dated dated) {
+    return NewestReport.mayBeOldTake(read(dated, dated.spot().position()), dated.timeMillis())
+        && followsDecision(dated);
   }
 
   private boolean followsDecision(Dated take) {

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -21,6 +22,7 @@ import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -142,6 +144,28 @@ public final class QueryIndex implements AutoCloseable {
         roster,
         Duration.ZERO,
         source -> records.stream().map(held -> source.report(held, blobs)).toList());
+  }
+
+  /**
+   * The doubts of a prefix that are on the series past {@code after} and up to {@code last}. A null
+   * is no bound.
+   */
+  public Answer doubtsBetween(
+      Query.Doubts query,
+      @Nullable Series after,
+      @Nullable Series last,
+      Frontier frontier,
+      Roster roster) {
+    return read(
+        frontier,
+        roster,
+        Duration.ZERO,
+        source -> Lookup.doubtsBetween(query, after, last, source));
+  }
+
+  /** The units that have records in the frontier, and are revoked at one that it lacks. */
+  public Set<Long> unitsLackingCutOff(Frontier frontier, Roster roster) {
+    return read(frontier, roster, Duration.ZERO, source -> source.scope().lackingCutOff());
   }
 
   /** Whether one of these request ids of the frontier is also used on another branch. */

@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -119,6 +120,11 @@ final class Scope {
     return Revocation.of(roster, unit) != null;
   }
 
+  /** The units of which {@link #lacksCutOff} holds. */
+  Set<Long> lackingCutOff() {
+    return Collections.unmodifiableSet(lackingCutOff);
+  }
+
   /** Whether that unit is revoked at a record that the frontier lacks. */
   boolean lacksCutOff(int strand) {
     return lackingCutOff.contains(units[strand]);
@@ -152,6 +158,7 @@ final class Scope {
     unit.all().forEach(span -> add(unit.unit(), span.strand(), span.end()));
     unit.standing().forEach(span -> standingEnds[span.strand()] = span.end());
     if (revocation != null
+        && revocation.cutOff().size() > 0
         && unit.standing().stream().allMatch(span -> span.end() < revocation.cutOff().size())) {
       lackingCutOff.add(unit.unit());
     }

@@ -3,7 +3,6 @@ package muster.hub.read;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Semaphore;
-import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.hub.index.IndexBehindException;
@@ -17,7 +16,6 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.protocol.replica.DamagedException;
-import muster.protocol.view.Holdings;
 
 /**
  * Asks the index. An answer depends on the query and the frontier alone, so readers who share a
@@ -39,10 +37,8 @@ final class Answerer {
       new BoundedCache<>(12 << 20, Answered::heldBytes);
   private final Semaphore rendering = new Semaphore(MAX_RENDERING_BYTES, true);
   private final QueryIndex index;
-  private final Supplier<Holdings> held;
 
-  Answerer(QueryIndex index, Supplier<Holdings> held) {
-    this.held = held;
+  Answerer(QueryIndex index) {
     this.index = index;
   }
 
@@ -82,7 +78,7 @@ final class Answerer {
   private Answered render(Query query, Answer answer, SharedProof proof, boolean rendered) {
     List<KeyDoubt> doubts =
         rendered && query instanceof Query.Values values
-            ? doubtsAt(proof).ofValues(values, answer)
+            ? new PageDoubts(index, proof).ofValues(values, answer)
             : List.of();
     byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
@@ -92,10 +88,6 @@ final class Answerer {
     } finally {
       rendering.release(bytes);
     }
-  }
-
-  PageDoubts doubtsAt(SharedProof proof) {
-    return new PageDoubts(proof, held.get(), query -> ask(query, proof));
   }
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */

@@ -10,13 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
-import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -28,8 +26,6 @@ import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.log.Op;
-import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
@@ -139,7 +135,7 @@ public final class Overview {
                 record -> filter.matches(record) && kinds.test(record.kind()),
                 unit -> onlyUnit == null || unit == onlyUnit,
                 filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-            .upTo(frontier, roster);
+            .upTo(frontier, roster, hindsightAt(basis.proof()));
     ResultJson json = new ResultJson(roster, true);
     List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
     List<JsonNode> results =
@@ -149,44 +145,21 @@ public final class Overview {
     return new Changes(
         label(basis, found.heldBack())
             .withPage(results, found.next().text())
-            .withDoubts(doubtsOn(reports, basis)),
+            .withDoubts(new PageDoubts(index, basis.proof()).ofChanges(reports)),
         found.more(),
-        found.readAgain()
-            || index.anyHasRivals(found.lowIds(), frontier, roster)
-            || wasNeverSaved(found.heldBack(), basis.proof().claim().asOf()));
+        found.readAgain());
   }
 
-  /**
-   * Whether the cursor is past records that this frontier lacks, though it has all that was saved
-   * well after this hub first missed them. They may never come, and the follower has counted them.
-   */
-  private boolean wasNeverSaved(Map<Long, Long> heldBack, @Nullable Moment asOf) {
-    boolean unsaved = false;
-    for (Map.Entry<Long, Long> log : heldBack.entrySet()) {
-      Moment missed = firstMissed.get(Map.entry(log.getKey(), log.getValue()), clock);
-      unsaved |=
-          asOf != null && asOf.monotonicNanos() - missed.monotonicNanos() > TIME_TO_SAVE.toNanos();
-    }
-    return unsaved;
+  private ChangeScan.Hindsight hindsightAt(SharedProof proof) {
+    return new ChangeScan.Hindsight(
+        ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
+        (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
   }
 
-  /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
-  private List<KeyDoubt> doubtsOn(List<Report> reports, Basis basis) {
-    PageDoubts doubts = answerer.doubtsAt(basis.proof());
-    boolean lacked = !reports.isEmpty() && doubts.someCutOffIsLacked();
-    List<KeyDoubt> found =
-        reports.stream()
-            .filter(
-                report -> report.status() == Report.Status.REPEAT || report.series().op() == Op.ADD)
-            .map(report -> Keys.one(report.series().kind(), report.series().key()))
-            .distinct()
-            .flatMap(key -> doubts.ofKey(key, lacked).stream())
-            .limit(KeyDoubt.ROWS + 1)
-            .collect(Collectors.toCollection(ArrayList::new));
-    if (found.size() > KeyDoubt.ROWS) {
-      found.set(KeyDoubt.ROWS, KeyDoubt.more(Keys.all(found.getLast().kind())));
-    }
-    return found;
+  /** Whether this hub has all that was saved well after it first missed that much of the log. */
+  private boolean wasNeverSaved(long unit, long size, @Nullable Moment asOf) {
+    Moment missed = firstMissed.get(Map.entry(unit, size), clock);
+    return asOf != null && asOf.monotonicNanos() - missed.monotonicNanos() > TIME_TO_SAVE.toNanos();
   }
 
   /** A page that holds a log back may lack saved records, however current the copy is. */

@@ -1,61 +1,128 @@
 package muster.hub.read;
 
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
-import muster.proof.log.Entry;
+import muster.hub.index.QueryIndex;
+import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
-import muster.proof.roster.UnitInfo;
-import muster.protocol.replica.Branch;
-import muster.protocol.view.Holdings;
+import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
-/** The doubts that go with a page, at one proof. A list that is cut short ends by saying so. */
-record PageDoubts(SharedProof proof, Holdings held, Function<Query, Answer> index) {
-  /** Those on all of the query's keys come with its first page. */
+/**
+ * The doubts that go with a page, at a proof that is indexed. A list that is cut short ends by
+ * saying so.
+ */
+final class PageDoubts {
+  private static final Page FIRST_ROWS = Page.first(KeyDoubt.ROWS).abridging();
+
+  private final QueryIndex index;
+  private final Frontier frontier;
+  private final Roster roster;
+  private final Names names;
+  private final Set<Long> lackingCutOff;
+
+  PageDoubts(QueryIndex index, SharedProof proof) {
+    this.index = index;
+    this.frontier = proof.frontier();
+    this.roster = proof.claim().roster();
+    this.names = new Names(roster);
+    this.lackingCutOff = index.unitsLackingCutOff(frontier, roster);
+  }
+
+  /** One key has all its doubts on its first page. Otherwise a page has those of its own keys. */
   List<KeyDoubt> ofValues(Query.Values query, Answer values) {
-    List<KeyDoubt> doubts = new ArrayList<>();
-    if (query.page().after() == null) {
-      doubts.addAll(ofKeys(query.keys()));
+    Keys keys = query.keys();
+    Place after = query.page().after();
+    Stream<KeyDoubt> indexed;
+    if (keys.exact()) {
+      indexed = after == null ? onKey(keys) : Stream.empty();
+    } else {
+      Query.Doubts doubts = new Query.Doubts(keys, FIRST_ROWS);
+      Answer found =
+          index.doubtsBetween(doubts, seriesAt(after), seriesAt(values.next()), frontier, roster);
+      indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
-    List<KeyDoubt> onPage = new ArrayList<>(KeyDoubt.among(values));
-    for (Result row : values.results()) {
-      authorsOf(row)
-          .distinct()
-          .filter(this::lacksCutOff)
-          .forEach(unit -> onPage.add(KeyDoubt.lackedCutOff(row.series(), names().unit(unit))));
+    Stream<KeyDoubt> onPage = Stream.concat(KeyDoubt.among(values).stream(), thefts(values));
+    return listed(Stream.concat(indexed, cutShort(onPage, _ -> keys)));
+  }
+
+  /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
+  List<KeyDoubt> ofChanges(List<Report> reports) {
+    Stream<KeyDoubt> doubts =
+        reports.stream()
+            .filter(one -> one.status() == Report.Status.REPEAT || one.series().op() == Op.ADD)
+            .map(one -> Keys.one(one.series().kind(), one.series().key()))
+            .distinct()
+            .flatMap(key -> Stream.concat(onKey(key), theftsOn(key)));
+    return listed(cutShort(doubts, left -> Keys.all(left.kind())));
+  }
+
+  /**
+   * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
+   */
+  private Stream<KeyDoubt> onKey(Keys key) {
+    Answer first = ask(new Query.Doubts(key, FIRST_ROWS));
+    Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
+    if (first.next() == null) {
+      return doubts;
     }
-    onPage.stream().limit(KeyDoubt.ROWS).forEach(doubts::add);
-    if (onPage.size() > KeyDoubt.ROWS) {
-      doubts.add(KeyDoubt.more(query.keys()));
-    }
-    return doubts.stream().distinct().toList();
+    Place beforeOwn = new Place(new Series(key.kind(), key.text(), Op.SET), null);
+    Answer own = ask(new Query.Doubts(key, FIRST_ROWS.startingAfter(beforeOwn)));
+    return Stream.concat(KeyDoubt.in(own, key, names).stream(), doubts).distinct();
   }
 
-  /** Those that a query of this key would have. Its value is read only if that can add one. */
-  List<KeyDoubt> ofKey(Keys key, boolean someCutOffIsLacked) {
-    Query.Values value = new Query.Values(key, Page.FIRST.abridging());
-    return someCutOffIsLacked ? ofValues(value, index.apply(value)) : ofKeys(key);
+  private Stream<KeyDoubt> theftsOn(Keys key) {
+    return lackingCutOff.isEmpty()
+        ? Stream.empty()
+        : thefts(ask(new Query.Values(key, Page.FIRST.abridging())));
   }
 
-  boolean someCutOffIsLacked() {
-    return proof.claim().roster().units().stream().anyMatch(unit -> lacksCutOff(unit.id()));
+  private Stream<KeyDoubt> thefts(Answer values) {
+    return values.results().stream()
+        .flatMap(row ->
+            authorsOf(row)
+                .filter(lackingCutOff::contains)
+                .distinct()
+                .map(unit -> KeyDoubt.lackedCutOff(row.series(), names.unit(unit))));
   }
 
-  private List<KeyDoubt> ofKeys(Keys keys) {
-    Answer answer = index.apply(new Query.Doubts(keys, Page.first(KeyDoubt.ROWS).abridging()));
-    return KeyDoubt.firstIn(answer, keys, names());
+  /**
+   * The first doubt that is left out gives way to a word of more, on the keys that it stands for.
+   */
+  private static Stream<KeyDoubt> cutShort(Stream<KeyDoubt> doubts, Function<KeyDoubt, Keys> rest) {
+    List<KeyDoubt> first = doubts.limit(KeyDoubt.ROWS + 1).toList();
+    return Stream.concat(
+        first.stream().limit(KeyDoubt.ROWS),
+        first.stream().skip(KeyDoubt.ROWS).map(rest).map(KeyDoubt::more));
   }
 
-  private Names names() {
-    return new Names(proof.claim().roster());
+  private static List<KeyDoubt> listed(Stream<KeyDoubt> doubts) {
+    return doubts
+        .distinct()
+        .sorted(Comparator.comparing(doubt -> doubt.cause() == KeyDoubt.Cause.MORE))
+        .toList();
+  }
+
+  private Answer ask(Query query) {
+    return index.answer(query, frontier, roster, Duration.ZERO);
+  }
+
+  private static @Nullable Series seriesAt(@Nullable Place place) {
+    return place == null ? null : place.series();
   }
 
   private static Stream<Long> authorsOf(Result row) {
@@ -65,16 +132,5 @@ record PageDoubts(SharedProof proof, Holdings held, Function<Query, Answer> inde
       case Result.Log log -> log.reports().stream().map(report -> report.id().unit());
       case Report report -> Stream.of(report.id().unit());
     };
-  }
-
-  private boolean lacksCutOff(long unit) {
-    UnitInfo info = proof.claim().roster().unit(unit);
-    Entry cutOff = info == null ? null : info.cutOff();
-    return cutOff != null
-        && proof.frontier().entriesOf(unit).stream()
-            .noneMatch(entry -> {
-              Branch branch = entry.size() < cutOff.size() ? null : held.branchWith(entry);
-              return branch != null && branch.rootAt(cutOff.size()).equals(cutOff.root());
-            });
   }
 }

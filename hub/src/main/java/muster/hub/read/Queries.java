@@ -33,8 +33,8 @@ final class Queries {
             new Query.Overruled(Keys.one(kind, key), page);
         case Question.DoubtsOn(String kind, String key) ->
             new Query.Doubts(Keys.one(kind, key), page);
-        case Question.NewestOn(String kind, String key, long untilMillis) ->
-            new Query.Newest(Keys.one(kind, key), untilMillis, page);
+        case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
+            new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
         case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
             new Query.Requested(Keys.one(kind, key), names.idOf(unit), requestId, page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -57,8 +56,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.index = index;
     this.gauges = gauges;
     this.desk = new ProofService(clock, index::expectQuery);
-    this.answerer =
-        new Answerer(index, () -> Objects.requireNonNull(desk.published()).view().holdings());
+    this.answerer = new Answerer(index);
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, challenges);
     this.attester = new Attester(key);

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 /** Followers of forked logs, who ask hubs that each hold a different part. */
 class ChangeScanTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
+  private static final ChangeScan.Hindsight NO_NEWS =
+      new ChangeScan.Hindsight(_ -> false, (_, _) -> false);
 
   @Test
   void everyRecordIsListedOnceAndAfterThoseBeforeIt() {
@@ -41,7 +43,7 @@ class ChangeScanTest {
         var found =
             new ChangeScan(
                     logs.holdings(held), cursor, _ -> true, _ -> true, 1 + logs.random.nextInt(20))
-                .upTo(at.frontier(), at.roster());
+                .upTo(at.frontier(), at.roster(), NO_NEWS);
         found.records().forEach(record -> listed.add(record.id()));
         cursor = FeedCursor.parse(found.next().text());
         heldBack += found.heldBack().size();
@@ -80,12 +82,12 @@ class ChangeScanTest {
         .isEqualTo(passed.roster().cluster().w0());
     FeedCursor cursor =
         new ChangeScan(logs.holdings(passed), made, _ -> true, _ -> true, 10)
-            .upTo(passed.frontier(), passed.roster())
+            .upTo(passed.frontier(), passed.roster(), NO_NEWS)
             .next();
 
     var found =
         new ChangeScan(logs.holdings(other), cursor, _ -> true, _ -> true, 10)
-            .upTo(other.frontier(), other.roster());
+            .upTo(other.frontier(), other.roster(), NO_NEWS);
 
     assertThat(found.heldBack()).containsOnlyKeys(first.unit());
   }
@@ -101,7 +103,7 @@ class ChangeScanTest {
 
     var found =
         new ChangeScan(logs.holdings(behind), cursor, _ -> true, _ -> true, 20)
-            .upTo(behind.frontier(), behind.roster());
+            .upTo(behind.frontier(), behind.roster(), NO_NEWS);
 
     assertThat(found.records()).anyMatch(listed -> listed.record().op() == Op.LOG);
     assertThat(found.readAgain()).isTrue();
@@ -124,7 +126,7 @@ class ChangeScanTest {
 
     var found =
         new ChangeScan(logs.holdings(at), FeedCursor.start(Hash.ZERO), _ -> false, _ -> true, 10)
-            .upTo(at.frontier(), at.roster());
+            .upTo(at.frontier(), at.roster(), NO_NEWS);
 
     assertThat(found.more()).isFalse();
     assertThat(found.readAgain()).isFalse();
@@ -143,7 +145,7 @@ class ChangeScanTest {
             read::add,
             _ -> true,
             1_000)
-        .upTo(now.frontier(), now.roster());
+        .upTo(now.frontier(), now.roster(), NO_NEWS);
 
     assertThat(read).hasSize(5);
   }
@@ -164,7 +166,7 @@ class ChangeScanTest {
                   record -> record.kind().equals("road"),
                   _ -> true,
                   Page.MAX_LIMIT)
-              .upTo(at.frontier(), at.roster());
+              .upTo(at.frontier(), at.roster(), NO_NEWS);
       List<Result> reports =
           index.read(
               at.frontier(),

@@ -84,6 +84,9 @@ class FollowerModelTest {
 
     /** Returns whether the page is complete, with no more to come. */
     boolean readPage(Cut hub) {
+      var hindsight =
+          new ChangeScan.Hindsight(
+              ids -> ask(hub, source -> source.anyHasRivals(ids)), (_, _) -> false);
       var page =
           new ChangeScan(
                   logs.holdings(hub),
@@ -91,8 +94,8 @@ class FollowerModelTest {
                   record -> keys.contains(Series.of(record)),
                   _ -> true,
                   1 + logs.random.nextInt(4))
-              .upTo(hub.frontier(), hub.roster());
-      if (page.readAgain() || ask(hub, source -> source.anyHasRivals(page.lowIds()))) {
+              .upTo(hub.frontier(), hub.roster(), hindsight);
+      if (page.readAgain()) {
         readsAgain++;
         cursor = readAnswer(hub);
         return false;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,9 +24,10 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import muster.protocol.view.Holdings;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class IndexTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
@@ -306,8 +309,7 @@ class IndexTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undone-import-slows-kind.md")
-  void theDoubtsOfAKindDoNotVisitEachKeyOfAnImportThatWasUndone() {
+  void theDoubtsOfAPageDoNotVisitEachKeyOfAnImportThatWasUndone() {
     int keys = 2_000;
     RandomLogs logs = new RandomLogs(0);
     List<FieldRecord> rows = sheet(keys, "", "1");
@@ -317,11 +319,53 @@ class IndexTest {
     FlakyHome home = new FlakyHome();
     Index index = new Index(home, new Tuning(1, 60, 60), IndexHelpers.NONE);
     catchUp(index, logs.holdings(held));
-    home.cursorMoves = 0;
+    Query.Values tenRows = new Query.Values(Keys.all("supply"), Page.first(10));
+    Place first = ask(index, tenRows, held).next();
+    Place late = new Place(new Series("supply", "item-8", Op.ADD), null);
 
-    assertThat(ask(index, new Query.Doubts(Keys.all("supply"), Page.FIRST), held).results())
-        .isEmpty();
-    assertThat(home.cursorMoves).isLessThan(keys / 10);
+    for (Place after : Arrays.asList(null, first, late)) {
+      Query.Values page = tenRows.with(new Page(10, false, after));
+      Answer values = ask(index, page, held);
+      home.cursorMoves = 0;
+      assertThat(doubtsBeside(index, page, values, held)).isEmpty();
+      assertThat(home.cursorMoves).isLessThan(keys / 10);
+    }
+  }
+
+  @Test
+  void thePagesOfAPrefixHaveEachOfItsDoubtsOnce() {
+    int doubts = 0;
+    for (int seed = 0; seed < 60; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Index index = logs.index(new MemoryHome());
+      Cut at = logs.below(logs.all());
+      catchUp(index, logs.holdings(new Cut(logs.all().logs(), at.roster())));
+      Keys keys = Keys.prefix("road", logs.pick(List.of("", "", "a")));
+
+      List<Result> found = new ArrayList<>();
+      for (Page page = Page.first(logs.pick(List.of(1, 3, 20))); page != null; ) {
+        Query.Values query = new Query.Values(keys, page);
+        Answer values = ask(index, query, at);
+        found.addAll(doubtsBeside(index, query, values, at));
+        page = values.next() == null ? null : page.startingAfter(values.next());
+      }
+
+      assertThat(found)
+          .as("seed %d", seed)
+          .isEqualTo(at.merge(new Query.Doubts(keys, Page.first(Page.MAX_LIMIT))).results());
+      doubts += found.size();
+    }
+    assertThat(doubts).isGreaterThan(100);
+  }
+
+  private static List<Result> doubtsBeside(Index index, Query.Values page, Answer values, Cut at) {
+    Query.Doubts doubts = new Query.Doubts(page.keys(), Page.first(Page.MAX_LIMIT));
+    Series after = page.page().after() == null ? null : page.page().after().series();
+    Series last = values.next() == null ? null : values.next().series();
+    return index
+        .read(
+            at.frontier(), at.roster(), source -> Lookup.doubtsBetween(doubts, after, last, source))
+        .results();
   }
 
   private static List<FieldRecord> sheet(int keys, String role, String amount) {

@@ -280,7 +280,9 @@ final class RandomLogs {
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
       case 3, 4 -> new Query.Doubts(keys, page);
-      case 5 -> new Query.Newest(Keys.one(keys.kind(), keys.text()), random.nextInt(5), page);
+      case 5 ->
+          new Query.Newest(
+              Keys.one(keys.kind(), keys.text()), random.nextInt(5), !keys.exact(), page);
       case 6 ->
           new Query.Requested(keys, pick(branches).unit(), "request-" + random.nextInt(60), page);
       default ->

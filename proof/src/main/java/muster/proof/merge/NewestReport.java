@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -43,16 +44,32 @@ public final class NewestReport<T> {
     }
   }
 
+  /** The newest record that is not superseded, and that is a report if the query needs one. */
+  public @Nullable T answer(
+      Query.Newest query,
+      ToLongFunction<T> unitOf,
+      Function<T, String> requestIdOf,
+      Predicate<T> superseded,
+      Predicate<T> oldTake) {
+    List<T> newestFirst = newest.stream().sorted(oldestFirst.reversed()).toList();
+    return query.anyChange()
+        ? newestFirst.stream().filter(superseded.negate()).findFirst().orElse(null)
+        : firstReport(newestFirst, unitOf, requestIdOf, superseded.or(oldTake).negate());
+  }
+
   /**
    * An undo of Muster 0.1 supersedes nothing, so rows are also passed over once their undo has
    * been.
    *
    * @param mayReport whether the record is neither superseded nor a take of Muster 0.2
    */
-  public @Nullable T first(
-      ToLongFunction<T> unitOf, Function<T, String> requestIdOf, Predicate<T> mayReport) {
+  private @Nullable T firstReport(
+      List<T> newestFirst,
+      ToLongFunction<T> unitOf,
+      Function<T, String> requestIdOf,
+      Predicate<T> mayReport) {
     Set<Map.Entry<Long, String>> undone = new HashSet<>();
-    for (T record : newest.stream().sorted(oldestFirst.reversed()).toList()) {
+    for (T record : newestFirst) {
       BatchName batch = BatchName.of(Op.ADD, requestIdOf.apply(record));
       boolean reports =
           batch == null

@@ -83,15 +83,16 @@ public sealed interface Query {
    * The {@link NewestReport} on one key's sum, as a {@link Report}.
    *
    * @param untilMillis a record with a later time has a wrong clock, and is passed over
+   * @param anyChange whether a take or an undo will do as well as a report
    */
-  record Newest(Keys keys, long untilMillis, Page page) implements Query {
+  record Newest(Keys keys, long untilMillis, boolean anyChange, Page page) implements Query {
     public Newest {
       MalformedException.require(keys.exact(), "the newest report is that of one key");
     }
 
     @Override
     public Newest with(Page other) {
-      return new Newest(keys, untilMillis, other);
+      return new Newest(keys, untilMillis, anyChange, other);
     }
   }
 
@@ -152,7 +153,7 @@ public sealed interface Query {
       }
       case Newest newest -> {
         newest.keys().write(out.u8(7));
-        out.i64(newest.untilMillis());
+        out.i64(newest.untilMillis()).bool(newest.anyChange());
       }
     }
     page().write(out);
@@ -168,7 +169,7 @@ public sealed interface Query {
       case 4 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.FIRST);
       case 5 -> new Contested(Keys.read(in), Page.read(in));
       case 6 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.SECOND);
-      case 7 -> new Newest(Keys.read(in), in.i64(), Page.read(in));
+      case 7 -> new Newest(Keys.read(in), in.i64(), in.bool(), Page.read(in));
       case 8 ->
           new Requested(
               Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in));

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
@@ -71,7 +72,7 @@ final class Rows {
           keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
-      case Query.Newest(Keys keys, long untilMillis, _) ->
+      case Query.Newest(Keys keys, long untilMillis, _, _) ->
           record.op() == Op.ADD
               && record.timeMillis() <= untilMillis
               && keys.contains(Series.of(record));
@@ -167,9 +168,15 @@ final class Rows {
       }
       doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
-    Report found = newest.first(record -> record.id().unit(), Report::requestId, this::mayReport);
-    if (found != null) {
-      page.add(found);
+    if (query instanceof Query.Newest asked) {
+      Optional.ofNullable(
+              newest.answer(
+                  asked,
+                  record -> record.id().unit(),
+                  Report::requestId,
+                  record -> superseded.contains(record.id()),
+                  record -> oldTakes.contains(record.id())))
+          .ifPresent(page::add);
     }
     for (Row row : rows.values()) {
       switch (row) {
@@ -184,10 +191,6 @@ final class Rows {
       }
     }
     return page.build();
-  }
-
-  private boolean mayReport(Report record) {
-    return !oldTakes.contains(record.id()) && !superseded.contains(record.id());
   }
 
   private static Row empty(Series series) {
