@@ -16,8 +16,7 @@ choice: see [healed-split-stops-saving](healed-split-stops-saving.md).
 **Test.** `DamagedLinksTest.aBriefContactWithHubsFarAheadStopsNoSaving`. Without the fix its run saved 24 of 142
 records, and with it all. The script exited with 0.
 
-Since links with no echoes are passed over, the script often ends with no verdict: it waits for all three hubs to have a
-*direct* link to the far hub. That hub's uplink is full for the first 20 s, on 0.2 as well, so two of the three now reach it by
-a route. A copy that takes either way as contact was right in two runs of two, with all three hubs over 99,000 records behind.
+For a while the script then gave no verdict: it waits for all three hubs to have a *direct* link to the far hub, whose uplink was
+full for 20 s, so that its links were passed over. That was [a bug of its own](short-outage-clogs-thin-link.md).
 
 **Cost.** None seen. `status` still counts what hubs out of reach hold.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -30,6 +29,7 @@ import muster.transport.circuit.ProgressWatch;
 import muster.transport.circuit.Protection;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
+import muster.transport.circuit.TunnelQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,6 @@ final class CircuitLink implements Connector.Link {
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
   private static final int MAX_WAITING_FRAMES = 8;
-  private static final int MAX_TUNNELLED_PACKETS = 1_024;
   private static final long MAX_SLEEP_MICROS = 60_000_000;
   private static final RandomGenerator TOKENS = new SecureRandom();
 
@@ -70,13 +69,14 @@ final class CircuitLink implements Connector.Link {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition room = lock.newCondition();
   private final Condition sooner = lock.newCondition();
+  private final Condition toTunnel = lock.newCondition();
 
   /** Is held from a packet's arrival until its messages are handed on, which keeps their order. */
   private final ReentrantLock arriving = new ReentrantLock();
 
   private final Queue<Arrival> completed = new ArrayDeque<>();
   private final BlockingQueue<Arrival> received = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
-  private final BlockingQueue<byte[]> tunnelled = new LinkedBlockingQueue<>(MAX_TUNNELLED_PACKETS);
+  private final TunnelQueue tunnelled = new TunnelQueue();
   private final List<Thread> threads = new ArrayList<>();
   private long alarmAtMicros = Long.MAX_VALUE;
   private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
@@ -210,13 +210,24 @@ final class CircuitLink implements Connector.Link {
   /** A write fails once the hub has closed, and the reader then finds out why it did. */
   private void writeTls() throws InterruptedException {
     while (true) {
-      List<byte[]> packets = new ArrayList<>(List.of(tunnelled.take()));
-      tunnelled.drainTo(packets);
       try {
-        tls.send(packets);
+        tls.send(List.of(nextTunnelled()));
       } catch (IOException _) {
         return;
       }
+    }
+  }
+
+  private byte[] nextTunnelled() throws InterruptedException {
+    lock.lock();
+    try {
+      byte[] packet;
+      while ((packet = tunnelled.poll(nowMicros())) == null) {
+        toTunnel.await();
+      }
+      return packet;
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -284,7 +295,8 @@ final class CircuitLink implements Connector.Link {
   }
 
   private void tunnel(ByteBuffer packet) {
-    var _ = tunnelled.offer(Carrier.copyOf(packet));
+    tunnelled.add(Carrier.copyOf(packet), nowMicros());
+    toTunnel.signal();
   }
 
   private void transmit(ByteBuffer packet) {

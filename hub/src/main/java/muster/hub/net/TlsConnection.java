@@ -26,6 +26,7 @@ import muster.protocol.wire.Wire;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Packet;
 import muster.transport.circuit.Protection;
+import muster.transport.circuit.TunnelQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,6 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int LINGER_MILLIS = 3_000;
 
   private static final int LENGTH_BYTES = Integer.BYTES;
-
-  /** Past this, a packet is dropped, as at a router. */
-  private static final int MAX_TUNNELLED_BYTES = 1 << 20;
 
   /** While the circuit is heard, pings need only keep the connection in being. */
   private static final int KEEP_ALIVE_MILLIS = 20_000;
@@ -72,6 +70,7 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final SslHandler tls;
   private final IdleTimer tap = new IdleTimer();
+  private final TunnelQueue tunnelled = new TunnelQueue();
   private final Consumer<TlsConnection> wantsFlush;
   private Owner owner;
   private @Nullable Purpose purpose;
@@ -145,6 +144,7 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   void flush() {
     flushWanted = false;
     channel.flush();
+    writeTunnelled();
     if (hasRoom()) {
       owner.drained(this);
     }
@@ -305,7 +305,13 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private void tunnel(byte[] packet) {
-    if (!ended && channel.bytesBeforeWritable() < MAX_TUNNELLED_BYTES) {
+    tunnelled.add(packet, Port.nowMicros());
+    writeTunnelled();
+  }
+
+  private void writeTunnelled() {
+    byte[] packet;
+    while (hasRoom() && (packet = tunnelled.poll(Port.nowMicros())) != null) {
       write(packet);
     }
   }
