@@ -53,7 +53,7 @@ final class HandleLock implements Closeable {
   static @Nullable HandleLock tryTake(Path file) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment error = arena.allocate(ERROR);
-      MemorySegment name = arena.allocateFrom(file.toString());
+      MemorySegment name = Libc.path(arena, file);
       int descriptor = Libc.call(OPEN, error, name, WRITE_ONLY_AND_CLOSE_ON_EXEC);
       if (descriptor >= 0) {
         HandleLock lock = new HandleLock(descriptor);

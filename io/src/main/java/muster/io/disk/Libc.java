@@ -1,11 +1,16 @@
 package muster.io.disk;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.net.URLDecoder;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Functions of the C library that return an {@code int}. */
@@ -20,6 +25,12 @@ final class Libc {
         linker.defaultLookup().findOrThrow(name),
         FunctionDescriptor.of(JAVA_INT, arguments.toArray(MemoryLayout[]::new)),
         options);
+  }
+
+  /** A path as a C string. Its URI has its very bytes, while its text depends on the locale. */
+  static MemorySegment path(Arena arena, Path file) {
+    String escaped = file.toUri().getRawPath().replace("+", "%2B");
+    return arena.allocateFrom(URLDecoder.decode(escaped, ISO_8859_1), ISO_8859_1);
   }
 
   /** For calls that are too rare for the boxing to matter. */
