@@ -1,6 +1,6 @@
 # Two ditto marks swallow a row again, if a number is followed by a cell such as `100 kg`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -15,6 +15,8 @@ So too with a cell of one space (argument `space`).
 
 **Control.** `kg 100`: refused.
 
-**Where it stands.** No fix has been tried.
+**Fix.** Every delimiter counts when `StrayQuotes` asks whether a cell's lines are rows. A quote that stands alone is then enough to
+refuse the file. See [the design](../quotes-and-totals.md).
 
-**Test.** `CheckedRowsTest.dittoMarksBesideASizeAreRefused`, expected to fail.
+**Test.** `CheckedRowsTest.dittoMarksBesideASizeAreRefused`, which failed before, and `RandomSheetsTest.dittoMarksNeverSwallowARow`.
+The script exits with 0 in both forms.

@@ -9,3 +9,6 @@ overdrawn. `DispatchApiTest.aKindEndsAtItsFirstColonAndAnOverrideThatMissesItsKe
 
 A way to quote a kind would be a new feature. It would also change the meaning of texts that recorded decisions may
 hold. The manual now names the limit.
+
+`import` does not split a kind. On real processes, a sheet under `aid:food` was imported, known again and undone, with the right sum
+each time and nothing under `aid`.

@@ -1,6 +1,6 @@
 # A well-formed note is refused as a stray quote if its lines end in a number such as `1,200`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -15,6 +15,8 @@ Dry runs also refuse `"Rice⏎wards 1,2,3"`, two lines of coordinates, and a wra
 
 **Control.** ` people` after each number: imported.
 
-**Where it stands.** No fix has been tried.
+**Fix.** A comma between digits is no longer a sign of a row, whatever follows the number. `--multiline` takes the cells that are still
+unclear. See [the design](../quotes-and-totals.md).
 
-**Test.** `CheckedRowsTest.aNoteWhoseLinesEndInThousandsIsRead`, expected to fail.
+**Test.** `CheckedRowsTest.aNoteWhoseLinesEndInThousandsIsRead`, which failed before, and `RandomSheetsTest.notesOfSeveralLinesAreRead`.
+The script exits with 0.

@@ -14,6 +14,8 @@ of two to four columns in each order. It refused 5 of the 27.
 above is written so, and nor does one between thousands. All 27 files pass. So do all that 0.2 took of 598 dry runs on five
 samples and their variants, with the same ids and totals.
 
+The rule was [replaced again](../quotes-and-totals.md).
+
 **What no rule can tell.** Such a file is valid CSV. An inch mark that opens a cell in a file of two columns still passes, and
 a line such as `Gorkha,Gandaki,Nepal` in a note of a narrow file is refused.
 

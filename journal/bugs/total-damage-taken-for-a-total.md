@@ -1,6 +1,6 @@
 # A real row whose cell says `total` is taken for a total if it equals earlier rows of its key
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -17,6 +17,8 @@ With small counts that is a likely chance.
 
 **Control.** That row's amount is one more: right.
 
-**Where it stands.** No fix has been tried.
+**Fix.** Such rows are no longer judged one by one. The file is added up with them and without, and its own total or their places
+decide. `--totals-at` takes a sheet that is still unclear. See [the design](../quotes-and-totals.md).
 
-**Test.** `CheckedRowsTest.aRowOfTotalDamageIsNoTotal`, expected to fail.
+**Test.** `CheckedRowsTest.aRowOfTotalDamageIsNoTotal`, which failed before, and `RandomSheetsTest.rowsOfTotalDamageAreNeverLeftOut`.
+The script exits with 0 in both forms.

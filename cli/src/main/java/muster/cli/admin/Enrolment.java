@@ -44,7 +44,7 @@ final class Enrolment {
 
   static Enrolment read(Path csv) throws IOException {
     Enrolment nodes = new Enrolment();
-    try (CsvLines lines = new CsvLines(csv, UTF_8, ',')) {
+    try (CsvLines lines = new CsvLines(csv, UTF_8, ',', false)) {
       CsvLines.Line header = lines.next();
       MalformedException.require(
           header != null && COLUMNS.containsAll(header.cells()),

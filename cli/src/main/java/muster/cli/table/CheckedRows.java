@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import muster.cli.table.Table.Row;
 import muster.cli.write.Spool;
@@ -32,8 +35,17 @@ final class CheckedRows {
   private final JoinedKeys joinedKeys = new JoinedKeys();
   private final List<SetRow> setRows = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
+  private final Totals.Verdict verdict;
+
+  /** The rows that were left out because the user named them. */
+  private final List<Long> named = new ArrayList<>();
+
+  /** The records in the spool that may be totals, and at the end those that are. */
+  private final BitSet suspects = new BitSet();
+
+  private Fingerprint ofSuspects = Fingerprint.NONE;
   private Fingerprint fingerprint = Fingerprint.NONE;
-  private long skipped;
+  private long blanks;
 
   private record SetRow(long keyHash, long timeMillis, long offset, long number) {}
 
@@ -56,9 +68,13 @@ final class CheckedRows {
       counted.accept(spool.count());
     }
 
-    String total = totals.problem();
-    if (total != null && problems.isEmpty()) {
-      problems.add(total);
+    verdict = totals.verdict();
+    if (!verdict.suspectsAreTotals()) {
+      suspects.clear();
+      fingerprint = fingerprint.with(ofSuspects);
+    }
+    if (problems.isEmpty()) {
+      checkTotals();
     }
     joinedKeys.clash().ifPresent(this::refuseKey);
     // A unit's latest record for a key is the one appended last, so the latest must come last.
@@ -76,7 +92,7 @@ final class CheckedRows {
   }
 
   long count() {
-    return spool.count();
+    return spool.count() - suspects.cardinality();
   }
 
   String kind() {
@@ -92,17 +108,17 @@ final class CheckedRows {
   }
 
   long skipped() {
-    return skipped;
+    return blanks + skippedTotals().size();
   }
 
   /** The numbers of the rows that were left out as totals. */
   List<Long> skippedTotals() {
-    return totals.skipped();
+    return named.isEmpty() ? verdict.skipped() : named;
   }
 
   /** The sum of the values, if they are to be added. */
   @Nullable BigInteger total() {
-    return mapping.op() == Op.ADD ? totals.sum() : null;
+    return mapping.op() == Op.ADD ? verdict.sum() : null;
   }
 
   Fingerprint fingerprint() {
@@ -116,7 +132,16 @@ final class CheckedRows {
       return () -> sorted.hasNext() ? spool.at(sorted.next().offset) : null;
     }
     Iterator<FieldRecord> records = spool.iterator();
-    return () -> records.hasNext() ? records.next() : null;
+    AtomicInteger index = new AtomicInteger();
+    return () -> {
+      while (records.hasNext()) {
+        FieldRecord record = records.next();
+        if (!suspects.get(index.getAndIncrement())) {
+          return record;
+        }
+      }
+      return null;
+    };
   }
 
   static long keyHash(FieldRecord record) {
@@ -124,18 +149,46 @@ final class CheckedRows {
   }
 
   private void take(Row row) throws IOException {
-    FieldRecord record = mapping.record(row);
-    if (record == null
-        || (record.op() == Op.ADD
-            && !totals.add(row, record.key(), new BigInteger(record.valueText())))) {
-      skipped++;
+    if (mapping.totalsAt().contains(row.number())) {
+      named.add(row.number());
       return;
     }
-    fingerprint = fingerprint.with(record, row.json());
+    FieldRecord record = mapping.record(row);
+    if (record == null) {
+      blanks++;
+      return;
+    }
+    Totals.Role role =
+        record.op() == Op.ADD
+            ? totals.add(row, record.key(), new BigInteger(record.valueText()))
+            : Totals.Role.ROW;
+    switch (role) {
+      case TOTAL -> {
+        return;
+      }
+      case ROW -> fingerprint = fingerprint.with(Fingerprint.of(record, row.json()));
+      case SUSPECT -> {
+        ofSuspects = ofSuspects.with(Fingerprint.of(record, row.json()));
+        suspects.set(Math.toIntExact(spool.count()));
+      }
+    }
     long offset = spool.add(record);
     joinedKeys.add(mapping.keyParts(row), keyHash(record));
     if (record.op() == Op.SET) {
       setRows.add(new SetRow(keyHash(record), record.timeMillis(), offset, row.number()));
+    }
+  }
+
+  private void checkTotals() {
+    if (verdict.problem() != null) {
+      problems.add(verdict.problem());
+    }
+    TreeSet<Long> missing = new TreeSet<>(mapping.totalsAt());
+    named.forEach(missing::remove);
+    if (!missing.isEmpty()) {
+      problems.add(
+          "--totals-at names %s %d, where no row starts"
+              .formatted(table.rowNoun(), missing.first()));
     }
   }
 

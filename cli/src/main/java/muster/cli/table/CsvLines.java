@@ -10,9 +10,9 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.regex.Pattern;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -24,23 +24,21 @@ public final class CsvLines implements Closeable {
   /** Read after the file. The parser lets an open quote swallow all the rest, and so this too. */
   private static final String END = "\uFFFF";
 
-  /** Marks that more likely belong to a sentence or a number than stand between cells. */
-  private static final Pattern PROSE =
-      Pattern.compile("[,;|] |(?<=\\d),(?=\\d{3}(?:,\\d{3})*+(?:[ )]|\\.(?!\\d)))");
-
   private final Reader text;
   private final Iterator<CsvRecord> records;
-  private final char delimiter;
+  private final StrayQuotes strayQuotes;
+  private final boolean multiline;
+  private final List<Long> joined = new ArrayList<>();
   private long lineNumber;
-
-  /** Whether the last row had a space after each delimiter. */
-  private boolean spaced;
 
   public record Line(long number, List<String> cells) {}
 
-  public CsvLines(Path file, Charset encoding, char delimiter) throws IOException {
+  /** With {@code multiline}, the user has said that no quote is a stray one. */
+  public CsvLines(Path file, Charset encoding, char delimiter, boolean multiline)
+      throws IOException {
     text = new TextFile(file, encoding, "\n" + END);
-    this.delimiter = delimiter;
+    this.strayQuotes = new StrayQuotes(delimiter);
+    this.multiline = multiline;
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
@@ -69,12 +67,9 @@ public final class CsvLines implements Closeable {
               last.equals(END), "line " + lineNumber + ": a quote is opened and never closed");
           return null;
         }
-        for (int i = 0; i < record.getFieldCount(); i++) {
-          requireNoRowsIn(record.getField(i), i, record.getFieldCount());
+        if (!multiline) {
+          checkQuotes(record.getFields());
         }
-        spaced =
-            record.getFieldCount() > 1
-                && record.getFields().stream().skip(1).allMatch(cell -> cell.startsWith(" "));
         List<String> cells = record.getFields().stream().map(Table::tidy).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
           return new Line(lineNumber, cells);
@@ -89,33 +84,25 @@ public final class CsvLines implements Closeable {
     }
   }
 
+  /** The lines so far that start a cell which was read as one, though it could be several rows. */
+  List<Long> joined() {
+    return joined;
+  }
+
   @Override
   public void close() throws IOException {
     text.close();
   }
 
-  /** A stray quote, such as an inch mark or a ditto, opens a cell that runs to the next one. */
-  private void requireNoRowsIn(String cell, int column, int width) {
-    boolean hasLines = cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0;
-    if (width > 1 && hasLines && fallsIntoRows(cell, column, width)) {
-      throw new MalformedException(
-          ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if that"
-                  + " is one cell, its line breaks")
-              .formatted(lineNumber));
+  private void checkQuotes(List<String> cells) {
+    switch (strayQuotes.read(cells)) {
+      case CELLS -> {}
+      case PROBABLY_CELLS -> joined.add(lineNumber);
+      case UNCLEAR ->
+          throw new MalformedException(
+              ("line %d: a stray quote makes one cell of the rows below it; remove the quote, or if"
+                      + " that is one cell, import with --multiline")
+                  .formatted(lineNumber));
     }
-  }
-
-  /** Whether two of a cell's lines, taken as plain text between its neighbours, read as rows. */
-  private boolean fallsIntoRows(String cell, int column, int width) {
-    String mark = String.valueOf(delimiter);
-    boolean ditto = cell.lines().findFirst().orElse("").isBlank() || cell.startsWith(mark);
-    String text = mark.repeat(column) + cell + mark.repeat(width - column - 1);
-    long rows =
-        text.lines()
-            .map(line -> spaced ? line : PROSE.matcher(line).replaceAll(""))
-            .filter(line -> line.chars().filter(c -> c == delimiter).count() >= width - 1)
-            .count();
-    // With two columns, any one mark would make a row.
-    return rows > 1 && (width > 2 || ditto);
   }
 }

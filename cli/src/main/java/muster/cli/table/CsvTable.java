@@ -33,6 +33,7 @@ final class CsvTable implements Table {
   private static final int MAX_ROWS_TO_HEADER = 30;
   private static final int MAX_EARLIER_CELLS = 10_000;
   private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
+  private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
   private static final Pattern SPLIT_NUMBER = Pattern.compile("-?[1-9][0-9]{0,2},[0-9]{3}");
 
   private final CsvLines lines;
@@ -58,7 +59,7 @@ final class CsvTable implements Table {
     }
   }
 
-  CsvTable(Path file, Charset encoding, List<String> wanted) throws IOException {
+  CsvTable(Path file, Charset encoding, List<String> wanted, boolean multiline) throws IOException {
     header = findHeader(file, encoding, wanted);
     List<String> names = header.columns.names();
     MalformedException.require(
@@ -66,7 +67,7 @@ final class CsvTable implements Table {
     indexes = new HashMap<>();
     wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
     keyIndex = header.columns.indexOf(wanted.getFirst());
-    lines = new CsvLines(file, encoding, header.delimiter);
+    lines = new CsvLines(file, encoding, header.delimiter, multiline);
   }
 
   @Override
@@ -89,6 +90,11 @@ final class CsvTable implements Table {
   @Override
   public String rowNoun() {
     return "line";
+  }
+
+  @Override
+  public List<Long> joinedLines() {
+    return lines.joined();
   }
 
   @Override
@@ -135,15 +141,16 @@ final class CsvTable implements Table {
   private boolean headsKeys(List<String> cells) {
     String heading = cellAt(header.columns.headings(), keyIndex);
     return !heading.isEmpty()
-        && heading.equals(cellAt(cells, keyIndex))
+        && heading.equalsIgnoreCase(cellAt(cells, keyIndex))
         && IntStream.range(0, cells.size())
             .noneMatch(i -> i != keyIndex && isData(i, cells.get(i)));
   }
 
-  /** A number is data unless it may be a heading like its column's own, such as a year. */
+  /** A number is data unless it may be a heading: a year, a date, or like its column's own. */
   private boolean isData(int index, String cell) {
     return NUMBER.matcher(cell).matches()
-        ? !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
+        ? !DATED.matcher(cell).find()
+            && !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
         : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
   }
 
@@ -172,7 +179,7 @@ final class CsvTable implements Table {
 
   private static List<Line> top(Path file, Charset encoding, char delimiter) throws IOException {
     List<Line> top = new ArrayList<>();
-    try (CsvLines lines = new CsvLines(file, encoding, delimiter)) {
+    try (CsvLines lines = new CsvLines(file, encoding, delimiter, true)) {
       for (Line line; top.size() < MAX_ROWS_TO_HEADER && (line = lines.next()) != null; ) {
         top.add(line);
       }

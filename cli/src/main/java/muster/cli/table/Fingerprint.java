@@ -14,9 +14,14 @@ import muster.proof.log.FieldRecord;
 record Fingerprint(Hash cells, Hash rows) {
   static final Fingerprint NONE = new Fingerprint(Hash.ZERO, Hash.ZERO);
 
-  Fingerprint with(FieldRecord record, String rowJson) {
-    Hash row = Hash.of(new Encoder().hash(record.leafHash()).text(rowJson));
-    return new Fingerprint(sum(cells, Hash.of(new Encoder().text(rowJson))), sum(rows, row));
+  static Fingerprint of(FieldRecord record, String rowJson) {
+    return new Fingerprint(
+        Hash.of(new Encoder().text(rowJson)),
+        Hash.of(new Encoder().hash(record.leafHash()).text(rowJson)));
+  }
+
+  Fingerprint with(Fingerprint more) {
+    return new Fingerprint(sum(cells, more.cells), sum(rows, more.rows));
   }
 
   private static Hash sum(Hash a, Hash b) {

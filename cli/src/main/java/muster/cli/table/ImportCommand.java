@@ -66,6 +66,12 @@ public final class ImportCommand implements Callable<Integer> {
   private @Nullable Charset encoding;
 
   @Option(
+      names = "--multiline",
+      description =
+          "Each quoted cell of several lines is one cell, even if its lines look like rows.")
+  private boolean multiline;
+
+  @Option(
       names = "--replaces",
       paramLabel = "IMPORT",
       description = "Take back the earlier import that has this id, in the same step.")
@@ -211,11 +217,12 @@ public final class ImportCommand implements Callable<Integer> {
     }
     InputTooLargeException.check(Files.size(file), 0);
     boolean geoJson = file.toString().toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
+    RowMapping.requireUse("--multiline", multiline, "a CSV file", !geoJson);
     Charset charset = Objects.requireNonNullElse(encoding, UTF_8);
     try (Table table =
         geoJson
             ? new GeoJsonTable(file, charset)
-            : new CsvTable(file, charset, mapping.columns())) {
+            : new CsvTable(file, charset, mapping.columns(), multiline)) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, new ReadProgress(output));
       if (!rows.problems().isEmpty()) {
         throw refusal(rows.problems());
@@ -224,6 +231,9 @@ public final class ImportCommand implements Callable<Integer> {
       if (!rows.skippedTotals().isEmpty()) {
         output.progress(
             "Left out as totals, by %s: %s".formatted(table.rowNoun(), rows.skippedTotals()));
+      }
+      if (!table.joinedLines().isEmpty()) {
+        output.progress("Read as one cell of several lines, by line: " + table.joinedLines());
       }
       return rows;
     } catch (CharacterCodingException e) {

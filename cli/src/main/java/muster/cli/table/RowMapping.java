@@ -7,8 +7,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.StringJoiner;
 import muster.cli.CommandFailure;
 import muster.cli.table.Table.Row;
@@ -78,6 +80,13 @@ final class RowMapping {
       description = "Under add, what to do with rows that look like totals (default: refuse them).")
   private Totals.@Nullable Treatment totals;
 
+  @Option(
+      names = "--totals-at",
+      split = ",",
+      paramLabel = "LINE",
+      description = "Under add, leave out just these lines or features, and keep all others.")
+  private Set<Long> totalsAt = new HashSet<>();
+
   private final long latestMillis = System.currentTimeMillis() + MAX_AHEAD.toMillis();
   private Times times = Times.ISO_UTC;
   private Numerals numerals = new Numerals(null);
@@ -95,6 +104,10 @@ final class RowMapping {
     requireUse("--zone", zone != null, "--time", hasTimes());
     requireUse("--skip-blank", skipBlank, "--value", valueColumn != null);
     requireUse("--totals", totals != null, "--op add", op == Op.ADD);
+    requireUse("--totals-at", !totalsAt.isEmpty(), "--op add", op == Op.ADD);
+    if (totals != null && !totalsAt.isEmpty()) {
+      throw CommandFailure.badInput("--totals does not go with --totals-at.", "Give one of them.");
+    }
     if (thousands != null && Numerals.MARKS.indexOf(thousands) < 0) {
       throw CommandFailure.badInput(
           "--thousands cannot be " + thousands + ".",
@@ -120,7 +133,12 @@ final class RowMapping {
   }
 
   Totals totals(String rowNoun) {
-    return new Totals(totals, rowNoun);
+    return new Totals(totalsAt.isEmpty() ? totals : Totals.Treatment.KEEP, rowNoun);
+  }
+
+  /** The numbers of the rows that the user has named as totals. */
+  Set<Long> totalsAt() {
+    return totalsAt;
   }
 
   List<String> keyParts(Row row) {

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.Collection;
+import java.util.List;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ interface Table extends Closeable {
 
   /** What {@link Row#number} counts, for messages. */
   String rowNoun();
+
+  /** Once all rows are read: those with a cell whose lines could have been rows. */
+  default List<Long> joinedLines() {
+    return List.of();
+  }
 
   /** Removes the differences between two spellings of a cell that nobody can see. */
   static String tidy(String cell) {

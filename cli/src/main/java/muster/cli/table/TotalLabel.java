@@ -32,8 +32,9 @@ final class TotalLabel {
     return LABEL.matcher(text).find();
   }
 
-  static boolean isIn(Row row) {
-    return row.texts().stream().anyMatch(TotalLabel::isIn);
+  /** The first cell that has a label, or "". */
+  static String cellIn(Row row) {
+    return row.texts().stream().filter(TotalLabel::isIn).findFirst().orElse("");
   }
 
   static boolean isOutrightIn(Row row) {

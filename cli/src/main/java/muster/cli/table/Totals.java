@@ -2,28 +2,25 @@ package muster.cli.table;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
+import muster.cli.table.RowSums.Entry;
+import muster.cli.table.RowSums.Match;
 import muster.cli.table.Table.Row;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds up a file's rows, and finds those that are themselves a total of others. A row is left out
- * only if its label and its amount both say that it is one.
+ * Finds the rows of a file that are a total of others. A label in the key marks one. Other cells
+ * say "total" for many reasons, and small amounts agree by chance. So the file is added up both
+ * with and without such rows, and they are judged together at its end.
  */
 final class Totals {
-  /** In a shorter file, an unlabelled row may equal the rest by chance. */
-  private static final int FEW_ROWS = 10;
+  private static final String LOOKS_LIKE =
+      "\"%s\" looks like a total of other rows; give --totals skip, or --totals keep if it is not";
 
-  /** How deep totals that head their rows may nest. */
-  private static final int MAX_LEVELS = 100;
-
-  private static final int MAX_NAMES = 100_000;
-  private static final Tally NONE = new Tally(BigInteger.ZERO, 0);
+  private static final String WAY_OUT =
+      "name the true totals with --totals-at, or give --totals keep if there are none";
 
   /** What the user has said of rows that look like totals. */
   enum Treatment {
@@ -31,191 +28,163 @@ final class Totals {
     KEEP
   }
 
-  /** A row, and what had been added before it. */
-  private record Seen(long number, String key, BigInteger amount, Tally before) {}
-
-  private record Tally(BigInteger sum, long rows) {
-    Tally with(BigInteger amount) {
-      return new Tally(sum.add(amount), rows + 1);
-    }
-
-    Tally since(Tally earlier) {
-      return new Tally(sum.subtract(earlier.sum), rows - earlier.rows);
-    }
-
-    boolean isSeveralMaking(BigInteger amount) {
-      return rows > 1 && sum.equals(amount);
-    }
+  /** What a row is, as far as the rows above it show. */
+  enum Role {
+    ROW,
+    TOTAL,
+    /** It says "total" outside its key, and adds up. See {@link Verdict#suspectsAreTotals}. */
+    SUSPECT
   }
+
+  /**
+   * What the whole file shows.
+   *
+   * @param skipped the numbers of the rows that are totals
+   * @param problem null unless a total may have been counted, or a real row left out
+   */
+  record Verdict(
+      boolean suspectsAreTotals, BigInteger sum, List<Long> skipped, @Nullable String problem) {}
+
+  /** The rows that it is the sum of, if earlier suspects are totals and if they are rows. */
+  private record Suspect(long number, String key, Match asTotals, @Nullable Match asRows) {}
 
   private final @Nullable Treatment treatment;
   private final String rowNoun;
-  private Tally all = NONE;
+  private final RowSums asRows = new RowSums();
+  private final RowSums asTotals = new RowSums();
+  private final List<Long> totals = new ArrayList<>();
+  private final List<Suspect> suspects = new ArrayList<>();
 
-  /** The tally at the last total, at the last change of key, and of a key's first part. */
-  private Tally atTotal = all;
+  /** The first row that is labelled as a suspect would be, but is the sum of nothing. */
+  private @Nullable Entry misfit;
 
-  private Tally atKey = all;
-  private Tally atGroup = all;
+  /** The sum of the suspects and the misfits. */
+  private BigInteger labelledSum = BigInteger.ZERO;
 
-  /** The sums at which earlier totals stood, since a total may span several subtotals. */
-  private final Set<BigInteger> sumsAtTotals = new HashSet<>();
-
-  /** The rows under each part of a key, for totals that are gathered at the foot. */
-  private final Map<String, Tally> byName = new HashMap<>();
-
-  /** Skipped rows that are no sum of the rows above, and so must head the rows below. */
-  private final List<Seen> unexplained = new ArrayList<>();
-
-  private final List<Long> skipped = new ArrayList<>();
-  private String lastKey = "";
-  private @Nullable Row lastAdded;
-  private @Nullable Seen largest;
-
-  /** The first row of the present key, if it alone says "total" in another cell. */
-  private @Nullable Seen heading;
-
-  private @Nullable Seen countedTotal;
+  /** The number of the last row with no label. The file's foot lies below it. */
+  private long lastPlainRow;
 
   Totals(@Nullable Treatment treatment, String rowNoun) {
     this.treatment = treatment;
     this.rowNoun = rowNoun;
   }
 
-  BigInteger sum() {
-    return all.sum();
+  Role add(Row row, String key, BigInteger amount) {
+    if (treatment == Treatment.KEEP) {
+      asRows.addRow(new Entry(row, key, amount, ""));
+      return Role.ROW;
+    }
+    Entry entry = new Entry(row, key, amount, TotalLabel.cellIn(row));
+    asRows.moveTo(key);
+    asTotals.moveTo(key);
+    if (TotalLabel.isIn(key) || TotalLabel.isOutrightIn(row)) {
+      MalformedException.require(treatment == Treatment.SKIP, LOOKS_LIKE.formatted(key));
+      asRows.addTotal(entry);
+      asTotals.addTotal(entry);
+      totals.add(row.number());
+      return Role.TOTAL;
+    }
+
+    Match match = matchIn(asTotals, entry);
+    if (match != null) {
+      suspects.add(new Suspect(row.number(), key, match, matchIn(asRows, entry)));
+      labelledSum = labelledSum.add(amount);
+      asTotals.addTotal(entry);
+    } else {
+      if (entry.label().isEmpty()) {
+        lastPlainRow = row.number();
+      } else if (asTotals.namesRowAbove(entry)) {
+        misfit = misfit == null ? entry : misfit;
+        labelledSum = labelledSum.add(amount);
+      }
+      asTotals.addRow(entry);
+    }
+    asRows.addRow(entry);
+    return match == null ? Role.ROW : Role.SUSPECT;
   }
 
-  /** The numbers of the rows that were left out. */
-  List<Long> skipped() {
-    return skipped;
+  /** Once all rows are added. A total that adds up in only one of the two ways settles it. */
+  Verdict verdict() {
+    asRows.moveTo("");
+    asTotals.moveTo("");
+    boolean settled = (asRows.falseTotal() == null) != (asTotals.falseTotal() == null);
+    boolean areTotals =
+        !suspects.isEmpty()
+            && (coverAllRows()
+                || (settled
+                    ? asTotals.falseTotal() == null
+                    : suspects.stream().anyMatch(this::looksLikeTotal)));
+    RowSums sums = areTotals ? asTotals : asRows;
+    String problem = areTotals && !settled ? doubtOfSuspects() : null;
+    return new Verdict(
+        areTotals,
+        sums.sum(),
+        Stream.concat(
+                totals.stream(), suspects.stream().filter(_ -> areTotals).map(Suspect::number))
+            .sorted()
+            .toList(),
+        problem == null ? problemIn(sums) : problem);
   }
 
-  /** Adds a row unless it is a total to skip, and says whether it did. */
-  boolean add(Row row, String key, BigInteger amount) {
-    Seen seen = new Seen(row.number(), key, amount, all);
-    if (treatment != Treatment.KEEP) {
-      if (!key.equals(lastKey)) {
-        startKey(key);
-      }
-      if (isTotal(row, seen)) {
-        return false;
-      }
-      if (TotalLabel.isIn(row)) {
-        heading = all.equals(atKey) ? seen : null;
-      }
-    }
-    all = all.with(amount);
-    for (String part : Set.copyOf(TotalLabel.namesIn(key))) {
-      if (byName.size() < MAX_NAMES || byName.containsKey(part)) {
-        byName.put(part, byName.getOrDefault(part, NONE).with(amount));
-      }
-    }
-    lastAdded = row;
-    if (largest == null || amount.abs().compareTo(largest.amount().abs()) > 0) {
-      largest = seen;
-    }
-    return true;
+  private static @Nullable Match matchIn(RowSums sums, Entry entry) {
+    return entry.label().isEmpty() || sums.repeatsLabel(entry) ? null : sums.rowsMaking(entry);
   }
 
-  /** Once all rows are added: what is wrong, if a total was counted or a real row left out. */
-  @Nullable String problem() {
-    startKey("");
-    explainHeadings();
-    if (!unexplained.isEmpty()) {
+  /** Whether the labelled rows add up to all the others, or to twice that with a grand total. */
+  private boolean coverAllRows() {
+    BigInteger others = asRows.sum().subtract(labelledSum);
+    return labelledSum.equals(others) || labelledSum.equals(others.shiftLeft(1));
+  }
+
+  private boolean looksLikeTotal(Suspect suspect) {
+    Match match = suspect.asRows();
+    return match != null && match.rows() > 1 && isInPlace(suspect, match);
+  }
+
+  /** A total stands under its rows, or at the foot. */
+  private boolean isInPlace(Suspect suspect, Match match) {
+    return match.adjacent() || suspect.number() > lastPlainRow;
+  }
+
+  private @Nullable String doubtOfSuspects() {
+    Suspect first =
+        suspects.stream().filter(this::looksLikeTotal).findFirst().orElse(suspects.getFirst());
+    if (treatment == null) {
+      return at(first.number(), LOOKS_LIKE.formatted(first.key()));
+    }
+    if (misfit != null) {
       return describe(
-          unexplained.getFirst(),
-          "is labelled as a total, but is not the sum of the rows above or below it; correct or"
-              + " remove it, or if it is no total, remove the true ones and give --totals keep");
+          misfit,
+          "says \"%s\" but is no sum of rows, while %s %d is one; correct it, or %s"
+              .formatted(misfit.label(), rowNoun, first.number(), WAY_OUT));
     }
-    boolean halfOfAll =
-        largest != null && sum().signum() != 0 && sum().equals(largest.amount().shiftLeft(1));
-    Seen counted = halfOfAll && all.rows() > FEW_ROWS ? largest : countedTotal;
-    return treatment == Treatment.KEEP || counted == null
-        ? null
-        : describe(
-            counted,
-            "is the sum of other rows; remove it, or give --totals keep if it is no total");
+    return suspects.stream()
+        .filter(suspect -> !isInPlace(suspect, suspect.asTotals()) && !coverAllRows())
+        .findFirst()
+        .map(stray ->
+            at(
+                stray.number(),
+                "\"%s\" may be the total of its earlier rows; %s".formatted(stray.key(), WAY_OUT)))
+        .orElse(null);
   }
 
-  private void startKey(String key) {
-    if (heading != null
-        && all.since(atKey.with(heading.amount())).isSeveralMaking(heading.amount())) {
-      countedTotal = heading;
+  private @Nullable String problemIn(RowSums sums) {
+    Entry falseTotal = sums.falseTotal();
+    if (falseTotal != null) {
+      return describe(
+          falseTotal,
+          "is labelled as a total, but is not the sum of the rows above or below it; correct it, or "
+              + WAY_OUT);
     }
-    heading = null;
-    atKey = all;
-    if (!firstPart(key).equals(firstPart(lastKey)) && !TotalLabel.isIn(firstPart(key))) {
-      explainHeadings();
-      atGroup = all;
-    }
-    lastKey = key;
+    Entry added = treatment == Treatment.KEEP ? null : sums.addedTotal();
+    return added == null ? null : describe(added, "is the sum of other rows; " + WAY_OUT);
   }
 
-  /** Cells outside the key say "total" for many reasons, so there the amount must agree too. */
-  private boolean isTotal(Row row, Seen seen) {
-    boolean outright = TotalLabel.isIn(seen.key()) || TotalLabel.isOutrightIn(row);
-    if (!outright && (!TotalLabel.isIn(row) || lastAdded == null || TotalLabel.isIn(lastAdded))) {
-      return false;
-    }
-    boolean explained = sumsRowsAbove(row, seen.amount()) || sumsRowsNamedBy(seen, outright);
-    if (!outright && !explained) {
-      return false;
-    }
-    MalformedException.require(
-        treatment == Treatment.SKIP,
-        "\"%s\" looks like a total of other rows; give --totals skip, or --totals keep if it is not"
-            .formatted(seen.key()));
-    explainHeadings();
-    if (!explained) {
-      MalformedException.require(
-          unexplained.size() < MAX_LEVELS, "too many totals above it are not the sum of any rows");
-      unexplained.add(seen);
-    }
-    skipped.add(seen.number());
-    sumsAtTotals.add(atTotal.sum());
-    atTotal = all;
-    atKey = all;
-    return true;
+  private String describe(Entry entry, String trouble) {
+    return at(entry.row().number(), "\"%s\" %s".formatted(entry.key(), trouble));
   }
 
-  /** One row is equal to another by chance too often, so its total must also be named after it. */
-  private boolean sumsRowsAbove(Row row, BigInteger amount) {
-    for (Tally start : List.of(atTotal, atKey, atGroup)) {
-      Tally group = all.since(start);
-      if (group.isSeveralMaking(amount)
-          || (group.rows() == 1
-              && group.sum().equals(amount)
-              && lastAdded != null
-              && (TotalLabel.namesOnly(row, lastAdded)
-                  || (!skipped.isEmpty() && start.equals(atTotal))))) {
-        return true;
-      }
-    }
-    return sumsAtTotals.contains(sum().subtract(amount));
-  }
-
-  /** Under a bare "total", one earlier row will do only among other totals. */
-  private boolean sumsRowsNamedBy(Seen total, boolean outright) {
-    int fewest = (outright || (!skipped.isEmpty() && atTotal.equals(all))) ? 1 : 2;
-    return TotalLabel.namesIn(total.key()).stream()
-        .map(name -> byName.getOrDefault(name, NONE))
-        .anyMatch(named -> named.rows() >= fewest && named.sum().equals(total.amount()));
-  }
-
-  private void explainHeadings() {
-    unexplained.removeIf(total -> {
-      Tally below = all.since(total.before());
-      return below.rows() > 0 && below.sum().equals(total.amount());
-    });
-  }
-
-  private String describe(Seen row, String trouble) {
-    return "%s %d: \"%s\" %s".formatted(rowNoun, row.number(), row.key(), trouble);
-  }
-
-  private static String firstPart(String key) {
-    int slash = key.indexOf('/');
-    return slash < 0 ? key : key.substring(0, slash);
+  private String at(long number, String trouble) {
+    return "%s %d: %s".formatted(rowNoun, number, trouble);
   }
 }

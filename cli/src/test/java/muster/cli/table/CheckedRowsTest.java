@@ -12,11 +12,11 @@ import java.nio.file.Path;
 import java.util.StringJoiner;
 import muster.cli.write.Spool;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A file gives the right records, or is refused with its row. In these, ~ ends a line. */
@@ -55,6 +55,14 @@ class CheckedRowsTest {
           k,i,n~N,x,1~N,y,2~N,Subtotal,4   | add --totals skip | line 4: "N" is labelled
           k,i,n~N,x,30~N,Subtotal,30       | add | line 3: "N" looks like a total
           k,i,n~N,Total,3~N,x,1~N,y,2~S,x,7 | add | line 2: "N" is the sum of other rows
+          k,n,x,y~A,4, ,"~B,3, ,"          | add | line 2: a stray quote
+          k,n,x,y~Z,1,a,b~A,1,x,"~B,2,",   | add | line 3: a stray quote
+          k,n~A,1~k,2027~B,9               | add | line 3: it is the header of another table
+          k,n~A,1~K,5/1/27~B,9             | set | line 3: it is the header of another table
+          k,i,n~N,x,1~N,y,2~N,Total,3~S,x,5~S,y,7~S,Total,13 | add --totals skip | line 7: "S" says "Total" but is no sum
+          k,i,n~N,x,1~N,y,2~N,Total,3~Grand total,,6 | add --totals skip | line 5: "Grand total" is labelled
+          r,k,n~N,b,2~N,a,4~S,a,1~Total,b,2~Total,a,5 | add | looks like a total
+          k,n~A,1~B,2                      | add --totals-at 1 | names line 1, where no row starts
           """)
   void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
     assertThat(csv(text, options)).startsWith("refused").contains(cause);
@@ -94,6 +102,14 @@ class CheckedRowsTest {
           k,i,n~N,a,4~S,a,1~N,b,2~Total,a,5~Total,b,2 | add --key i --totals skip | N/a=4 S/a=1 N/b=2
           k,n~A,1~B,2~West Total,3~Ilam,4~East Total,4 | add --totals skip | A=1 B=2 Ilam=4
           k,i,n~A,,100~B,total loss,100    | add | A=100 B=100
+          k,n,x~A,1,"Rice~wards 1,2,3"     | add | A=1
+          k,x,n~A,"27.7,85.3~27.8,-85.4",1 | add | A=1
+          k,n,d~G,5,partial~G,5,total~D,2,partial~D,3,total | add | G=5 G=5 D=2 D=3
+          k,n,d~G,1,partial~G,1,partial~D,7,partial~G,2,total~L,4,partial~Total,15, | add --totals skip | G=1 G=1 D=7 G=2 L=4
+          k,i,n~A,,60~A,,40~B,total loss,100~C,,5~Total,,205 | add --totals skip | A=60 A=40 B=100 C=5
+          r,k,n~N,b,2~N,a,4~S,a,1~Total,b,2~Total,a,5 | add --totals skip | b=2 a=4 a=1
+          k,i,n~N,x,1~N,total loss,2~N,Total,3 | add --totals skip | N=1 N=2
+          k,n~A,100~Total fuel station,900~,1000 | add --totals-at 4 | A=100 Total fuel station=900
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {
     assertThat(csv(text, options)).isEqualTo(rows);
@@ -102,9 +118,9 @@ class CheckedRowsTest {
   @Test
   void aMapInAnotherEncodingIsNotGarbled() throws IOException {
     Path file = Files.writeString(temp.resolve("map"), map("Pré", "5"), ISO_8859_1);
-    assertThatThrownBy(() -> read(new GeoJsonTable(file, UTF_8), mapping("add")))
+    assertThatThrownBy(() -> read(temp, new GeoJsonTable(file, UTF_8), mapping("add")))
         .isInstanceOf(CharacterCodingException.class);
-    assertThat(read(new GeoJsonTable(file, ISO_8859_1), mapping("add"))).isEqualTo("Pré=5");
+    assertThat(read(temp, new GeoJsonTable(file, ISO_8859_1), mapping("add"))).isEqualTo("Pré=5");
   }
 
   @ParameterizedTest
@@ -113,11 +129,11 @@ class CheckedRowsTest {
       value = {"2.125 | n is 2.125, not a whole number", "\"2.125\" | A=2125", "2.000 | A=2"})
   void theMarkBetweenThousandsIsNoPartOfAJsonNumber(String json, String result) throws IOException {
     Path file = Files.writeString(temp.resolve("map"), "\uFEFF" + map("A", json));
-    assertThat(read(new GeoJsonTable(file, UTF_8), mapping("add --thousands ."))).contains(result);
+    assertThat(read(temp, new GeoJsonTable(file, UTF_8), mapping("add --thousands .")))
+        .contains(result);
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/ditto-swallows-row-with-size.md")
   void dittoMarksBesideASizeAreRefused() throws IOException {
     assertThat(
             csv("k,n,size,note~Z,5,50 kg,rice~A,4,100 kg,\"~B,3,100 kg,\"~C,2,100 kg,oil", "add"))
@@ -125,7 +141,6 @@ class CheckedRowsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/total-damage-taken-for-a-total.md")
   void aRowOfTotalDamageIsNoTotal() throws IOException {
     assertThat(
             csv("k,n,damage~G,5,partial~D,7,partial~Subtotal,12,~G,5,total", "add --totals skip"))
@@ -133,7 +148,6 @@ class CheckedRowsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/note-ending-in-thousands-refused.md")
   void aNoteWhoseLinesEndInThousandsIsRead() throws IOException {
     assertThat(csv("k,note,n~A,\"Dead: 1,200~Injured: 3,400\",5~B,x,2", "add"))
         .isEqualTo("A=5 B=2");
@@ -144,9 +158,13 @@ class CheckedRowsTest {
   }
 
   private String csv(String text, String options) throws IOException {
+    return csv(temp, text, options);
+  }
+
+  static String csv(Path temp, String text, String options) throws IOException {
     RowMapping mapping = mapping(options);
     Path file = Files.writeString(temp.resolve("sheet"), text.replace('~', '\n'));
-    return read(new CsvTable(file, UTF_8, mapping.columns()), mapping);
+    return read(temp, new CsvTable(file, UTF_8, mapping.columns(), false), mapping);
   }
 
   private static RowMapping mapping(String options) {
@@ -158,12 +176,15 @@ class CheckedRowsTest {
     return mapping;
   }
 
-  private String read(Table table, RowMapping mapping) throws IOException {
+  private static String read(Path temp, Table table, RowMapping mapping) throws IOException {
     try (table;
         Spool spool = new Spool(temp)) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, _ -> {});
       StringJoiner text = new StringJoiner(" ");
-      spool.forEach(record -> text.add(record.key() + "=" + record.valueText()));
+      Spool.Source records = rows.records();
+      for (FieldRecord record; (record = records.next()) != null; ) {
+        text.add(record.key() + "=" + record.valueText());
+      }
       return rows.problems().isEmpty() ? text.toString() : "refused: " + rows.problems();
     } catch (MalformedException e) {
       return "refused: " + e.getMessage();

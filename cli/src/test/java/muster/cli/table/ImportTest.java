@@ -162,6 +162,29 @@ class ImportTest {
   }
 
   @Test
+  void onlyTheRowsThatAreNamedAsTotalsAreLeftOut() throws IOException {
+    Path file = csv("depot,n\nA,1\nTotal fuel,2\nTotal,3\n");
+    assertThat(run("named", file, ADD + " --totals skip").exitedWith(2).err())
+        .contains("--totals-at");
+    assertThat(
+            run("named", file, ADD + " --totals-at 4").exitedWith(0).json().path("skipped").asInt())
+        .isEqualTo(1);
+    assertThat(values("named")).isEqualTo(Map.of("A", "1", "Total fuel", "2"));
+  }
+
+  @Test
+  void aCellThatCouldBeRowsIsNeverReadAsOneInSilence() throws IOException {
+    Path unclear = csv("depot,n,note\nA,1,\"got\nrice,oil,salt\"\n");
+    assertThat(run("lines", unclear, ADD).exitedWith(2).err()).contains("line 2", "--multiline");
+    run("lines", unclear, ADD + " --multiline").exitedWith(0);
+    assertThat(values("lines")).isEqualTo(Map.of("A", "1"));
+
+    Path likely = csv("depot,n,note\nB,1,\"got\nrice, oil, salt\"\n");
+    assertThat(run("prose", likely, ADD + " --dry-run").exitedWith(0).err())
+        .contains("one cell of several lines, by line: [2]");
+  }
+
+  @Test
   void aColumnThatSaysTotalInEveryRowMarksNone() throws IOException {
     Path file = csv("depot,qualifier,n\nA,total,2\nA,total,2\nA,total,4\n");
     assertThat(

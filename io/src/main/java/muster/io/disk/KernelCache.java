@@ -40,8 +40,7 @@ final class KernelCache {
 
   private static int onRange(MethodHandle call, Path file, long offset, long length, int how) {
     try (Arena arena = Arena.ofConfined()) {
-      int descriptor =
-          (int) OPEN.invokeExact(Libc.path(arena, file), READ_ONLY_AND_CLOSE_ON_EXEC);
+      int descriptor = (int) OPEN.invokeExact(Libc.path(arena, file), READ_ONLY_AND_CLOSE_ON_EXEC);
       int result = (int) call.invokeExact(descriptor, offset, length, how);
       int _ = (int) CLOSE.invokeExact(descriptor);
       return result;
