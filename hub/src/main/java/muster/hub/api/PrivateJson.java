@@ -28,7 +28,7 @@ public final class PrivateJson {
   /** The same, and the new file belongs to {@code owner} unless that is null. */
   static void replace(Path file, Object value, @Nullable UserPrincipal owner) throws IOException {
     byte[] json = ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
-    if (Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), json)) {
+    if (holds(file, json)) {
       return;
     }
     Path folder = file.toAbsolutePath().resolveSibling("");
@@ -45,6 +45,14 @@ public final class PrivateJson {
       Files.deleteIfExists(draft);
     }
     disk.syncFolder();
+  }
+
+  private static boolean holds(Path file, byte[] json) {
+    try {
+      return Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), json);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** Follows no link, since root may be working in another user's folder. */
