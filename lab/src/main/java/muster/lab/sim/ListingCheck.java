@@ -77,7 +77,7 @@ final class ListingCheck {
   }
 
   void published(HubView view) {
-    if (view.standing().lost()) {
+    if (view.standing().lost() || hasNewDeclaredLoss(view)) {
       owed.clear();
     } else if (last != null && !last.standing().equals(view.standing())) {
       last.holdings().frontier().entries().forEach(entry -> owe(entry.unit(), entry.size()));
@@ -103,5 +103,14 @@ final class ListingCheck {
 
   private void owe(long unit, long size) {
     owed.merge(unit, size, Math::max);
+  }
+
+  /** Until it settles after a forced change, a hub may sign a loss notice without being lost. */
+  private boolean hasNewDeclaredLoss(HubView view) {
+    HubView before = last;
+    return before != null
+        && view.standing().settledEpoch() < view.roster().lastForcedEpoch()
+        && view.standing().notices().stream()
+            .anyMatch(notice -> notice.hub() == hub && !before.standing().lists(notice));
   }
 }

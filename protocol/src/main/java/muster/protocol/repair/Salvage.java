@@ -1,9 +1,13 @@
 package muster.protocol.repair;
 
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.intake.Ledger;
@@ -20,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Damage that no peer can mend. If a quorum of other hubs lack the damaged records, those were
  * never saved, and their unit still has them. The hub then gives them up, and is lost, since it may
- * have signed for them.
+ * have signed for them. Otherwise they may have been saved, and are given up only by a forced
+ * change that does not expect them.
  */
 public final class Salvage {
   private final Replica replica;
@@ -45,29 +50,60 @@ public final class Salvage {
       return false;
     }
     boolean cut = false;
-    for (Damage range = unsaved(logs); range != null; range = unsaved(logs)) {
-      identity.loseRecords("it has damaged records that no other hub holds");
+    for (Damage range = hopeless(logs); range != null; range = hopeless(logs)) {
+      if (!isDeclaredLost(range)) {
+        identity.loseRecords("it has damaged records that no other hub holds");
+      } else if (!cut) {
+        identity.loseDeclaredRecords(ledger.roster());
+      }
       ledger.forget(range);
       cut = true;
     }
     return cut;
   }
 
-  private @Nullable Damage unsaved(List<WitnessLog> logs) {
+  private @Nullable Damage hopeless(List<WitnessLog> logs) {
     return replica.damage().stream()
         .filter(range -> range.unit() != UnitId.ROSTER && ledger.isSettled(range.unit()))
-        .filter(range -> wasNeverSaved(range, logs))
+        .filter(range ->
+            wasNeverSaved(range, logs) || (isDeclaredLost(range) && isPastMending(range, logs)))
         .findFirst()
         .orElse(null);
   }
 
   private boolean wasNeverSaved(Damage range, List<WitnessLog> logs) {
+    Roster roster = ledger.roster();
     long lacking =
-        logs.stream()
-            .flatMap(log -> log.inventories().reversed().stream().filter(this::isBelieved).limit(1))
+        newest(logs, (hub, standing) -> standing.countsFor(hub, roster, roster.quorum().epoch()))
             .filter(newest -> !newest.standing().isDamaged(range.unit()) && lacks(newest, range))
             .count();
-    return lacking >= ledger.roster().quorum().witnesses();
+    return lacking >= roster.quorum().witnesses();
+  }
+
+  private boolean isDeclaredLost(Damage range) {
+    return identity.hasYetToFollowAForcedChange(ledger.holdings())
+        && ledger.roster().expected().stream()
+            .allMatch(entry -> entry.unit() != range.unit() || avoids(entry, range));
+  }
+
+  /** This hub is among those that it counts, and a damaged peer has had time to give its copy. */
+  private boolean isPastMending(Damage range, List<WitnessLog> logs) {
+    Quorum quorum = ledger.roster().quorum();
+    long without =
+        newest(logs, (hub, _) -> quorum.contains(hub))
+            .filter(newest -> newest.standing().isDamaged(range.unit()) || lacks(newest, range))
+            .count();
+    return without >= Math.min(quorum.witnesses() + 1, quorum.hubs().size());
+  }
+
+  private Stream<ReceivedInventory> newest(
+      List<WitnessLog> logs, BiPredicate<Integer, Standing> admitted) {
+    return logs.stream()
+        .flatMap(log ->
+            log.inventories().reversed().stream()
+                .filter(received ->
+                    admitted.test(received.hub(), received.standing()) && isBelieved(received))
+                .limit(1));
   }
 
   /** A report's sizes are unsigned until they give its state root, and a relay could forge them. */
@@ -77,20 +113,20 @@ public final class Salvage {
     Moment after = received.after();
     return after != null
         && turn.now().millisSince(after) < roster.maxAgeMillis()
-        && received.standing().countsFor(received.hub(), roster, roster.quorum().epoch())
         && received.gaps(held) != null
         && received.confirm(held);
   }
 
   private boolean lacks(ReceivedInventory received, Damage range) {
-    Holdings held = ledger.holdings();
-    List<Entry> entries = received.frontier(held).entriesOf(range.unit());
+    return received.frontier(ledger.holdings()).entriesOf(range.unit()).stream()
+        .allMatch(entry -> avoids(entry, range));
+  }
+
+  /** Whether an entry is known to end before the damage, or to lie on another branch. */
+  private boolean avoids(Entry entry, Damage range) {
     Hash through = ledger.written(range.unit()).get(range.branch()).rootAt(range.from() + 1);
-    return entries.stream()
-        .allMatch(entry -> {
-          Branch branch = held.branchWith(entry);
-          return entry.size() <= range.from()
-              || (branch != null && !branch.holds(range.from() + 1, through));
-        });
+    Branch branch = ledger.holdings().branchWith(entry);
+    return entry.size() <= range.from()
+        || (branch != null && !branch.holds(range.from() + 1, through));
   }
 }

@@ -251,6 +251,15 @@ public final class Identity {
     }
   }
 
+  /**
+   * As {@link #loseRecords}, where the authority has declared the loss. The hub is not lost, and
+   * settles afresh like a new one.
+   */
+  public void loseDeclaredRecords(Roster roster) {
+    writeBeforeSigning(written.lostWith(notice(boot)).settledIn(0, roster.entry()));
+    turn.warn("this hub has given up damaged records, since the authority has declared the loss");
+  }
+
   private void lose(String cause, long rival) {
     markLost(written.lostWith(notice(rival)), cause);
   }
@@ -280,6 +289,11 @@ public final class Identity {
   /** The notice that inventories must list to be from after the loss; null if it is not lost. */
   @Nullable LossNotice openLoss() {
     return written.lost() ? written.lastLoss() : null;
+  }
+
+  /** Whether a forced change has voided all that this hub has signed for. */
+  public boolean hasYetToFollowAForcedChange(Holdings held) {
+    return sureOfRoster && !written.lost() && settledEpoch(held) < held.roster().lastForcedEpoch();
   }
 
   boolean isOnlyInDoubt(Holdings held) {
