@@ -24,28 +24,18 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only one hub runs at a time, so whatever the next one holds came by file. */
-class ExportIngestTest {
+class ExportIngestTest extends OnAFreshCluster {
   private static final int ROSTER_RECORDS = 2;
 
-  @TempDir Path root;
-  private AdministeredCluster site;
-
   @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root).start("h0");
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
+  void start() throws IOException {
+    site.start("h0");
   }
 
   @Test

@@ -20,30 +20,20 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.unit.Unit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** A follower is told whenever a record that it was given stops counting. */
-class FollowerTruthTest {
+class FollowerTruthTest extends OnAFreshCluster {
   private static final ChangeFilter SUPPLY = ChangeFilter.ofKind("supply");
   private static final ReadOptions FRESH = ReadOptions.RECENT.withFresh(PATIENCE);
   private static final String WAYBILL =
       "{'kind':'supply','key':'water','op':'add','value':500,'id':'w'}";
 
-  @TempDir private Path root;
-  private AdministeredCluster site;
-
   @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root).start("h0", "h1", "h2");
+  void start() throws IOException {
+    site.start("h0", "h1", "h2");
     site.add("u0", "60s", 1).exitedWith(0);
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
   }
 
   @Test

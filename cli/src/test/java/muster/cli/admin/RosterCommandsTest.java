@@ -15,24 +15,9 @@ import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.read.Words;
 import muster.hub.HubFolder;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RosterCommandsTest {
-  @TempDir Path root;
-  private AdministeredCluster site;
-
-  @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root);
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
-  }
+class RosterCommandsTest extends OnAFreshCluster {
 
   @Test
   void aNewUnitJoinsOnceItsEnrolmentIsSaved() throws IOException {

@@ -11,27 +11,17 @@ import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.unit.Unit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Proofs that pass every check of their own, and still must not send a truck. */
-class StaleProofTest {
+class StaleProofTest extends OnAFreshCluster {
   private static final String ROAD = "{'kind':'road','key':'R12','op':'set','value':'%s'}";
-
-  @TempDir Path root;
-  private AdministeredCluster site;
 
   @BeforeEach
   void start() throws IOException {
-    site = new AdministeredCluster(root).start("h0", "h1");
+    site.start("h0", "h1");
     site.append("u0", "60s", ROAD.formatted("open")).exitedWith(0);
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
   }
 
   @Test

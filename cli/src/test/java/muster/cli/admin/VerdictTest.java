@@ -10,27 +10,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import muster.io.folder.TrustFile;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** An honest file is never called invalid, and a pin is as strong as it says. */
-class VerdictTest {
-  @TempDir private Path root;
-  private AdministeredCluster site;
+class VerdictTest extends OnAFreshCluster {
   private Path old;
 
   @BeforeEach
   void start() throws IOException {
-    site = new AdministeredCluster(root).start("h0", "h1", "h2");
+    site.start("h0", "h1", "h2");
     site.add("u0", "60s", 5).exitedWith(0);
     old = prove("h2", "old");
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
   }
 
   @Test
