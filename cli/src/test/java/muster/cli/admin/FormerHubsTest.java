@@ -31,25 +31,10 @@ import muster.proof.roster.RosterChange.NewUnit;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Wire;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** What a forced change expects, and how the hubs that it leaves out hear of it. */
-class FormerHubsTest {
-  @TempDir private Path root;
-  private AdministeredCluster site;
-
-  @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root);
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
-  }
+class FormerHubsTest extends OnAFreshCluster {
 
   @Test
   void aForcedChangeIsNotSignedAtAHubThatLacksWhatAnotherSurvivorHolds() throws Exception {
@@ -66,6 +51,26 @@ class FormerHubsTest {
 
     assertThat(behind.exitedWith(1).err()).contains("h2 may hold");
     site.sign("add", hubs, "--retire=h0", "--force", "--hub", site.dir("h2")).exitedWith(0);
+  }
+
+  @Test
+  void norAtOneThatHoldsAsManyRecordsOfAnotherBranch() throws Exception {
+    site.copy("u0", "clone");
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.stop("h0", "h1");
+    site.start("h2").add("clone", "0s", 10).exitedWith(3);
+    muster("export", site.dir("clone"), "-o", root.resolve("branch")).exitedWith(0);
+    muster("ingest", site.dir("h2"), root.resolve("branch")).exitedWith(0);
+    site.stop("h2");
+    for (String hub : List.of("h1", "h2")) {
+      site.startOnDiskWhose("freeBytes", () -> 0L, hub, HubOptions.DEFAULT);
+      eventually(() -> status(hub), now -> !now.disk().writable());
+    }
+    eventually(() -> status("h2"), now -> now.peers().getLast().aheadRecords() > 0);
+
+    Ran behind = site.sign("retire-hub", "h0", "--force", "--hub", site.dir("h2"));
+
+    assertThat(behind.exitedWith(1).err()).contains("h1 may hold");
   }
 
   @Test

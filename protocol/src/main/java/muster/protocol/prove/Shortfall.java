@@ -176,10 +176,7 @@ final class Shortfall {
   }
 
   private boolean listsMore(ReceivedInventory received, int ordinal) {
-    List<Entry> spelled = received.spelled().isEmpty() ? null : received.spelled().get(ordinal);
-    return spelled == null
-        ? received.sizeAt(ordinal) > held.sizeAt(ordinal)
-        : !spelled.stream().allMatch(held::holds);
+    return received.aheadAt(held, ordinal) > 0;
   }
 
   List<Silence> silent() {

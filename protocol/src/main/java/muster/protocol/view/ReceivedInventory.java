@@ -176,6 +176,21 @@ public final class ReceivedInventory {
     return gaps;
   }
 
+  /** About how many records of a log it lists that we lack. Another branch counts whole. */
+  public long aheadAt(Holdings held, int ordinal) {
+    long ours = ordinal < held.count() ? held.sizeAt(ordinal) : 0;
+    List<Entry> entries = spelled.isEmpty() ? null : spelled.get(ordinal);
+    if (entries == null) {
+      return Math.max(0, sizeAt(ordinal) - ours);
+    }
+    for (Entry entry : entries) {
+      if (!held.holds(entry)) {
+        return entry.size() > ours ? entry.size() - ours : Math.max(1, entry.size());
+      }
+    }
+    return 0;
+  }
+
   /** The frontier that it seems to list. It must have {@link #gaps} against those holdings. */
   public Frontier frontier(Holdings held) {
     return frontier(new Prefixes(held));
