@@ -9,6 +9,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
+import muster.cli.read.Hubs;
 import muster.client.read.Words;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
@@ -71,10 +72,15 @@ abstract class SigningCommand implements Callable<Integer> {
       requireCurrent(own, tips);
       Draft draft = draft(own, tips);
       Roster next = Authority.changed(draft.base(), draft.changes());
+      List<String> notes = new ArrayList<>(draft.notes());
+      Path hub = sources.hub();
+      if (hub != null) {
+        Hubs.use(hub, client -> SubmissionCheck.objection(client, next)).ifPresent(notes::add);
+      }
       if (!dryRun) {
         sign(authority, next);
       }
-      report(draft, next);
+      report(draft.base(), next, notes);
       return Exit.DONE;
     }
   }
@@ -113,17 +119,16 @@ abstract class SigningCommand implements Callable<Integer> {
     }
   }
 
-  private void report(Draft draft, Roster next) {
-    List<String> changes = RosterText.changes(next, draft.base().size());
+  private void report(Roster base, Roster next, List<String> notes) {
+    List<String> changes = RosterText.changes(next, base.size());
     List<String> lines = new ArrayList<>(changes);
-    lines.addAll(draft.notes());
+    lines.addAll(notes);
     lines.add(
         dryRun
             ? "Nothing was signed."
             : "Signed. Publish it with: muster roster submit HUB " + file);
     if (output.json()) {
-      output.printJson(
-          new Signed(!dryRun, next.size(), next.entry().root().hex(), changes, draft.notes()));
+      output.printJson(new Signed(!dryRun, next.size(), next.entry().root().hex(), changes, notes));
     } else {
       lines.forEach(output::line);
     }

@@ -18,24 +18,30 @@ import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.check.Trust;
 import muster.proof.roster.Roster;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a command leaves in the authority's folder. */
-class SigningTest {
-  @TempDir private Path root;
-  private AdministeredCluster site;
+class SigningTest extends OnAFreshCluster {
 
-  @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root);
+  @Test
+  void aDryRunSaysThatTooFewHubsAreInReachForTheHandOver() throws Exception {
+    site.start("h0");
+    Object[] retire = {"h2", "--hub", site.dir("h0"), "--dry-run"};
+    assertThat(site.sign("retire-hub", retire).out()).contains("Only 1 and 1 are in reach");
+
+    site.start("h1").add("u0", "60s", 1).exitedWith(0);
+    eventually(() -> site.sign("retire-hub", retire).out(), out -> !out.contains("in reach"));
   }
 
-  @AfterEach
-  void stop() {
-    site.close();
+  @Test
+  @ExpectedToFail("journal/bugs/hand-over-refused-after-signing.md")
+  void aHandOverThatMustWaitHoldsUpNoLaterRevocation() throws IOException {
+    site.start("h0");
+    site.sign("retire-hub", "h2").exitedWith(0);
+    site.sign("revoke", "u1", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
+
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(3);
   }
 
   @Test
