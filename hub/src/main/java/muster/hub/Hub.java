@@ -40,6 +40,7 @@ import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
+import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
@@ -231,7 +232,7 @@ public final class Hub implements AutoCloseable {
    * they are durable, or else the reason why they were refused.
    */
   public CompletableFuture<@Nullable String> ingest(Run run) {
-    return loop.ingest(run);
+    return loop.ingest(run).thenApply(Effect.Ingested::refusal);
   }
 
   /** Waits for the node or the store to throw. After that the hub signs nothing more. */

@@ -37,7 +37,7 @@ final class NodeLoop {
   /** Carrying out an effect can raise an event, which waits here for the effects to finish. */
   private final ArrayDeque<Event> waiting = new ArrayDeque<>();
 
-  private final Map<Long, CompletableFuture<@Nullable String>> ingests = new HashMap<>();
+  private final Map<Long, CompletableFuture<Effect.Ingested>> ingests = new HashMap<>();
   private final CompletableFuture<Roster> firstRoster = new CompletableFuture<>();
   private @Nullable Node node;
   private @Nullable Network network;
@@ -98,9 +98,9 @@ final class NodeLoop {
     threads.onLoop(() -> accept(event));
   }
 
-  /** Completes with null once the run is durable, or with the reason why it was refused. */
-  CompletableFuture<@Nullable String> ingest(Run run) {
-    CompletableFuture<@Nullable String> outcome = new CompletableFuture<>();
+  /** Completes once the run is durable, or has been refused. */
+  CompletableFuture<Effect.Ingested> ingest(Run run) {
+    CompletableFuture<Effect.Ingested> outcome = new CompletableFuture<>();
     threads.onLoop(() -> {
       ingests.put(++lastTicket, outcome);
       accept(new Event.Ingest(lastTicket, run));
@@ -157,7 +157,7 @@ final class NodeLoop {
       case Effect.Publish publish -> published.accept(publish.view());
       case Effect.WakeAt wake -> wakeAt(wake.monotonicNanos());
       case Effect.Ingested done ->
-          Objects.requireNonNull(ingests.remove(done.ticket())).complete(done.refusal());
+          Objects.requireNonNull(ingests.remove(done.ticket())).complete(done);
       case Effect.Log log ->
           LOG.log(log.warning() ? Logger.Level.WARNING : Logger.Level.INFO, log.text());
     }
@@ -189,7 +189,8 @@ final class NodeLoop {
   }
 
   private void abandonIngests() {
-    ingests.values().forEach(outcome -> outcome.complete("the hub is stopping"));
+    ingests.forEach((ticket, outcome) ->
+        outcome.complete(new Effect.Ingested(ticket, 0, "the hub is stopping")));
     ingests.clear();
   }
 }

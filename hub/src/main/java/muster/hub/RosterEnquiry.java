@@ -18,6 +18,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
+import muster.protocol.node.Effect;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class RosterEnquiry {
   private final SigningKey key;
   private final Hash cluster;
   private final Supplier<@Nullable HubView> view;
-  private final Function<Run, CompletableFuture<@Nullable String>> ingest;
+  private final Function<Run, CompletableFuture<Effect.Ingested>> ingest;
   private final Set<Integer> asking = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean storing = new AtomicBoolean();
 
@@ -41,7 +42,7 @@ final class RosterEnquiry {
       SigningKey key,
       Hash cluster,
       Supplier<@Nullable HubView> view,
-      Function<Run, CompletableFuture<@Nullable String>> ingest) {
+      Function<Run, CompletableFuture<Effect.Ingested>> ingest) {
     this.key = key;
     this.cluster = cluster;
     this.view = view;

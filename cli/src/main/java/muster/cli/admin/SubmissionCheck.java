@@ -1,10 +1,10 @@
 package muster.cli.admin;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
@@ -69,7 +69,11 @@ final class SubmissionCheck {
       return Optional.empty();
     }
     HubStatus status = client.status();
-    return canHandOver(status, old) ? Optional.empty() : Optional.of(shortfall(status, old) + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+    return canHandOver(status, old)
+        ? Optional.empty()
+        : Optional.of(
+            shortfall(status, old)
+                + " Until more are, neither it nor a later change can be submitted, unless you force one.");
   }
 
   /** Null if the change needs no hand-over. */

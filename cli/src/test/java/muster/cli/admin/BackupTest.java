@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,28 +15,19 @@ import muster.cli.admin.ApiProxy.Route;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.io.transfer.TransferReader;
-import org.junit.jupiter.api.AfterEach;
+import muster.proof.log.Run;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup says no more than it holds, and a restore takes all that is left of it. */
-class BackupTest {
-  @TempDir private Path root;
-  private AdministeredCluster site;
+class BackupTest extends OnAFreshCluster {
   private Path backup;
 
   @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root);
+  void nameTheBackup() {
     backup = root.resolve("backup");
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
   }
 
   @Test
@@ -97,12 +89,34 @@ class BackupTest {
 
     byte[] wiped = whole.clone();
     Arrays.fill(wiped, firstLog - 20, firstLog + 20, (byte) 0);
-    assertThat(freshFrom(wiped)).isEqualTo(3);
+    assertThat(freshFrom(wiped, "h2")).isEqualTo(3);
 
     byte[] flipped = whole.clone();
     flipped[20] ^= 1;
     flipped[firstLog + 3] ^= 1;
-    assertThat(freshFrom(flipped)).isEqualTo(2);
+    assertThat(freshFrom(flipped, "h2")).isEqualTo(2);
+  }
+
+  @Test
+  void ingestCountsWhatTheHubStoredAndNoMore() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 1, 2, 987_654).exitedWith(0);
+    muster("export", site.dir("h0"), "-o", backup).exitedWith(0);
+    site.stop("h1");
+    byte[] whole = Files.readAllBytes(backup);
+    byte[] damaged = whole.clone();
+    damaged[new String(whole, ISO_8859_1).indexOf("987654")] ^= 1;
+
+    assertThat(freshFrom(damaged, "h0")).isZero();
+
+    site.stop("h0");
+    site.start("h2");
+    List<Run> twice = new ArrayList<>();
+    try (TransferReader reader = TransferFiles.open(Files.write(backup, whole))) {
+      for (Run run = reader.next(); run != null; run = reader.next()) {
+        twice.addAll(List.of(run, run));
+      }
+    }
+    assertThat(HubClient.open(site.dir("h2")).ingest(twice).fresh()).isEqualTo(3);
   }
 
   @Test
@@ -141,8 +155,8 @@ class BackupTest {
     return starts;
   }
 
-  private int freshFrom(byte[] damaged) throws IOException {
-    Ran ran = muster("ingest", site.dir("h2"), Files.write(backup, damaged), "--json");
+  private int freshFrom(byte[] damaged, String hub) throws IOException {
+    Ran ran = muster("ingest", site.dir(hub), Files.write(backup, damaged), "--json");
     return ran.exitedWith(1).json().path("fresh").intValue();
   }
 }

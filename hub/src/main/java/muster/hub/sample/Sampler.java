@@ -23,6 +23,7 @@ import muster.client.read.Names;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
 import muster.protocol.Moment;
+import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Damage;
 import muster.protocol.sample.ColumnStore;
@@ -52,7 +53,7 @@ public final class Sampler implements AutoCloseable {
    */
   public record Wiring(
       BiConsumer<Integer, Message> send,
-      Function<Run, CompletableFuture<@Nullable String>> ingest,
+      Function<Run, CompletableFuture<Effect.Ingested>> ingest,
       Consumer<Event> post,
       Supplier<List<Damage>> damage,
       Consumer<Throwable> failed) {}
@@ -223,9 +224,9 @@ public final class Sampler implements AutoCloseable {
           wiring
               .ingest()
               .apply(run)
-              .thenAccept(refusal -> {
-                if (refusal != null) {
-                  log("rebuilt records were not taken: " + refusal);
+              .thenAccept(done -> {
+                if (done.refusal() != null) {
+                  log("rebuilt records were not taken: " + done.refusal());
                 }
               });
     }

@@ -23,20 +23,18 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
-import muster.protocol.replica.Branch;
-import muster.protocol.view.Holdings;
+import muster.protocol.node.Effect;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code export}, {@code ingest} and {@code roster}. */
 public final class TransferRoutes {
   private final Supplier<@Nullable HubView> views;
-  private final Function<Run, CompletableFuture<@Nullable String>> intake;
+  private final Function<Run, CompletableFuture<Effect.Ingested>> intake;
 
-  /** {@code intake} completes with null once a run is durable, or with why it was refused. */
+  /** {@code intake} completes once a run is durable, or has been refused. */
   public TransferRoutes(
-      Supplier<@Nullable HubView> views,
-      Function<Run, CompletableFuture<@Nullable String>> intake) {
+      Supplier<@Nullable HubView> views, Function<Run, CompletableFuture<Effect.Ingested>> intake) {
     this.views = views;
     this.intake = intake;
   }
@@ -91,8 +89,8 @@ public final class TransferRoutes {
                   in.remaining() <= Ingested.MAX_REQUEST_BYTES, "it is over 2 MiB");
               return in.list(Ingested.MAX_REQUEST_RUNS, Run::read);
             });
-    Holdings before = view().holdings();
-    List<CompletableFuture<@Nullable String>> outcomes = new ArrayList<>();
+    Names names = new Names(view().roster());
+    List<CompletableFuture<Effect.Ingested>> outcomes = new ArrayList<>();
     for (Run run : runs) {
       // Records keep their hashes, so this takes the work off the event loop.
       FieldRecord.leafHashes(run.records());
@@ -102,28 +100,14 @@ public final class TransferRoutes {
     List<Ingested.Refusal> refused = new ArrayList<>();
     for (int i = 0; i < runs.size(); i++) {
       Run run = runs.get(i);
-      String reason = outcomes.get(i).join();
-      if (reason == null) {
-        fresh += lacking(before, run);
-      } else {
-        String unit = new Names(before.roster()).unit(run.unit());
-        refused.add(new Ingested.Refusal(unit, run.records().size(), reason));
+      Effect.Ingested done = outcomes.get(i).join();
+      fresh += done.fresh();
+      if (done.refusal() != null) {
+        refused.add(
+            new Ingested.Refusal(names.unit(run.unit()), run.records().size(), done.refusal()));
       }
     }
     return Reply.json(new Ingested(fresh, refused));
-  }
-
-  /** For the report alone: a run in which a log forks counts as wholly new. */
-  private static long lacking(Holdings held, Run run) {
-    long heldTo = run.start();
-    for (Branch branch : held.branches(run.unit())) {
-      long end = Math.min(branch.size(), run.end());
-      if (end > heldTo) {
-        FieldRecord last = run.records().get((int) (end - 1 - run.start()));
-        heldTo = branch.node(0, end - 1).equals(last.leafHash()) ? end : heldTo;
-      }
-    }
-    return run.end() - heldTo;
   }
 
   private HubView view() throws ApiException {

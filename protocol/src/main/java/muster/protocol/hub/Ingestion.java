@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes runs that are brought by hand, and answers for each once it is durable. */
 final class Ingestion {
-  private record Unsynced(long mark, long ticket) {}
+  private record Unsynced(long mark, Effect.Ingested done) {}
 
   private final Ledger ledger;
   private final Intake intake;
@@ -25,18 +25,22 @@ final class Ingestion {
   }
 
   void take(long ticket, Run run) {
+    long before = intake.addedRecords() + intake.mendedRecords();
     String refusal = intake.pressure() < 1 ? refusal(run) : "the hub's disk is full or far behind";
     if (refusal != null) {
-      turn.emit(new Effect.Ingested(ticket, refusal));
+      turn.emit(new Effect.Ingested(ticket, 0, refusal));
     } else {
-      unsynced.add(new Unsynced(intake.mark(), ticket));
+      // Runs that waited for this one are stored with it.
+      long stored = intake.addedRecords() + intake.mendedRecords() - before;
+      long fresh = Math.min(stored, run.records().size());
+      unsynced.add(new Unsynced(intake.mark(), new Effect.Ingested(ticket, fresh, null)));
       synced();
     }
   }
 
   void synced() {
     while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= ledger.syncedMark()) {
-      turn.emit(new Effect.Ingested(unsynced.removeFirst().ticket(), null));
+      turn.emit(unsynced.removeFirst().done());
     }
   }
 

@@ -51,6 +51,7 @@ public final class Intake {
   private long addedBytes;
   private long repeatedBytes;
   private long addedRecords;
+  private long mendedRecords;
   private long wastedMicros;
 
   public Intake(Replica replica, Ledger ledger, Turn turn) {
@@ -114,6 +115,10 @@ public final class Intake {
 
   public long addedRecords() {
     return addedRecords;
+  }
+
+  public long mendedRecords() {
+    return mendedRecords;
   }
 
   /** The {@link Costs} so far of the runs and heads that brought nothing new. */
@@ -437,6 +442,7 @@ public final class Intake {
         }
         if (!good.isEmpty()) {
           replica.restore(damage, good);
+          mendedRecords += good.size();
         }
       }
     }

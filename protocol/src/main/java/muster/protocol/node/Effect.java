@@ -46,8 +46,12 @@ public sealed interface Effect {
   /** Asks for a {@link Event.Tick}, in place of any that was asked for earlier. */
   record WakeAt(long monotonicNanos) implements Effect {}
 
-  /** The run of that ticket is durable, or was refused for the given reason. */
-  record Ingested(long ticket, @Nullable String refusal) implements Effect {}
+  /**
+   * The run of that ticket is durable, or was refused for the given reason.
+   *
+   * @param fresh how many of its records the hub lacked, or held only as damaged copies
+   */
+  record Ingested(long ticket, long fresh, @Nullable String refusal) implements Effect {}
 
   /** Something that an operator should be able to read. */
   record Log(boolean warning, String text) implements Effect {}
