@@ -328,6 +328,16 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.match((await page.locator('#units tr').allTextContents()).join('|'), /^u1[^|]*ago[^|]*$/);
   });
 
+  test('a roll call that does not get through holds up neither the status nor a search', async (t) => {
+    const page = await cluster.open(t, { kind: 'bridge' });
+    await page.route('**/v1/status?units=true', (route) => route.abort());
+    await page.fill('#token', cluster.token);
+    await page.press('#token', 'Enter');
+    await shows(page, '#search-label', 'Copy complete');
+    await page.unrouteAll();
+    await shows(page, '#units', 'u3');
+  });
+
   test('a complete proof downloads, and verifies', async (t) => {
     const page = await search(t, { kind: 'bridge' });
     const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);

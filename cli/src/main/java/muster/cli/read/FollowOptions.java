@@ -41,6 +41,9 @@ final class FollowOptions {
           "Print the records since the last run with this file, at any hub, and update it.")
   private @Nullable Path cursorFile;
 
+  /** The hash of the proof that the cursor has gone on from, if any: its file's second line. */
+  private String origin = "";
+
   boolean wanted() {
     return follow || since != null || cursorFile != null;
   }
@@ -49,24 +52,37 @@ final class FollowOptions {
     return follow;
   }
 
-  /** Null on a first run with no proof named. */
+  /**
+   * Null on a first run with no proof named. A proof says where to start, unless the cursor file
+   * has already gone on from that very proof.
+   */
   @Nullable FeedCursor start() throws IOException {
-    boolean resumed = cursorFile != null && Files.exists(cursorFile);
-    Path file = resumed ? cursorFile : since;
-    if (file == null) {
-      return null;
+    FeedCursor kept = cursorFile != null && Files.exists(cursorFile) ? read(cursorFile) : null;
+    if (since == null) {
+      return kept;
     }
     try {
-      return resumed
-          ? FeedCursor.parse(new String(BoundedFile.read(file, MAX_CURSOR_BYTES), UTF_8))
-          : cursorAt(ProofFiles.read(file));
+      ProofFile proof = ProofFiles.read(since);
+      String earlier = origin;
+      origin = proof.proof().hash().hex();
+      return origin.equals(earlier) ? kept : cursorAt(proof);
     } catch (MalformedException e) {
-      throw CommandFailure.badInput(
-          "Cannot use " + file + ": " + e.getMessage() + ".",
-          resumed
-              ? "Name a file that --cursor wrote, or a new one."
-              : "Name a file that `muster prove` or `muster query -o` wrote.");
+      throw unusable(since, e, "Name a file that `muster prove` or `muster query -o` wrote.");
     }
+  }
+
+  private FeedCursor read(Path file) throws IOException {
+    try {
+      String[] lines = new String(BoundedFile.read(file, MAX_CURSOR_BYTES), UTF_8).split("\n", 2);
+      origin = lines.length > 1 ? lines[1].strip() : "";
+      return FeedCursor.parse(lines[0]);
+    } catch (MalformedException e) {
+      throw unusable(file, e, "Name a file that --cursor wrote, or a new one.");
+    }
+  }
+
+  private static CommandFailure unusable(Path file, MalformedException why, String advice) {
+    return CommandFailure.badInput("Cannot use " + file + ": " + why.getMessage() + ".", advice);
   }
 
   static FeedCursor cursorAt(ProofFile file) {
@@ -76,8 +92,9 @@ final class FollowOptions {
   void keep(FeedCursor cursor) throws IOException {
     if (cursorFile != null) {
       Path file = cursorFile.toAbsolutePath();
+      String text = cursor.text() + "\n" + (origin.isEmpty() ? "" : origin + "\n");
       FolderDisk.at(Objects.requireNonNull(file.getParent()))
-          .replace(file.getFileName().toString(), (cursor.text() + "\n").getBytes(UTF_8));
+          .replace(file.getFileName().toString(), text.getBytes(UTF_8));
     }
   }
 }

@@ -157,6 +157,26 @@ class DashboardTest {
   }
 
   @Test
+  void aNewProofMovesACursorFileAndTheSameOneDoesNot() throws IOException {
+    Path cursor = temp.resolve("again.cursor");
+    Path proof = temp.resolve("again.proof");
+    Object[] goOn = {
+      "query", hub, "--kind=again", "--fresh=60s", "--json", "--cursor", cursor, "--since", proof
+    };
+    muster("query", hub, "--kind=again", "--fresh=60s", "--cursor", cursor).exitedWith(0);
+
+    for (int next = 0; next < 6; next += 3) {
+      log(2, "again", next, next + 1);
+      muster("query", hub, "--kind=again", "--fresh=60s", "-o", proof).exitedWith(0);
+      for (int value : List.of(next + 1, next + 2)) {
+        log(2, "again", value, value + 1);
+        assertThat(muster(goOn).exitedWith(0).json().path("results").findValuesAsText("value"))
+            .containsExactly(String.valueOf(value));
+      }
+    }
+  }
+
+  @Test
   void aStreamGoesOnFromItsLastEventIdAndNamedOriginsMayReadIt() throws Exception {
     log(3, "events", 0, 1);
     String id =

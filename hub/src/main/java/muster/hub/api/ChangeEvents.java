@@ -9,6 +9,7 @@ import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Caller;
+import muster.hub.read.Overview.Feed;
 import muster.hub.read.Overview.Start;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,12 @@ final class ChangeEvents implements Reply.EventSource {
   /** With nothing new, an empty page this often renews the label and shows that the hub lives. */
   private static final Duration HEARTBEAT = Duration.ofSeconds(10);
 
-  interface Pages {
-    Changes from(Start start, ReadOptions options) throws IOException, InterruptedException;
-  }
+  /** For a fresh proof. A follower connects again after 30 s of silence. */
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(20);
 
-  private final Pages pages;
+  private static final Duration LATER_WAIT = Duration.ofSeconds(3);
+
+  private final Feed feed;
   private ReadOptions options;
   private @Nullable Changes first;
   private String cursor = "";
@@ -31,11 +33,17 @@ final class ChangeEvents implements Reply.EventSource {
   private boolean more;
 
   /** Reads the first page at once, so that a bad request is refused with its HTTP status. */
-  ChangeEvents(Pages pages, Start start, ReadOptions firstOptions)
+  ChangeEvents(Feed feed, Start start, ReadOptions firstOptions)
       throws IOException, InterruptedException {
-    this.pages = pages;
-    this.first = pages.from(start, firstOptions);
-    this.options = firstOptions;
+    this.feed = feed;
+    this.first = feed.page(start, waitingAtMost(FIRST_WAIT, firstOptions));
+    this.options = waitingAtMost(LATER_WAIT, firstOptions);
+  }
+
+  /** A wait to be fresh must not silence the stream. Pages are provisional until one is fresh. */
+  private static ReadOptions waitingAtMost(Duration longest, ReadOptions options) {
+    Duration fresh = options.fresh();
+    return fresh != null && fresh.compareTo(longest) > 0 ? options.withFresh(longest) : options;
   }
 
   @Override
@@ -69,6 +77,6 @@ final class ChangeEvents implements Reply.EventSource {
       Thread.sleep(more ? Duration.ZERO : POLL);
       return true;
     });
-    return pages.from(new Start.AtCursor(FeedCursor.parse(cursor)), options);
+    return feed.page(new Start.AtCursor(FeedCursor.parse(cursor)), options);
   }
 }

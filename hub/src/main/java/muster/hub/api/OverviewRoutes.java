@@ -54,27 +54,25 @@ public final class OverviewRoutes {
 
   private Reply page(Request request) throws IOException, InterruptedException {
     return turns.take(() ->
-        Reply.json(
-            overview
-                .get()
-                .changes(
-                    filter(request),
-                    request.kinds()::includes,
-                    start(request),
-                    ReadParameters.options(request, null))));
+        Reply.json(feed(request).page(start(request), ReadParameters.options(request, null))));
   }
 
   private Reply stream(Request request) throws IOException, InterruptedException {
-    ChangeFilter filter = filter(request);
+    Overview.Feed feed = feed(request);
     return new Reply.Events(
         new ChangeEvents(
             (start, options) ->
                 turns.take(() -> {
                   request.checkTokenAgain();
-                  return overview.get().changes(filter, request.kinds()::includes, start, options);
+                  return feed.page(start, options);
                 }),
             start(request),
             ReadParameters.options(request, null)));
+  }
+
+  private Overview.Feed feed(Request request) throws ApiException {
+    ChangeFilter filter = filter(request);
+    return overview.get().feed(filter, request.kinds()::includes);
   }
 
   private Reply kinds(Request request) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,11 @@ public final class Overview {
     record AtCursor(FeedCursor cursor) implements Start {}
   }
 
+  /** One follower's pages. */
+  public interface Feed {
+    Changes page(Start start, ReadOptions options) throws IOException, InterruptedException;
+  }
+
   private static final int KINDS_ON_A_PAGE = 1_000;
 
   /** A record that one hub has listed is as a rule at the others well within this. */
@@ -77,20 +83,21 @@ public final class Overview {
     this.index = index;
   }
 
-  /** One page of changes, among the kinds that the reader may see. */
-  public Changes changes(
-      ChangeFilter filter, Predicate<String> kinds, Start start, ReadOptions options)
-      throws ApiException, InterruptedException {
-    return service.asFarAsIndexed(
-        options,
-        basis -> {
-          answerer.requireIndexed(basis.proof());
-          try {
-            return changes(filter, kinds, cursorOf(start, basis.proof()), basis);
-          } catch (DamagedException e) {
-            throw Answerer.damaged();
-          }
-        });
+  /** The changes of the kinds that the reader may see. Fresh means as of this call, on any page. */
+  public Feed feed(ChangeFilter filter, Predicate<String> kinds) {
+    Moment asked = clock.get();
+    return (start, options) ->
+        service.asFarAsIndexed(
+            options,
+            asked,
+            basis -> {
+              answerer.requireIndexed(basis.proof());
+              try {
+                return changes(filter, kinds, cursorOf(start, basis.proof()), basis);
+              } catch (DamagedException e) {
+                throw Answerer.damaged();
+              }
+            });
   }
 
   /**
@@ -104,6 +111,7 @@ public final class Overview {
     }
     return service.asFarAsIndexed(
         options,
+        clock.get(),
         basis -> {
           SharedProof proof = basis.proof();
           answerer.requireIndexed(proof);

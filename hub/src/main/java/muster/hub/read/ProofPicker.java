@@ -79,9 +79,9 @@ final class ProofPicker {
     this.challenges = challenges;
   }
 
-  Basis pick(ReadOptions options, @Nullable Cursor cursor, Published state)
+  /** A fresh read must be current as of {@code asked}. */
+  Basis pick(ReadOptions options, Moment asked, @Nullable Cursor cursor, Published state)
       throws ApiException, InterruptedException, Lacking {
-    Moment asked = clock.get();
     long maxAgeMillis = maxAgeMillis(options, state.view());
     refuseConflicts(options, cursor != null || options.proof() != null);
     if (cursor != null) {
@@ -96,7 +96,7 @@ final class ProofPicker {
     Basis current =
         options.fresh() != null
             ? fresh(need(options, asked, state.view()), options.fresh(), maxAgeMillis)
-            : recent(state.view(), asked, maxAgeMillis);
+            : recent(state.view(), clock.get(), maxAgeMillis);
     common.adopt(current.proof());
     return current;
   }

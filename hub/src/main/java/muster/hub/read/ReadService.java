@@ -87,7 +87,7 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException {
     Cursor cursor = question.cursor() == null ? null : Cursor.parse(question.cursor());
     try {
-      return read(options, cursor, basis -> answer(question, cursor, basis, options));
+      return read(options, clock.get(), cursor, basis -> answer(question, cursor, basis, options));
     } catch (ProofPicker.Lacking e) {
       return Attester.lacking(state().view(), e);
     }
@@ -96,7 +96,7 @@ public final class ReadService implements Reads, AutoCloseable {
   @Override
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     try {
-      return finish(picker.pick(options, null, state()), null, true);
+      return finish(picker.pick(options, clock.get(), null, state()), null, true);
     } catch (ProofPicker.Lacking e) {
       return Attester.lacking(state().view(), e);
     }
@@ -140,19 +140,19 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   /** Reads at a current proof, or as near one as the index has got. */
-  <T> T asFarAsIndexed(ReadOptions options, ReadAt<T> read)
+  <T> T asFarAsIndexed(ReadOptions options, Moment asked, ReadAt<T> read)
       throws ApiException, InterruptedException {
     try {
-      return read(options, null, read);
+      return read(options, asked, null, read);
     } catch (ProofPicker.Lacking e) {
       throw new IllegalArgumentException("these options name a frontier", e);
     }
   }
 
-  private <T> T read(ReadOptions options, @Nullable Cursor cursor, ReadAt<T> read)
+  private <T> T read(ReadOptions options, Moment asked, @Nullable Cursor cursor, ReadAt<T> read)
       throws ApiException, InterruptedException, ProofPicker.Lacking {
     try {
-      Basis basis = picker.pick(options, cursor, state());
+      Basis basis = picker.pick(options, asked, cursor, state());
       boolean fixed = cursor != null || options.at() != null || options.proof() != null;
       return fixed ? read.at(basis) : orOlder(basis, read);
     } catch (IndexBehindException e) {

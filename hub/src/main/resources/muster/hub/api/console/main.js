@@ -5,7 +5,7 @@ import { followLink, getJson, hasToken, signIn } from "./hub.js";
 import { hubAnswered, hubFailed } from "./label.js";
 import { plot } from "./plots.js";
 import "./proof.js";
-import { showRollCall } from "./roll-call.js";
+import { refreshRollCall } from "./roll-call.js";
 import { sampleUnit } from "./sample.js";
 import { clearSearch, searchFor } from "./search.js";
 import { showStatus } from "./status.js";
@@ -13,7 +13,6 @@ import { byId } from "./text.js";
 
 const POLL_MILLIS = 1000;
 const PATIENCE_MILLIS = 5000;
-const POLLS_PER_ROLL_CALL = 5;
 
 /** A link's fields wait here until the hub has taken a token. */
 let link = followLink();
@@ -30,18 +29,16 @@ function openLink() {
   link = null;
 }
 
-/** Returns whether the hub answered. */
-async function poll(withUnits) {
+async function poll() {
   const asked = now();
   try {
-    const status = await getJson("status", { units: withUnits }, PATIENCE_MILLIS);
+    const status = await getJson("status", { units: false }, PATIENCE_MILLIS);
     hubAnswered(status, asked);
     showSignIn(false);
     showStatus(status);
     plot(status);
-    if (withUnits) showRollCall(status.units, asked);
+    refreshRollCall();
     openLink();
-    return true;
   } catch (problem) {
     hubFailed(problem);
     byId("sign-in-why").textContent = problem.message;
@@ -50,7 +47,6 @@ async function poll(withUnits) {
       clearSearch();
       link = followLink();
     }
-    return false;
   } finally {
     repaint();
   }
@@ -68,8 +64,6 @@ addEventListener("hashchange", () => {
 });
 
 showSignIn(!hasToken());
-for (let answered = 0; ; await sleep(POLL_MILLIS)) {
-  if (hasToken() && !document.hidden) {
-    answered = (await poll(answered % POLLS_PER_ROLL_CALL === 0)) ? answered + 1 : 0;
-  }
+for (; ; await sleep(POLL_MILLIS)) {
+  if (hasToken() && !document.hidden) await poll();
 }

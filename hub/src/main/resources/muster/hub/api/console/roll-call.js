@@ -1,9 +1,15 @@
 // The roll call: how many units each region hears, and each unit by name with trouble first.
 
-import { keepPainting, millisSince } from "./clock.js";
+import { keepPainting, millisSince, now, sleep } from "./clock.js";
+import { getJson } from "./hub.js";
 import { ago, byId, count, element, setText, userText } from "./text.js";
 
 const MAX_ROWS = 1000;
+const PATIENCE_MILLIS = 300_000;
+const MIN_REST_MILLIS = 5000;
+
+/** The roll call of a large roster may take a fifth of a thin link's time, and no more. */
+const REST_PER_READ = 4;
 
 /** Worst first. A unit can be in several, so that none hides another. */
 const STATES = [
@@ -17,6 +23,7 @@ const BY_NAME = new Intl.Collator("en", { numeric: true });
 
 let roll = { units: [], asked: null };
 let heardCells = [];
+let due = true;
 
 const isHeard = (unit) => !unit.silent && !unit.revoked;
 const statesOf = (unit) => STATES.filter(([, , applies]) => applies(unit));
@@ -57,13 +64,23 @@ function region([name, members]) {
   return element("label", "quiet", element("span", "", userText(name), `: ${heard} of ${serving}`), meter);
 }
 
-export function showRollCall(units, asked) {
+function showRollCall(units, asked) {
   roll = { units: units.toSorted((a, b) => rank(a) - rank(b) || BY_NAME.compare(a.name, b.name)), asked };
   const totals = STATES.map(([word, tone, applies]) => [word, tone, units.filter(applies).length]);
   byId("legend").replaceChildren(...totals.filter(([, , total]) => total).map(([word, tone, total]) =>
     element("b", tone, `${count(total)} ${word}`)));
   byId("regions").replaceChildren(...[...Map.groupBy(units, regionOf)].sort(([a], [b]) => BY_NAME.compare(a, b)).map(region));
   showUnits();
+}
+
+/** Nothing waits for this. If it fails, the last roll call goes on ageing, and the status says why. */
+export async function refreshRollCall() {
+  if (!due) return;
+  due = false;
+  const asked = now();
+  await getJson("status", { units: true }, PATIENCE_MILLIS).then(({ units }) => showRollCall(units, asked), () => {});
+  await sleep(Math.min(Math.max(MIN_REST_MILLIS, REST_PER_READ * millisSince(asked)), PATIENCE_MILLIS));
+  due = true;
 }
 
 keepPainting(paintHeard);
