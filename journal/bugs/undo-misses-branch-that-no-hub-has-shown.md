@@ -14,7 +14,12 @@ only refuse every undo that has no hub, or write what it writes now. Hubs could 
 use too. But `resolve` supersedes a repeat just in order to keep the first use, so that would change answers that are signed.
 Sums are not touched, since an opposite names its row by request id.
 
+Ids that differ each time would not help either: the first import's rows would still be unknown to the undo.
+
+**How bad it is.** A read of the key has the doubt `reused_id`, since its candidate shares an id with a withdrawn record. So no go rests on
+it. A read of the whole kind does not have that doubt.
+
 **The way around.** `--undo --hub` now takes back what is left. Before, nothing did.
 
 **Test.** `PartOfTheLogTest.andRowsThatItHadFirst`, expected to fail, with `anUndoTakesBackRowsThatAnotherBranchRepeats` as its
-control.
+control. `butThoseAreInDoubt` shows the doubt.

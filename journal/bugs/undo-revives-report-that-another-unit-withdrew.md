@@ -19,7 +19,14 @@ need different records. So with no hub it can only be wrong in one of them, or r
 a second version, with both kept for auditors. A restatement can itself be restated, so the index would follow chains whose
 length a unit chooses.
 
-**How bad it is.** If the other unit superseded the report with a different value of the same key, as `resolve` does, the rules make the
-key contested. The old value returns unmarked only if it was superseded from another key.
+**What was built.** Readers are now told. If the other unit superseded the report with a value of the same key, as `resolve` does, the
+key was already contested, or both agreed. Otherwise the old value came back unmarked, and a go could rest on it. A value whose
+candidates all repeat a settled report now has the doubt `hidden_report`, so `decide` refuses it until someone runs `resolve`. The rule
+goes by time and content, so it covers undos of 0.2 too. The index keeps the first record with a unit's highest time in place of the
+last, which costs one more lookup where times tie.
 
-**Test.** `ImportHistoryTest.norWithNoHubOneThatAnotherUnitWithdrew`, expected to fail.
+**What stays.** The value itself is still there. A read of a whole kind does not have this doubt, nor does a key whose unit gave an
+earlier report the very same time.
+
+**Test.** `ImportHistoryTest.norWithNoHubOneThatAnotherUnitWithdrew`, expected to fail. `butThatOneIsInDoubt` beside it, and
+`DoubtRulesTest.aReportThatIsSaidAgainAfterAnotherUnitSupersededItIsInDoubt`, were seen to fail without the doubt.

@@ -181,7 +181,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
                       : "does not count, because a different record has its id ")
                   + CanonicalJson.string(report.requestId());
           case HIDDEN_REPORT ->
-              "is dated %s, and is hidden by a report with an earlier time"
+              "is dated %s, and is hidden by a report with an earlier time, or only repeats one that was superseded"
                   .formatted(Instant.ofEpochMilli(report.timeMillis()));
           case CORRECTED_TWICE ->
               "may count twice, because the sum has also been corrected by someone who had not seen it, or a revocation has excluded what it made up for";

@@ -116,7 +116,7 @@ public final class ImportCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--undo does not go with --separate.", "");
     }
     try (Submitter submitter = delivery.submitter(folder, output);
-        Spool unnamed = new Spool(folder)) {
+        Spool unnamed = submitter.newSpool()) {
       Sheet sheet = undo ? null : Sheet.of(check(unnamed), file);
       NearMisses.after(submitter.folder()).warn(unnamed, output);
       ImportPlan plan;

@@ -29,7 +29,7 @@ final class ImportWriter {
     ImportEntry entry = plan.entry();
     ImportEntry old = plan.withdrawn();
     Span span;
-    try (Spool spool = imports.history().newSpool()) {
+    try (Spool spool = submitter.newSpool()) {
       if (old != null && old.op() == Op.ADD) {
         new Withdrawal(imports, old).write(entry, spool);
       }

@@ -60,7 +60,7 @@ public final class AppendCommand implements Callable<Integer> {
     }
     InputTooLargeException.check(standardInput ? 0 : Files.size(file), 0);
     try (InputStream in = standardInput ? System.in : Files.newInputStream(file);
-        Spool spool = new Spool(folder)) {
+        Spool spool = submitter.newSpool()) {
       spool.addAll(new JsonLines(in)::next, new ReadProgress(output));
       NearMisses.after(submitter.folder()).warn(spool, output);
       return submitter.append(spool);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import muster.cli.Output;
+import muster.client.unit.UnitOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,7 +22,7 @@ public final class Delivery {
 
   /** Checks the unit's folder and {@code --via}. Nothing is written yet. */
   public Submitter submitter(Path unitFolder, Output output) throws IOException {
-    return new Submitter(unitFolder, via, output::progress);
+    return new Submitter(unitFolder, UnitOptions.defaults(), via, wait, output::progress);
   }
 
   /** Waits as long as the user asked for the records {@code [from, to)} to be saved. */

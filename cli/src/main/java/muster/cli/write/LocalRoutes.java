@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
@@ -51,6 +52,7 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.read.ApiJson;
 import muster.client.read.ReadOptions;
 import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitRevokedException;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -146,6 +148,8 @@ final class LocalRoutes {
           (e.getMessage() + " " + e.wayOut()).strip());
     } catch (IdInUseException e) {
       refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
+    } catch (UnitRevokedException e) {
+      refuse(app, HTTP_FORBIDDEN, String.valueOf(e.getMessage()));
     } catch (LogMovedException e) {
       refuse(app, HTTP_PRECON_FAILED, String.valueOf(e.getMessage()));
     } catch (AppendInDoubtException e) {

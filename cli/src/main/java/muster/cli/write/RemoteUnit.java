@@ -46,7 +46,8 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
     return status("", Duration.ZERO);
   }
 
-  void makeRoom() throws IOException {
+  @Override
+  public void makeRoom() throws IOException {
     HttpURLConnection http = request(LocalRoutes.ROOM, Duration.ZERO);
     http.setRequestMethod("POST");
     answer(http);

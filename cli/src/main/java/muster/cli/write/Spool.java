@@ -53,9 +53,13 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
 
   /** Uses the unit's folder, since a system's temporary folder is often in memory. */
   public Spool(Path folder) throws IOException {
-    Path name = DiskRoom.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
+    this(folder, DiskRoom.atRunningUnit(folder));
+  }
+
+  Spool(Path folder, DiskRoom room) throws IOException {
+    Path name = room.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
     file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
-    out = new DataOutputStream(new BufferedOutputStream(new Sink(file, folder), BUFFER_BYTES));
+    out = new DataOutputStream(new BufferedOutputStream(new Sink(file, folder, room), BUFFER_BYTES));
   }
 
   /** Reads what {@link #copyTo} wrote. */
@@ -160,8 +164,10 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
   private static final class Sink extends OutputStream {
     private final FileChannel file;
     private final Path folder;
+    private final DiskRoom room;
 
-    Sink(FileChannel file, Path folder) {
+    Sink(FileChannel file, Path folder, DiskRoom room) {
+      this.room = room;
       this.file = file;
       this.folder = folder;
     }
@@ -174,7 +180,7 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
       for (ByteBuffer rest = ByteBuffer.wrap(bytes, offset, length); rest.hasRemaining(); ) {
-        int _ = DiskRoom.forWrite(folder, () -> file.write(rest));
+        int _ = room.forWrite(folder, () -> file.write(rest));
       }
     }
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
@@ -36,21 +37,33 @@ public final class Submitter implements Closeable {
   private final UnitFolder folder;
   private final UnitOptions options;
   private final @Nullable String via;
+  private final Duration roomWait;
   private final Consumer<String> progress;
   private @Nullable UnitHandle handle;
   private boolean hasAppended;
 
   /** Checks the folder and the hub's name, and opens nothing yet. */
   Submitter(Path path, @Nullable String via, Consumer<String> progress) throws IOException {
-    UnitOptions defaults = UnitOptions.defaults();
+    this(path, UnitOptions.defaults(), via, Duration.ZERO, progress);
+  }
+
+  /** On a full disk, a write waits up to {@code roomWait} for earlier records to be saved. */
+  Submitter(Path path, UnitOptions defaults, @Nullable String via, Duration roomWait, Consumer<String> progress)
+      throws IOException {
     this.folder = UnitFolder.read(path, defaults);
     this.options = via == null ? defaults : defaults.withHubs(List.of(hubNamed(via).id()));
     this.via = via;
+    this.roomWait = roomWait;
     this.progress = progress;
   }
 
   public UnitFolder folder() {
     return folder;
+  }
+
+  /** A spool for which the outbox gives way. */
+  public Spool newSpool() throws IOException {
+    return new Spool(folder.path(), this::makeRoom);
   }
 
   /** Queues all of the records or none. */
@@ -64,7 +77,13 @@ public final class Submitter implements Closeable {
    * @throws LogMovedException if it has another {@link #end}
    */
   public Span append(@Nullable Entry after, Spool records) throws IOException {
-    Span span = handle().append(after, records);
+    Span span;
+    try {
+      span = handle().append(after, records);
+    } catch (DiskRefusedException _) {
+      makeRoom();
+      span = handle().append(after, records);
+    }
     hasAppended = true;
     return span;
   }
@@ -169,6 +188,17 @@ public final class Submitter implements Closeable {
       }
     } catch (IOException e) {
       progress.accept("warning: " + folder + " did not close cleanly: " + e.getMessage());
+    }
+  }
+
+  /** Only saved records give way, so the backlog is sent first. */
+  private void makeRoom() throws IOException {
+    boolean wasOpen = handle != null;
+    UnitStatus backlog = UnitStatus.stored(folder);
+    await(backlog.saved(), backlog.queued(), roomWait);
+    handle().makeRoom();
+    if (!wasOpen) {
+      close();
     }
   }
 

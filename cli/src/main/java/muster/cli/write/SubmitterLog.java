@@ -23,7 +23,7 @@ public record SubmitterLog(Submitter submitter) implements OwnLog {
 
   @Override
   public Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException {
-    try (Spool spool = new Spool(submitter.folder().path())) {
+    try (Spool spool = submitter.newSpool()) {
       for (FieldRecord record : records) {
         spool.add(record);
       }

@@ -22,6 +22,9 @@ interface UnitHandle extends Closeable {
   /** Queues all of the records or none, and none unless the log ends at a given {@code after}. */
   Span append(@Nullable Entry after, Spool records) throws IOException;
 
+  /** See {@link Unit#makeRoom}. */
+  void makeRoom() throws IOException;
+
   /** Waits until the first {@code size} records are saved, or the time is up. */
   UnitStatus awaitSaved(long size, Duration wait) throws IOException;
 
@@ -50,6 +53,11 @@ interface UnitHandle extends Closeable {
     @Override
     public Span append(@Nullable Entry after, Spool records) throws IOException {
       return unit.append(after, records.iterator(), null);
+    }
+
+    @Override
+    public void makeRoom() throws IOException {
+      unit.makeRoom();
     }
 
     @Override

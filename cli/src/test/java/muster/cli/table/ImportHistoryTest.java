@@ -361,12 +361,20 @@ class ImportHistoryTest {
   void anUndoBringsBackNoReportThatWasWithdrawn(boolean byItself, boolean withHub)
       throws IOException {
     undoOverWithdrawnReport(byItself, withHub);
+    assertThat(values()).isEqualTo(Map.of("R2", "open"));
   }
 
   @Test
   @ExpectedToFail("journal/bugs/undo-revives-report-that-another-unit-withdrew.md")
   void norWithNoHubOneThatAnotherUnitWithdrew() throws IOException {
     undoOverWithdrawnReport(false, false);
+    assertThat(values()).isEqualTo(Map.of("R2", "open"));
+  }
+
+  @Test
+  void butThatOneIsInDoubt() throws IOException {
+    undoOverWithdrawnReport(false, false);
+    assertThat(read("--key", "R1").at("/doubts/0/cause").asText()).isEqualTo("hidden_report");
   }
 
   @Test
@@ -487,7 +495,6 @@ class ImportHistoryTest {
     set(file).exitedWith(0);
     (withHub ? set(file, "--undo", "--hub", cluster.folder.hub(0)) : set(file, "--undo"))
         .exitedWith(0);
-    assertThat(values()).isEqualTo(Map.of("R2", "open"));
   }
 
   /** Leaves the book as the import did, and the outbox and the hubs as if it had never run. */

@@ -42,6 +42,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PartOfTheLogTest {
   private static final FieldRecord NOTE =
       RecordJson.parse("{\"kind\":\"note\",\"key\":\"n\",\"op\":\"log\",\"value\":1}", 0);
+  private static final Keys R1 = Keys.one("any", "R1");
 
   @TempDir private Path temp;
   private UnitFolder unit;
@@ -139,8 +140,17 @@ class PartOfTheLogTest {
     assertThat(valuesAfterUndoOnOneOfTwoBranches(0)).isEmpty();
   }
 
-  /** Both import one sheet: the other branch at that position, and then this one at 1. */
+  @Test
+  void butThoseAreInDoubt() throws IOException {
+    assertThat(afterUndoOnOneOfTwoBranches(0, new Query.Doubts(R1, Page.FIRST))).hasSize(1);
+  }
+
   private List<Result> valuesAfterUndoOnOneOfTwoBranches(int position) throws IOException {
+    return afterUndoOnOneOfTwoBranches(position, new Query.Values(R1, Page.FIRST));
+  }
+
+  /** Both import one sheet: the other branch at that position, and then this one at 1. */
+  private List<Result> afterUndoOnOneOfTwoBranches(int position, Query query) throws IOException {
     append(Collections.nCopies(position, NOTE).toArray(FieldRecord[]::new));
     run("set", "R1,closed").exitedWith(3);
     List<FieldRecord> other = kept();
@@ -156,7 +166,6 @@ class PartOfTheLogTest {
       branches.put(
           Entry.of(unit.self().id(), Peaks.EMPTY.appendAll(FieldRecord.leafHashes(log))), log);
     }
-    Query query = new Query.Values(Keys.one("any", "R1"), Page.FIRST);
     Merge merge = new Merge(query, Frontier.of(List.copyOf(branches.keySet())), unit.roster());
     branches.forEach((entry, log) -> log.forEach(record -> merge.add(entry, record)));
     return merge.finish().results();

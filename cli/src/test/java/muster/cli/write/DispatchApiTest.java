@@ -25,6 +25,7 @@ import muster.client.read.ApiJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
@@ -188,6 +189,19 @@ class DispatchApiTest {
 
     assertThat(take("T", 100).status()).isEqualTo(500);
     syncsFail = false;
+  }
+
+  @Test
+  void aRevokedUnitInvitesNoRetry() throws Exception {
+    Path change = temp.resolve("change");
+    Path hub = cluster.folder.hub(0);
+    muster("roster", "revoke", cluster.folder.authority(), "u2", "--keep=0", "--hub", hub, "-o", change)
+        .exitedWith(0);
+    muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
+    RunningCluster.eventually(unit::status, UnitStatus::revoked);
+
+    assertThat(take("T", 100).status()).isEqualTo(403);
+    assertThat(post("/v1/append", ROAD.formatted("open", "")).status()).isEqualTo(403);
   }
 
   @Test

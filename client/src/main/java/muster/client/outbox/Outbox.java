@@ -34,8 +34,11 @@ public final class Outbox implements UnitLog, Closeable {
   private static final int MAX_OPEN_FILES = 8;
   private static final int MAX_PEEKS = 16;
 
-  /** With less free space than this, saved records give way to new ones. */
-  private static final long RESERVE_BYTES = 64L << 20;
+  /** Room for the file that is being written, which saved records never take. */
+  private static final long RESERVE_BYTES = 8L << 20;
+
+  /** A write that fails with less free space than this is taken to have lacked room. */
+  private static final long NEARLY_FULL_BYTES = 64L << 20;
 
   private final ReentrantLock appending = new ReentrantLock();
   private final ReentrantLock syncing = new ReentrantLock();
@@ -198,7 +201,7 @@ public final class Outbox implements UnitLog, Closeable {
       if (after != null && !after.equals(Entry.of(unit, start.place.log()))) {
         throw new LogMovedException();
       }
-      makeRoom();
+      trim(keptBytes);
       return writeOrUndo(start, records, ids, strictIds);
     } catch (IdInUseException | LogMovedException e) {
       throw e;
@@ -364,18 +367,9 @@ public final class Outbox implements UnitLog, Closeable {
     }
   }
 
-  /**
-   * Deletes the saved records that are over the budget, which is all if the disk is nearly full.
-   */
+  /** For after a failed write: deletes all saved records, if the disk is nearly full. */
   public synchronized void makeRoom() throws IOException {
-    requireUsable();
-    if (segments.overflows(durablySaved, 0)) {
-      long budgetBytes = keptBytes > 0 && disk.freeBytes() >= RESERVE_BYTES ? keptBytes : 0;
-      while (segments.overflows(durablySaved, budgetBytes)) {
-        idCheck.sync();
-        segments.deleteOldest();
-      }
-    }
+    trim(disk.freeBytes() < NEARLY_FULL_BYTES ? 0 : keptBytes);
   }
 
   /** Why the outbox can no longer be used, or null if it can. */
@@ -411,6 +405,17 @@ public final class Outbox implements UnitLog, Closeable {
       }
     } finally {
       syncing.unlock();
+    }
+  }
+
+  /** Deletes the oldest saved records while they fill the budget, or half of the disk's room. */
+  private synchronized void trim(long budgetBytes) throws IOException {
+    requireUsable();
+    while (segments.overflows(durablySaved, 0)
+        && segments.overflows(durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
+      idCheck.sync();
+      segments.deleteOldest();
+      SpareRoom.hold(disk);
     }
   }
 
@@ -482,7 +487,8 @@ public final class Outbox implements UnitLog, Closeable {
     Marks marks = new Marks(queued.size(), saved);
     Place end = segments.end();
     if (end.offset() >= Segment.FULL_BYTES && end.log().size() > end.segment()) {
-      makeRoom();
+      trim(keptBytes);
+      SpareRoom.hold(disk);
       segments.roll(unit, marks, end.log());
     }
     segments.write(new Body(marks, endsAppend, records), after);
@@ -498,7 +504,7 @@ public final class Outbox implements UnitLog, Closeable {
     }
     try {
       dirty = true;
-      segments.write(new Body(marks, false, List.of()), segments.end().log());
+      segments.writeMarks(marks);
       written = marks;
     } catch (IOException diskFull) {
       // The next frame carries the marks. Until then, a restart asks for the receipts again.
@@ -525,7 +531,7 @@ public final class Outbox implements UnitLog, Closeable {
     if (segments.end().log().size() == appended.size()) {
       durablySaved = Math.max(durablySaved, marks.saved());
     }
-    makeRoom();
+    trim(keptBytes);
     // Without a later frame that says so, rot in these records would pass for a torn write.
     writeMarks();
   }

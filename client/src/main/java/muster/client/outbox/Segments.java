@@ -102,6 +102,20 @@ final class Segments implements Closeable {
     end = new Place(end.segment(), segment.write(end.offset(), body), after);
   }
 
+  /** Writes a frame with no records. One that lets a file go may take the {@link SpareRoom}. */
+  void writeMarks(Marks marks) throws IOException {
+    Body body = new Body(marks, false, List.of());
+    try {
+      write(body, end.log());
+    } catch (IOException e) {
+      if (spare(marks.saved()).isEmpty()) {
+        throw e;
+      }
+      SpareRoom.release(disk);
+      write(body, end.log());
+    }
+  }
+
   /** Drops everything after a place, or everything if there is none. A sync must follow. */
   void cutBack(@Nullable Place place) throws IOException {
     long lastStart = place == null ? -1 : place.segment();

@@ -137,6 +137,7 @@ public final class Unit implements Closeable {
    *
    * @param ids told each record's id in turn, which is void if this throws
    * @throws IdInUseException if a different record has the request id of one of these
+   * @throws UnitRevokedException if the unit knows that it has been revoked
    * @throws AppendInDoubtException if the sync failed; after any other failure, none is queued
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
@@ -154,8 +155,7 @@ public final class Unit implements Closeable {
       throws IOException {
     awaitHubsOnce();
     if (driver.ask(this::isRevoked)) {
-      throw new IOException(
-          name() + " has been revoked, so hubs take no more of its records. Enrol a new key.");
+      throw new UnitRevokedException(name());
     }
     return queued(outbox.append(after, records, ids));
   }

@@ -36,7 +36,7 @@ final class Fold {
     private long count;
 
     private long newestMillis = Long.MIN_VALUE;
-    private long newestPosition = -1;
+    private long newestPosition = Long.MAX_VALUE;
 
     /** Its body, once it is no longer the last. */
     private byte[] newestBody = {};
@@ -53,14 +53,11 @@ final class Fold {
       return position;
     }
 
-    /** The highest time of a {@code set} record. */
-    long newestMillis() {
-      return newestMillis;
-    }
-
-    /** The last position with that time. */
-    long newestPosition() {
-      return newestPosition;
+    /** The first {@code set} record with the highest time. */
+    Mention newest(long unit) {
+      return newestPosition == position
+          ? mention(unit)
+          : mention(unit, newestPosition, new Decoder(newestBody, 0, newestBody.length));
     }
 
     Assigned assigned() {
@@ -69,7 +66,10 @@ final class Fold {
 
     /** The id and time of the last {@code set} record, without the cost of its content. */
     Mention mention(long unit) {
-      Decoder in = body();
+      return mention(unit, position, body());
+    }
+
+    private static Mention mention(long unit, long position, Decoder in) {
       long timeMillis = in.i64();
       return new Mention(new RecordId(unit, position, Hash.read(in)), timeMillis);
     }
@@ -94,7 +94,7 @@ final class Fold {
       long millis = posting.body().i64();
       boolean last = posting.position() > position;
       if (millis > newestMillis
-          || (millis == newestMillis && posting.position() > newestPosition)) {
+          || (millis == newestMillis && posting.position() < newestPosition)) {
         newestMillis = millis;
         newestPosition = posting.position();
         if (!last) {

@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Content;
 import muster.proof.merge.Fate;
 import muster.proof.merge.HiddenReports;
 import muster.proof.merge.Keys;
@@ -43,7 +42,7 @@ final class SetDoubts {
 
   /** See {@link HiddenReports}. */
   List<Spot> hidden() {
-    return new HiddenReports(this::fateOf, this::contentOf)
+    return new HiddenReports(this::fateOf, mention -> source.report(spotOf(mention), false))
         .among(branches).stream().map(this::spotOf).toList();
   }
 
@@ -97,7 +96,10 @@ final class SetDoubts {
 
   private boolean speaksForAll(Tally tally, Mention last) {
     return switch (fateOf(last.id())) {
-      case STANDS -> tally.newestPosition() == tally.position();
+      case STANDS -> {
+        Mention newest = tally.newest(last.id().unit());
+        yield newest.timeMillis() == last.timeMillis() && fateOf(newest.id()) != Fate.SETTLED;
+      }
       case WITHDRAWN -> false;
       case SETTLED -> true;
     };
@@ -133,11 +135,6 @@ final class SetDoubts {
 
   private Fate fateOf(RecordId id) {
     return fates.computeIfAbsent(id, _ -> source.marks().fateOf(id, keys));
-  }
-
-  private Content contentOf(Mention mention) {
-    Spot spot = spotOf(mention);
-    return Content.of(source.read(mention.id().unit(), spot.strand(), spot.position()), false);
   }
 
   private Spot spotOf(Mention mention) {

@@ -118,7 +118,7 @@ class OutboxTest {
 
     append(outbox, APPENDS.get(0));
     outbox.close();
-    assertThat(disk.list()).hasSize(1);
+    assertThat(disk.list()).containsExactly("outbox-" + "0".repeat(18), "spare-room");
     assertThat(disk.openFiles()).isZero();
     assertThat(readFrom(Outbox.open(disk, UNIT, 0), 0)).isEqualTo(APPENDS.get(0));
   }
@@ -300,7 +300,7 @@ class OutboxTest {
     try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
       append(outbox, APPENDS.get(0));
     }
-    String stray = other.list().getLast();
+    String stray = other.list().stream().filter(name -> name.startsWith("outbox-")).toList().getLast();
     disk.replace(stray, other.readAll(stray));
 
     assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining(stray);
@@ -336,6 +336,31 @@ class OutboxTest {
 
     append(outbox, APPENDS.get(0));
     assertThat(outbox.queued().size()).isEqualTo(6);
+  }
+
+  @Test
+  void andSoDoThoseThatAreSavedOnceItIsFull() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    append(outbox, APPENDS.get(3));
+    disk.setFreeBytes(0);
+    outbox.markSaved(5);
+    outbox.sync();
+
+    append(outbox, APPENDS.get(0));
+    assertThat(outbox.queued().size()).isEqualTo(6);
+  }
+
+  @Test
+  void onASmallDiskTheNewestSavedRecordsKeepUpToHalfOfTheRoom() throws IOException {
+    disk.setFreeBytes(40_000_000);
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    for (int i = 0; i < 10; i++) {
+      append(outbox, Records.of("photo" + i, 5, 1_000_000));
+      outbox.markSaved(outbox.queued().size());
+      outbox.sync();
+    }
+
+    assertThat(outbox.saved() - outbox.keptFrom()).isBetween(10L, 20L);
   }
 
   private static long callsOfAWholeRun() {

@@ -4,21 +4,36 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import muster.proof.log.RecordId;
 
 /**
  * Finds the reports on a {@code set} value that are no candidates, and yet are newer than one that
- * says something else.
+ * says something else. It also finds candidates that only bring back a settled report.
  */
-public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, Content> contentOf) {
+public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, Report> reportOf) {
   /** Each branch has its counted records on the value in order, and at least one. */
   public List<Mention> among(List<List<Mention>> branches) {
-    List<Mention> candidates =
-        branches.stream().map(List::getLast).filter(last -> fate(last) == Fate.STANDS).toList();
-    return branches.stream()
-        .filter(branch -> branch.size() > 1)
-        .flatMap(branch -> hiddenOn(branch, candidates).stream())
-        .toList();
+    List<List<Mention>> standing =
+        branches.stream().filter(branch -> fate(branch.getLast()) == Fate.STANDS).toList();
+    List<Mention> candidates = standing.stream().map(List::getLast).toList();
+    Stream<Mention> hidden =
+        branches.stream()
+            .filter(branch -> branch.size() > 1)
+            .flatMap(branch -> hiddenOn(branch, candidates).stream());
+    // Beside any other candidate, a revived report either agrees or makes the key contested.
+    boolean revived = standing.stream().allMatch(this::endsInRevival);
+    return Stream.concat(hidden, revived ? candidates.stream() : Stream.empty()).toList();
+  }
+
+  /** An undo with no hub says a report again, and cannot know that another unit has settled it. */
+  private boolean endsInRevival(List<Mention> branch) {
+    Mention last = branch.getLast();
+    Mention first =
+        branch.stream().filter(one -> one.timeMillis() == last.timeMillis()).findFirst().orElse(last);
+    return fate(first) == Fate.SETTLED
+        && reportOf.apply(last).supersedes().isEmpty()
+        && sayTheSame(first, last);
   }
 
   /** Whoever settled a record has spoken for all that came before it on its branch. */
@@ -34,7 +49,11 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, C
 
   private boolean hides(Mention candidate, Mention report) {
     return candidate.timeMillis() <= report.timeMillis()
-        && !contentOf.apply(candidate).equals(contentOf.apply(report));
+        && !sayTheSame(candidate, report);
+  }
+
+  private boolean sayTheSame(Mention one, Mention other) {
+    return reportOf.apply(one).content().equals(reportOf.apply(other).content());
   }
 
   private Fate fate(Mention report) {

@@ -97,7 +97,7 @@ final class SecondDoubts implements DoubtedRecords {
   @Override
   public List<Report> reports(Supersessions supersessions) {
     List<Report> found = new ArrayList<>(listed);
-    new HiddenReports(supersessions::fateOf, mention -> wordOf(mention).content())
+    new HiddenReports(supersessions::fateOf, this::wordOf)
         .among(List.copyOf(branches.values()))
         .forEach(hidden -> found.add(wordOf(hidden)));
     for (Series series : firstOfBatch.keySet()) {

@@ -253,6 +253,19 @@ class DoubtRulesTest {
   }
 
   @Test
+  void aReportThatIsSaidAgainAfterAnotherUnitSupersededItIsInDoubt() {
+    TestLog said = log(U1, set("open", 5));
+    TestLog again = log(said, set("closed", 3), set("open", 5));
+    TestLog withdrawing = log(U0, record("b", Op.SET, "open", 7, "", lastId(said)));
+
+    expect(NONE, NONE, again);
+    expect(NONE, "open", again, withdrawing);
+    expect(NONE, NONE, again, log(withdrawing, set("open", 8, lastId(again))));
+    expect(NONE, NONE, again, log(U0, set("open", 7, lastId(said))));
+    expect(NONE, NONE, log(said, set("open", 5, lastId(said))));
+  }
+
+  @Test
   void supersededEntriesOfALookAlikeLogTakeNoRoom() {
     TestLog entry = log(U0, record("A", Op.LOG, "1", 7, ""));
 
