@@ -18,19 +18,19 @@ final class Branches {
   /** The log up to a record, and whether a later record has taken its branch further. */
   private static final class Prefix {
     private final Peaks log;
-    private final Branch branch;
+    private final UnitBranch branch;
     private boolean extended;
 
-    Prefix(Peaks log, Branch branch) {
+    Prefix(Peaks log, UnitBranch branch) {
       this.log = log;
       this.branch = branch;
     }
   }
 
   private final NavigableMap<Long, List<Prefix>> bySize = new TreeMap<>();
-  private final List<Branch> all = new ArrayList<>();
-  private Branch ofLast = new Branch(null, 0);
-  private Branch own = ofLast;
+  private final List<UnitBranch> all = new ArrayList<>();
+  private UnitBranch ofLast = new UnitBranch(null, 0);
+  private UnitBranch own = ofLast;
 
   Branches() {
     all.add(own);
@@ -42,7 +42,7 @@ final class Branches {
     for (Prefix before : bySize.getOrDefault(id.position(), List.of())) {
       Peaks after = before.log.append(record.leafHash());
       if (after.root().equals(id.root())) {
-        ofLast = before.extended ? new Branch(before.branch, id.position()) : before.branch;
+        ofLast = before.extended ? new UnitBranch(before.branch, id.position()) : before.branch;
         if (before.extended) {
           all.add(ofLast);
         }
@@ -70,16 +70,16 @@ final class Branches {
         .forEach(prefix -> own = prefix.branch);
   }
 
-  Branch ofLast() {
+  UnitBranch ofLast() {
     return ofLast;
   }
 
   /** The one that this folder writes to. */
-  Branch own() {
+  UnitBranch own() {
     return own;
   }
 
-  List<Branch> all() {
+  List<UnitBranch> all() {
     return all;
   }
 }

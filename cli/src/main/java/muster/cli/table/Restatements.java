@@ -15,7 +15,7 @@ import muster.proof.log.RecordId;
  * same record, time included, with no request id, and does not come before the row on its branch.
  */
 final class Restatements {
-  private record Placed(RecordId id, Branch branch) {}
+  private record Placed(RecordId id, UnitBranch branch) {}
 
   private final String kind;
   private final Branches branches;
@@ -55,7 +55,7 @@ final class Restatements {
     if (record.op() != Op.SET || !record.kind().equals(kind)) {
       return isRow ? List.of(id) : List.of();
     }
-    Branch branch = branches.ofLast();
+    UnitBranch branch = branches.ofLast();
     if (isRow) {
       long hash = hashOf(record);
       rows.add(hash);

@@ -26,7 +26,7 @@ final class RestoredReports {
   /** A record of one of the keys. */
   private static final class Word {
     private final RecordId id;
-    private final Branch branch;
+    private final UnitBranch branch;
     private final long timeMillis;
     private final long hash;
 
@@ -42,14 +42,14 @@ final class RestoredReports {
     /** Whether it may be a retry of a record that another copy of the unit wrote. */
     private boolean mayBeRepeat;
 
-    Word(FieldRecord record, RecordId id, Branch branch) {
+    Word(FieldRecord record, RecordId id, UnitBranch branch) {
       this.id = id;
       this.branch = branch;
       this.timeMillis = record.timeMillis();
       this.hash = Restatements.hashOf(record);
     }
 
-    boolean isOn(Branch tip) {
+    boolean isOn(UnitBranch tip) {
       return tip.has(branch, id.position());
     }
 
@@ -141,7 +141,7 @@ final class RestoredReports {
     List<Word> hidden = new ArrayList<>();
     List<Word> standing = new ArrayList<>();
     Word own = null;
-    for (Branch tip : branches.all()) {
+    for (UnitBranch tip : branches.all()) {
       Word word = lastOn(tip, words, false);
       if (word != null && !isSuperseded(word, words)) {
         boolean stands = word.equals(lastOn(tip, words, true));
@@ -154,7 +154,7 @@ final class RestoredReports {
     return best == null || (own != null && own.timeMillis >= best.timeMillis) ? null : best;
   }
 
-  private static @Nullable Word lastOn(Branch tip, List<Word> words, boolean evenTakenBack) {
+  private static @Nullable Word lastOn(UnitBranch tip, List<Word> words, boolean evenTakenBack) {
     return words.reversed().stream()
         .filter(word -> word.isOn(tip) && !word.repeat && (evenTakenBack || !word.takenBack))
         .findFirst()

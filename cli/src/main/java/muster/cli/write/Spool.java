@@ -59,7 +59,8 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
   Spool(Path folder, DiskRoom room) throws IOException {
     Path name = room.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
     file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
-    out = new DataOutputStream(new BufferedOutputStream(new Sink(file, folder, room), BUFFER_BYTES));
+    out =
+        new DataOutputStream(new BufferedOutputStream(new Sink(file, folder, room), BUFFER_BYTES));
   }
 
   /** Reads what {@link #copyTo} wrote. */

@@ -48,7 +48,12 @@ public final class Submitter implements Closeable {
   }
 
   /** On a full disk, a write waits up to {@code roomWait} for earlier records to be saved. */
-  Submitter(Path path, UnitOptions defaults, @Nullable String via, Duration roomWait, Consumer<String> progress)
+  Submitter(
+      Path path,
+      UnitOptions defaults,
+      @Nullable String via,
+      Duration roomWait,
+      Consumer<String> progress)
       throws IOException {
     this.folder = UnitFolder.read(path, defaults);
     this.options = via == null ? defaults : defaults.withHubs(List.of(hubNamed(via).id()));

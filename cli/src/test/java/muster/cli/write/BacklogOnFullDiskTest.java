@@ -53,7 +53,10 @@ class BacklogOnFullDiskTest {
           if (full && name.equals("freeBytes")) {
             return 0L;
           }
-          if (full && name.equals("write") && arguments[1] instanceof byte[] bytes && bytes.length > 100_000) {
+          if (full
+              && name.equals("write")
+              && arguments[1] instanceof byte[] bytes
+              && bytes.length > 100_000) {
             throw new IOException("No space left on device");
           }
           if (name.equals("delete") && arguments[0].toString().startsWith("outbox-")) {

@@ -195,7 +195,16 @@ class DispatchApiTest {
   void aRevokedUnitInvitesNoRetry() throws Exception {
     Path change = temp.resolve("change");
     Path hub = cluster.folder.hub(0);
-    muster("roster", "revoke", cluster.folder.authority(), "u2", "--keep=0", "--hub", hub, "-o", change)
+    muster(
+            "roster",
+            "revoke",
+            cluster.folder.authority(),
+            "u2",
+            "--keep=0",
+            "--hub",
+            hub,
+            "-o",
+            change)
         .exitedWith(0);
     muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
     RunningCluster.eventually(unit::status, UnitStatus::revoked);

@@ -412,7 +412,8 @@ public final class Outbox implements UnitLog, Closeable {
   private synchronized void trim(long budgetBytes) throws IOException {
     requireUsable();
     while (segments.overflows(durablySaved, 0)
-        && segments.overflows(durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
+        && segments.overflows(
+            durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
       idCheck.sync();
       segments.deleteOldest();
       SpareRoom.hold(disk);

@@ -300,7 +300,8 @@ class OutboxTest {
     try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
       append(outbox, APPENDS.get(0));
     }
-    String stray = other.list().stream().filter(name -> name.startsWith("outbox-")).toList().getLast();
+    String stray =
+        other.list().stream().filter(name -> name.startsWith("outbox-")).toList().getLast();
     disk.replace(stray, other.readAll(stray));
 
     assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining(stray);

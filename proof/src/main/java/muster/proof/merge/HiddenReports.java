@@ -30,7 +30,10 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
   private boolean endsInRevival(List<Mention> branch) {
     Mention last = branch.getLast();
     Mention first =
-        branch.stream().filter(one -> one.timeMillis() == last.timeMillis()).findFirst().orElse(last);
+        branch.stream()
+            .filter(one -> one.timeMillis() == last.timeMillis())
+            .findFirst()
+            .orElse(last);
     return fate(first) == Fate.SETTLED
         && reportOf.apply(last).supersedes().isEmpty()
         && sayTheSame(first, last);
@@ -48,8 +51,7 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
   }
 
   private boolean hides(Mention candidate, Mention report) {
-    return candidate.timeMillis() <= report.timeMillis()
-        && !sayTheSame(candidate, report);
+    return candidate.timeMillis() <= report.timeMillis() && !sayTheSame(candidate, report);
   }
 
   private boolean sayTheSame(Mention one, Mention other) {
