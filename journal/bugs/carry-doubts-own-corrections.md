@@ -10,6 +10,7 @@ Status: fixed
 **Cause.** `carry` renamed what a record supersedes, and left the blob naming the old unit's positions.
 
 **Fix.** The copy's blob moves the carried amounts from the old unit's share to the new one's. The fix of
-correction-outlives-revoked-records needs that too, or every carried correction would be in doubt.
+correction-outlives-revoked-records needs that too, or every carried correction would be in doubt. Since then [readers follow the copies](../stale-batches.md),
+and the blob is copied as it is.
 
 **Test.** `CarriedCorrectionsTest`.

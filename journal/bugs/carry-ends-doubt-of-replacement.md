@@ -1,6 +1,6 @@
 # `carry` ends the doubt on a delivery that two units imported, if it carries the replacement
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -14,6 +14,6 @@ Kind: wrong (a wrong go; a wrong sum with no doubt). Same root as carry-ends-dou
 
 **Control.** The cut-off is after the replacement: the doubt stays, and it is a no-go.
 
-**Where it stands.** No fix has been tried.
+**Fix.** What an import replaces is read from the undos of all who have held its unit's name. See [one rule for stale batches](../stale-batches.md).
 
-**Test.** `DoubtRulesTest.aReplacementThatWasCarriedStillDoublesItsSheet`, expected to fail.
+**Test.** `DoubtRulesTest.aReplacementThatWasCarriedStillDoublesItsSheet`, which failed before, and `CarriedStockModelTest`.

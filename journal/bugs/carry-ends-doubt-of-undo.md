@@ -1,6 +1,6 @@
 # `carry` ends the doubt on an amount that an undo and a correction both took back
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -14,6 +14,6 @@ Kind: wrong (a wrong go; a wrong sum with no doubt). Needs a cut-off between an 
 
 **Control.** The cut-off is after the undo: the doubt stays, and it is a no-go.
 
-**Where it stands.** No fix has been tried.
+**Fix.** An undo is paired with the import whose row it supersedes, in whichever log that is. See [one rule for stale batches](../stale-batches.md).
 
-**Test.** `DoubtRulesTest.anUndoThatWasCarriedStillMeetsACorrection`, expected to fail.
+**Test.** `DoubtRulesTest.anUndoThatWasCarriedStillMeetsACorrection`, which failed before, and `CarriedStockModelTest`.

@@ -14,8 +14,7 @@ amounts back.
 position, the correction is in doubt, and another `resolve` ends that. Counting, and not comparing with the cut-off's
 size, also finds a thief's branch that is shorter than the cut-off.
 
-**Limits.** A thief's record that gives way to an unseen one of the true branch leaves the count equal, and is missed.
-Corrections of 0.2 do not say what they saw. If the excluded records are then carried to a new key, another unit's
-correction is doubted though the sum is right.
+**Limits.** This missed a thief's record that gave way to an unseen one, and corrections of 0.2. It also doubted a right sum after a carry.
+[One rule for stale batches](../stale-batches.md) has replaced it.
 
 **Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceARevocationExcludesWhatItSaw`. `IndexTest` holds the index to that rule on random logs.

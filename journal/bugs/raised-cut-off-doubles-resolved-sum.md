@@ -1,6 +1,6 @@
 # Moving a cut-off up counts again what a correction had made up for
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -14,6 +14,9 @@ Kind: wrong (a wrong go; a wrong sum with no doubt). The mirror of correction-ou
 
 **Control.** The cut-off is moved before the second resolve: 150, no-go.
 
-**Where it stands.** No fix has been tried.
+**Fix.** A correction says which units were revoked when it read. Any record of theirs that counts later puts it in doubt.
+See [one rule for stale batches](../stale-batches.md).
 
-**Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceARaisedCutOffCountsMore`, expected to fail.
+**Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceARaisedCutOffCountsMore`, and `CarriedStockModelTest`. The first was expected to fail with a
+correction that named no roster. That is also what one looks like that came before the revocation and missed a delivery, and is in no doubt.
+So its correction is now worked out under the revocation, as `resolve` does.

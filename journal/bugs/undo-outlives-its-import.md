@@ -1,6 +1,6 @@
 # The opposites of an undone import count after its rows are excluded: the sum is too low, with no doubt
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -19,6 +19,7 @@ copy, and no doubt rule looks for an `import:…:undo:N` whose target is exclude
 
 **Control.** No restore: 1,050 in both.
 
-**Where it stands.** No fix has been tried.
+**Fix.** An undo is in doubt if its rows do not count. `carry` does better where it knows that a row is gone: it copies the
+opposite as 0, which still says what replaced the row. See [one rule for stale batches](../stale-batches.md).
 
-**Test.** `DoubtRulesTest.anUndoWhoseRowsAreExcludedIsInDoubt`, expected to fail.
+**Test.** `DoubtRulesTest.anUndoWhoseRowsAreExcludedIsInDoubt`, which failed before, and `CarriedStockModelTest`.

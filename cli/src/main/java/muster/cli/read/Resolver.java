@@ -107,7 +107,7 @@ public final class Resolver {
     Answer doubted =
         new Answer(
             doubts.stream().flatMap(page -> page.decoded().results().stream()).toList(), null);
-    Settlement settlement = new Settlement(keys, values, doubted, json);
+    Settlement settlement = new Settlement(keys, values, doubted, proof.roster(), json);
     if (!seen.isEmpty()) {
       requireSeen(
           settlement,

@@ -21,6 +21,7 @@ import muster.proof.merge.Result;
 import muster.proof.merge.SeenSum;
 import muster.proof.merge.Series;
 import muster.proof.merge.SharedIds;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** The records that give one key a value, and leave it neither contested nor in doubt. */
@@ -30,10 +31,12 @@ final class Settlement {
   private final Keys keys;
   private final Answer values;
   private final Answer doubts;
+  private final Roster roster;
   private final String json;
 
-  /** Both answers are at one frontier, and {@code json} is what is true. */
-  Settlement(Keys keys, Answer values, Answer doubts, String json) {
+  /** Both answers are at one frontier, which has that roster, and {@code json} is what is true. */
+  Settlement(Keys keys, Answer values, Answer doubts, Roster roster, String json) {
+    this.roster = roster;
     this.json = json;
     this.keys = keys;
     this.values = values;
@@ -104,7 +107,7 @@ final class Settlement {
       List<FieldRecord> records) {
     String state = Hash.of(new Encoder().hash(values.hash()).hash(doubts.hash())).hex();
     String amount = truth.subtract(sum.total()).toString();
-    byte[] blob = SeenSum.of(sum.parts()).encode();
+    byte[] blob = SeenSum.of(sum.parts(), roster).encode();
     for (List<RecordId> share : shares(doubted)) {
       String id = "resolve:" + state.substring(0, SharedIds.CONTENT_DIGITS) + ":" + records.size();
       records.add(record(sum.series(), nowMillis, id, share, amount, blob));

@@ -63,7 +63,8 @@ public final class CarryCommand implements Callable<Integer> {
       Unit unit = requireUnused(submitter);
       read(old, cutOff(old, submitter.folder(), unit.roster()), spool, unit.id());
       Span span = submitter.appendCarried(spool);
-      return delivery.await(submitter, span.from(), span.to()).print(output);
+      long firstCopy = Math.min(span.from() + 1, span.to());
+      return delivery.await(submitter, firstCopy, span.to()).print(output);
     }
   }
 
@@ -128,7 +129,11 @@ public final class CarryCommand implements Callable<Integer> {
               "Nothing was written. Name the copy of the folder that wrote the records which stand.");
         }
         new CarriedLog(old.disk(), outbox, cutOff, output::progress)
-            .copyTo(spool::add, newUnit, firstUses -> readStanding(old, cutOff, firstUses));
+            .copyTo(
+                spool::add,
+                newUnit,
+                System.currentTimeMillis(),
+                firstUses -> readStanding(old, cutOff, firstUses));
       }
     }
   }

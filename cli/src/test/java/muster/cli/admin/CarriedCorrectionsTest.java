@@ -18,17 +18,7 @@ class CarriedCorrectionsTest {
       for (int truth : new int[] {110, 120}) {
         site.append("u1", "60s", "{'kind':'supply','key':'Water','op':'add','value':10}")
             .exitedWith(0);
-        muster(
-                "resolve",
-                site.dir("u0"),
-                "--hub",
-                hub,
-                "--kind=supply",
-                "--key=water",
-                "--value=" + truth,
-                "--fresh=60s",
-                "--wait=60s")
-            .exitedWith(0);
+        resolve(site, "u0", truth);
       }
       site.total("h0");
       site.sign("revoke", "u0", "--keep", 1, "--hub", hub).exitedWith(0);
@@ -38,10 +28,52 @@ class CarriedCorrectionsTest {
 
       muster("carry", site.dir("u0"), site.dir("new"), "--wait", "60s").exitedWith(0);
 
-      JsonNode water =
-          muster("query", hub, "--kind=supply", "--key=water", "--fresh=60s", "--json").json();
+      JsonNode water = water(site);
       assertThat(water.at("/results/0/value").asInt()).isEqualTo(120);
       assertThat(water.path("doubts")).isEmpty();
     }
+  }
+
+  @Test
+  void oneThatWasMadeBeforeTheCarryIsInDoubtAfterIt(@TempDir Path root) throws Exception {
+    try (AdministeredCluster site = new AdministeredCluster(root).start("h0", "h1")) {
+      Path hub = site.dir("h0");
+      site.add("u0", "60s", 100).exitedWith(0);
+      site.append("u1", "60s", "{'kind':'supply','key':'Water','op':'add','value':10}")
+          .exitedWith(0);
+      site.total("h0");
+      site.sign("revoke", "u0", "--keep", 0, "--hub", hub).exitedWith(0);
+      site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+      site.submit("h0").exitedWith(0);
+      site.join("new", 0).exitedWith(0);
+      resolve(site, "u1", 110);
+      assertThat(water(site).path("doubts")).isEmpty();
+
+      muster("carry", site.dir("u0"), site.dir("new"), "--wait", "60s").exitedWith(0);
+
+      assertThat(water(site).at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
+      resolve(site, "u1", 110);
+      assertThat(water(site).at("/results/0/value").asInt()).isEqualTo(110);
+      assertThat(water(site).path("doubts")).isEmpty();
+    }
+  }
+
+  private static void resolve(AdministeredCluster site, String unit, int truth) {
+    muster(
+            "resolve",
+            site.dir(unit),
+            "--hub",
+            site.dir("h0"),
+            "--kind=supply",
+            "--key=water",
+            "--value=" + truth,
+            "--fresh=60s",
+            "--wait=60s")
+        .exitedWith(0);
+  }
+
+  private static JsonNode water(AdministeredCluster site) {
+    return muster("query", site.dir("h0"), "--kind=supply", "--key=water", "--fresh=60s", "--json")
+        .json();
   }
 }

@@ -301,7 +301,7 @@ class ExportIngestTest extends OnAFreshCluster {
     successor("unused", 1);
     muster("carry", site.dir("u0"), successor("second", 0), "--wait", "60s").exitedWith(0);
 
-    assertThat(muster("carry", site.dir("u0"), successor("third", 1)).exitedWith(2).err())
+    assertThat(muster("carry", site.dir("u0"), successor("third", 2)).exitedWith(2).err())
         .contains("may have carried its records");
     assertThat(site.total("h0")).isEqualTo(11);
   }

@@ -269,7 +269,8 @@ class StockModelTest {
     long counted = view.with(logs.get(unit).plus(add(key, 0, "", List.of(), ""), found)).truth();
     Answer doubts = view.ask(Query.Doubts::new, key);
     Settlement settlement =
-        new Settlement(key, view.ask(Query.Values::new, key), doubts, Long.toString(counted));
+        new Settlement(
+            key, view.ask(Query.Values::new, key), doubts, ROSTER, Long.toString(counted));
     if (settlement.op() != null) {
       settlement.records(settlement.op(), serial++).forEach(record -> append(unit, record, found));
       reach("resolution");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,9 +18,8 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName;
+import muster.proof.merge.Carry;
 import muster.proof.merge.Retries;
-import muster.proof.merge.SeenSum;
-import muster.proof.merge.Series;
 import muster.proof.tree.Peaks;
 
 /** The end of one unit's log, rewritten as the start of another's. */
@@ -43,8 +43,8 @@ public final class CarriedLog {
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
 
-  /** The copies so far in each sum. */
-  private final Map<Series, SeenSum.Share> copiedAmounts = new HashMap<>();
+  /** How the old log began, if with a carry. */
+  private final List<Carry.Step> steps = new ArrayList<>();
 
   private boolean hasUnplacedId;
   private Peaks copied = Peaks.EMPTY;
@@ -74,25 +74,29 @@ public final class CarriedLog {
   }
 
   /**
-   * A record that supersedes another of these is made to name the other's copy. A retry is left
-   * out, since a request id is known only within its own log.
+   * A {@link Carry} comes first, unless there are no copies. A record that supersedes another of
+   * these is made to name the other's copy. A retry is left out, since a request id is known only
+   * within its own log.
    */
-  public void copyTo(Sink sink, long newUnit, Standing standing) throws IOException {
+  public void copyTo(Sink sink, long newUnit, long nowMillis, Standing standing)
+      throws IOException {
     walk(this::survey);
     if (hasUnplacedId && lacksStandingIds()) {
       standing.visit(record -> noteStanding(record.requestId(), Retries.digest(record)));
     }
+    BitSet carried = new BitSet();
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && isCarried(record, id)) {
-        FieldRecord copy = renamed(record, newUnit);
-        sink.add(copy);
-        if (copy.op() == Op.ADD) {
-          copiedAmounts.merge(
-              Series.of(copy),
-              new SeenSum.Share(copied.size(), 1),
-              (before, last) -> new SeenSum.Share(last.position(), before.count() + 1));
-        }
-        copied = copied.append(copy.leafHash());
+        carried.set(offsetOf(id));
+      }
+    });
+    if (!carried.isEmpty()) {
+      steps.addFirst(new Carry.Step(cutOff.unit(), cutOff.size(), carried.cardinality()));
+      write(new Carry(steps).toRecord(nowMillis), sink);
+    }
+    walk((record, id) -> {
+      if (id.position() >= cutOff.size() && carried.get(offsetOf(id))) {
+        write(copyOf(record), sink);
         if (superseded.containsKey(id)) {
           superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
         }
@@ -101,7 +105,20 @@ public final class CarriedLog {
     gaps.forEach(this::name);
   }
 
+  private int offsetOf(RecordId id) {
+    return Math.toIntExact(id.position() - cutOff.size());
+  }
+
+  private void write(FieldRecord record, Sink sink) throws IOException {
+    sink.add(record);
+    copied = copied.append(record.leafHash());
+  }
+
   private void survey(FieldRecord record, RecordId id) throws IOException {
+    Carry earlier = id.position() == 0 ? Carry.of(record) : null;
+    if (earlier != null) {
+      steps.addAll(earlier.steps());
+    }
     boolean stands = id.position() < cutOff.size();
     if (!stands) {
       record.supersedes().forEach(older -> superseded.put(older, older));
@@ -140,7 +157,7 @@ public final class CarriedLog {
   private boolean isCarried(FieldRecord record, RecordId id) {
     String requestId = record.requestId();
     if (requestId.isEmpty()) {
-      return true;
+      return id.position() > 0 || steps.isEmpty();
     }
     if (!said.add(Map.entry(requestId, Retries.digest(record)))) {
       return false;
@@ -204,24 +221,31 @@ public final class CarriedLog {
     }
   }
 
-  /** A correction saw the unit's own earlier amounts, so it has seen their copies. */
-  private FieldRecord renamed(FieldRecord record, long newUnit) {
-    BatchName batch = BatchName.of(record.op(), record.requestId());
-    SeenSum seen =
-        batch != null && batch.role() == BatchName.Role.CORRECTION
-            ? SeenSum.decode(record.blob())
-            : null;
-    SeenSum.Share copies = copiedAmounts.get(Series.of(record));
+  /** An opposite whose row is gone takes back nothing, and still says what replaced the row. */
+  private FieldRecord copyOf(FieldRecord record) {
+    boolean spent = isOppositeOfLostRow(record);
     return FieldRecord.of(
         record.kind(),
         record.key(),
         record.op(),
         record.timeMillis(),
         record.requestId(),
-        record.supersedes().stream().map(id -> superseded.getOrDefault(id, id)).toList(),
-        record.value(),
-        seen == null || copies == null
-            ? record.blob()
-            : seen.moved(cutOff.unit(), newUnit, copies).encode());
+        spent
+            ? List.of()
+            : record.supersedes().stream().map(id -> superseded.getOrDefault(id, id)).toList(),
+        spent ? "0".getBytes(UTF_8) : record.value(),
+        record.blob());
+  }
+
+  private boolean isOppositeOfLostRow(FieldRecord record) {
+    BatchName batch = BatchName.of(record.op(), record.requestId());
+    if (batch == null || batch.role() != BatchName.Role.UNDO) {
+      return false;
+    }
+    String rowId = record.requestId().replace(":undo:", ":");
+    return !standingIds.contains(rowId)
+        && !carriedIds.contains(rowId)
+        && record.supersedes().stream()
+            .anyMatch(row -> row.unit() == cutOff.unit() && row.position() >= cutOff.size());
   }
 }

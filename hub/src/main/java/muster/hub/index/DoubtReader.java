@@ -9,11 +9,13 @@ import muster.proof.merge.PageBuilder;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.merge.Succession;
 
 /** Lists the doubts on the series that a {@link Query.Doubts} names. */
 final class DoubtReader implements AutoCloseable {
   private final QuerySource whole;
   private final QuerySource source;
+  private final Succession succession;
   private final Keys keys;
   private final PageBuilder page;
   private final boolean blobs;
@@ -26,6 +28,7 @@ final class DoubtReader implements AutoCloseable {
   DoubtReader(QuerySource whole, Query.Doubts query, PageBuilder page) {
     this.whole = whole;
     this.source = whole.withoutSuspects();
+    this.succession = new Succession(source.scope().roster(), source::carryTo);
     this.keys = query.keys();
     this.page = page;
     this.blobs = query.page().blobs();
@@ -36,7 +39,7 @@ final class DoubtReader implements AutoCloseable {
   void list(Series series, StoreView view) {
     byte[] key = IndexKeys.series(series);
     if (series.op() == Op.ADD) {
-      SumDoubts sum = new SumDoubts(source, batchStarts, key, view);
+      SumDoubts sum = new SumDoubts(source, succession, batchStarts, key, view);
       if (sum.hasTake() && keys.contains(series)) {
         listIfOverdrawn(series, new ValueReader(source, key, source.store().read(view, key)));
       }

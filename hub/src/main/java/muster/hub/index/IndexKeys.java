@@ -8,6 +8,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +23,13 @@ import org.jspecify.annotations.Nullable;
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series spot strand  that strand has a different record with the same request id, and holds its
  *                       position; or, with no strand, the batch that starts here may come to a doubt
+ * e series batch spot   a later record of an import or undo than its start; holds its row
  * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
  * l series strand last  part of a {@link SortedPostings}; here the position is not inverted
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
  * r roster batch series the first unit to add such a batch; one key for its content, one for its name
+ * r roster carry unit   a branch of the unit starts with a carry
  * s record-id spot      the record at the spot supersedes that id; holds its series
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
@@ -37,6 +40,7 @@ final class IndexKeys {
   private static final byte BATCH_START = 'b';
   private static final byte CHUNK = 'c';
   private static final byte DOUBT = 'd';
+  private static final byte LATER_ROW = 'e';
   private static final byte FOLD = 'f';
   private static final byte LISTING = 'l';
   private static final byte PROGRESS = 'p';
@@ -164,6 +168,12 @@ final class IndexKeys {
   /** What the keys of the starts of batches in a series start with. */
   static byte[] batchStarts(byte[] series) {
     return retagged(series, BATCH_START);
+  }
+
+  /** What the keys of the rows of a batch in a series start with, but for each strand's first. */
+  static byte[] laterRows(byte[] series, BatchName batch) {
+    Encoder out = new Encoder(96).raw(retagged(series, LATER_ROW));
+    return out.bool(batch.role() == BatchName.Role.UNDO).text(batch.name()).toByteArray();
   }
 
   static byte[] batch(String name, byte[] series) {

@@ -36,6 +36,10 @@ final class Postings {
     byte[] encode() {
       return new Encoder(32).i64(timeMillis).bytes(sum.toByteArray()).varint(count).toByteArray();
     }
+
+    static Added read(Decoder in) {
+      return new Added(in.i64(), new BigInteger(in.bytes(in.remaining())), in.varint());
+    }
   }
 
   private final byte[] bytes;

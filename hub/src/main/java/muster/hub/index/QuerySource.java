@@ -3,13 +3,16 @@ package muster.hub.index;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Carry;
 import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /** All that one query reads from: the index at its frontier, and the replica's records. */
 record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, IndexedLog> logs) {
@@ -24,6 +27,17 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
 
   FieldRecord read(long unit, int strand, long position) {
     return carrier(unit, strand).read(position, position + 1, 1).getFirst();
+  }
+
+  /** The carry that starts all the standing branches of a unit, or null. */
+  @Nullable Carry carryTo(long unit) {
+    UnitScope held = scope.unit(unit);
+    return held == null
+        ? null
+        : Carry.common(
+            held.branches().stream()
+                .map(
+                    path -> Optional.ofNullable(Carry.of(read(unit, path.getLast().strand(), 0)))));
   }
 
   /** The id of a record of a strand that has records in the frontier. */

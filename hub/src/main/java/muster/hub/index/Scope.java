@@ -112,12 +112,16 @@ final class Scope {
 
   /** Whether that unit has more than one standing branch. */
   boolean forked(int strand) {
-    UnitScope unit = isAlone(strand) ? null : withSeveralStrands.get(units[strand]);
+    return !isAlone(strand) && isForked(units[strand]);
+  }
+
+  boolean isForked(long id) {
+    UnitScope unit = withSeveralStrands.get(id);
     return unit != null && unit.branches().size() > 1;
   }
 
-  boolean isRevoked(long unit) {
-    return Revocation.of(roster, unit) != null;
+  Roster roster() {
+    return roster;
   }
 
   /** The units of which {@link #lacksCutOff} holds. */

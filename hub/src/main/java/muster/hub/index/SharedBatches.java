@@ -8,13 +8,15 @@ import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
+import muster.proof.merge.Carry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes, for {@link SumDoubts}, where each {@link BatchName} starts in a series on a strand, and
- * marks the series in which that may come to a doubt.
+ * Notes, for {@link SumDoubts}, where each {@link BatchName} starts and goes on in a series on a
+ * strand, and marks the series in which that may come to a doubt.
  */
 final class SharedBatches {
   private final BufferedStore store;
@@ -32,24 +34,28 @@ final class SharedBatches {
 
   void note(FieldRecord record, byte[] series, long position, boolean repeat) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
+    if (position == 0 && Carry.of(record) != null) {
+      putIfAbsent(carryKey(), unitBytes());
+    }
     if (batch == null) {
       return;
     }
-    byte[] unit = new Encoder().i64(strand.unit()).toByteArray();
-    String name = strand.id() + " " + batch.role() + " " + batch.name();
-    if (putIfAbsent(IndexKeys.batch(name, series), unit) != null) {
+    byte[] unit = unitBytes();
+    long row = batch.hasRows() ? BatchEnd.at(position, record.requestId()).row() : 0;
+    if (putIfAbsent(keyOf(batch.role(), batch, series), unit) != null) {
+      if (batch.hasRows() && !repeat) {
+        byte[] later = IndexKeys.spot(IndexKeys.laterRows(series, batch), strand.id(), position);
+        entries.pairs().add(new Pair(later, new Encoder(10).varint(row).toByteArray()));
+      }
       return;
     }
     BatchStart start = Objects.requireNonNull(BatchStart.of(strand.unit(), position, record));
     byte[] key = IndexKeys.spot(IndexKeys.batchStarts(series), strand.id(), position);
-    entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, repeat).encode()));
+    entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, row, repeat).encode()));
     boolean doubtful =
         switch (batch.role()) {
-          case IMPORT -> {
-            byte[] first = putIfAbsent(IndexKeys.batch(batch.content(), series), unit);
-            yield first != null && !Arrays.equals(first, unit);
-          }
-          case UNDO -> start.isBareUndo();
+          case IMPORT -> hasOtherUnit(batch, series, unit) || mayBeCarriedReplacement(batch);
+          case UNDO -> start.isBareUndo() || !followsItsRows(start, series);
           case CORRECTION, TAKE -> true;
         };
     if (doubtful) {
@@ -58,9 +64,41 @@ final class SharedBatches {
     }
   }
 
+  private boolean hasOtherUnit(BatchName batch, byte[] series, byte[] unit) {
+    byte[] first = putIfAbsent(IndexKeys.batch(batch.content(), series), unit);
+    return first != null && !Arrays.equals(first, unit);
+  }
+
+  private boolean mayBeCarriedReplacement(BatchName batch) {
+    return !batch.suffix().isEmpty() && valueOf(carryKey()) != null;
+  }
+
+  private byte[] carryKey() {
+    return IndexKeys.batch("carry", unitBytes());
+  }
+
+  private byte[] unitBytes() {
+    return new Encoder().i64(strand.unit()).toByteArray();
+  }
+
+  /** No cut-off keeps such an undo without its rows. */
+  private boolean followsItsRows(BatchStart undo, byte[] series) {
+    return valueOf(keyOf(BatchName.Role.IMPORT, undo.batch(), series)) != null
+        && undo.supersedes().stream()
+            .allMatch(row -> row.unit() == undo.unit() && row.position() < undo.position());
+  }
+
+  private byte[] keyOf(BatchName.Role role, BatchName batch, byte[] series) {
+    return IndexKeys.batch(strand.id() + " " + role + " " + batch.name(), series);
+  }
+
+  private byte @Nullable [] valueOf(byte[] key) {
+    return inRun.computeIfAbsent(Bytes.of(key), _ -> store.uses(key));
+  }
+
   /** Returns the value that the key had, if any. */
   private byte @Nullable [] putIfAbsent(byte[] key, byte[] value) {
-    byte[] before = inRun.computeIfAbsent(Bytes.of(key), _ -> store.uses(key));
+    byte[] before = valueOf(key);
     if (before == null) {
       inRun.put(Bytes.of(key), value);
       entries.postings().add(new Pair(key, value));

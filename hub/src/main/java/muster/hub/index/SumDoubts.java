@@ -1,29 +1,43 @@
 package muster.hub.index;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import muster.proof.codec.Decoder;
+import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.DoubleCounts;
+import muster.proof.merge.Part;
+import muster.proof.merge.Succession;
+import muster.proof.merge.SumPieces;
+import org.jspecify.annotations.Nullable;
 
 /** The counted starts of batches in one sum, and the doubts that follow from them. */
 final class SumDoubts {
   private record UnitBatch(long unit, BatchName batch) {}
 
   private final QuerySource source;
+  private final Seeker notes;
   private final byte[] series;
   private final StoreView view;
-  private final Map<Long, List<Long>> forkedPositions = new HashMap<>();
+  private final Succession succession;
   private final Map<BatchStart, Spot> starts = new HashMap<>();
+  private final Map<UnitBatch, BatchEnd> lastStarts = new HashMap<>();
+  private final Map<BatchStart, BatchEnd> ends = new HashMap<>();
+  private @Nullable SumPieces pieces;
 
-  SumDoubts(QuerySource source, Seeker notes, byte[] series, StoreView view) {
+  SumDoubts(
+      QuerySource source, Succession succession, Seeker notes, byte[] series, StoreView view) {
     this.series = series;
+    this.notes = notes;
     this.view = view;
+    this.succession = succession;
     this.source = source;
     Comparator<NotedStart> idOrder =
         Comparator.comparingLong((NotedStart noted) -> noted.start().position())
@@ -37,11 +51,14 @@ final class SumDoubts {
       if (source.stands(noted.spot())) {
         UnitBatch batch = new UnitBatch(noted.start().unit(), noted.start().batch());
         firsts.merge(batch, noted, BinaryOperator.minBy(idOrder));
+        if (counts(noted)) {
+          lastStarts.merge(
+              batch, new BatchEnd(noted.start().position(), noted.row()), BatchEnd::max);
+        }
       }
     }
     for (NotedStart first : firsts.values()) {
-      if (!first.repeat()
-          && !source.marks().outranked(series, first.strand(), first.start().position())) {
+      if (counts(first)) {
         starts.put(first.start(), first.spot());
       }
     }
@@ -56,27 +73,73 @@ final class SumDoubts {
     return DoubleCounts.among(
             starts.keySet(),
             start -> source.marks().superseded(source.idAt(spotOf(start))),
-            unit -> forkedPositions.computeIfAbsent(unit, this::positionsIfForkedOrRevoked),
-            source.scope()::isRevoked)
+            start -> ends.computeIfAbsent(start, this::readEnd),
+            this::pieces,
+            succession)
         .stream()
         .map(this::spotOf)
         .toList();
   }
 
-  private List<Long> positionsIfForkedOrRevoked(long unit) {
-    List<Long> positions = new ArrayList<>();
-    UnitScope scope = source.scope().unit(unit);
-    if (scope != null && (scope.branches().size() > 1 || source.scope().isRevoked(unit))) {
+  private boolean counts(NotedStart noted) {
+    return !noted.repeat()
+        && !source.marks().outranked(series, noted.strand(), noted.start().position());
+  }
+
+  private BatchEnd readEnd(BatchStart start) {
+    BatchEnd end =
+        Objects.requireNonNull(lastStarts.get(new UnitBatch(start.unit(), start.batch())));
+    byte[] prefix = IndexKeys.laterRows(series, start.batch());
+    for (Span span : source.scope().ownerOf(spotOf(start).strand()).standing()) {
+      for (byte[] key = notes.seek(IndexKeys.spot(prefix, span.strand(), span.end() - 1));
+          key != null
+              && IndexKeys.startsWith(key, prefix)
+              && IndexKeys.strandAfter(prefix, key) == span.strand();
+          key = notes.step()) {
+        long position = IndexKeys.positionAfter(prefix, key);
+        if (!source.marks().outranked(series, span.strand(), position)) {
+          end = end.max(new BatchEnd(position, new Decoder(notes.value()).varint()));
+          break;
+        }
+      }
+    }
+    return end;
+  }
+
+  private SumPieces pieces() {
+    if (pieces == null) {
+      pieces = readPieces();
+    }
+    return pieces;
+  }
+
+  private SumPieces readPieces() {
+    SumPieces read = new SumPieces(succession);
+    Scope scope = source.scope();
+    Set<Long> byRecord = new HashSet<>();
+    for (Part part : new ValueReader(source, series, source.store().read(view, series)).parts()) {
+      if (read.needsRecords(part.unit(), scope.isForked(part.unit()))) {
+        byRecord.add(part.unit());
+      } else {
+        read.add(part, false);
+      }
+    }
+    if (!byRecord.isEmpty()) {
       source
           .store()
           .read(view, series)
           .visitAll(posting -> {
-            if (source.counts(series, posting) && source.scope().unitOf(posting.strand()) == unit) {
-              positions.add(posting.position());
+            if (source.counts(series, posting)
+                && byRecord.contains(scope.unitOf(posting.strand()))) {
+              Postings.Added added = Postings.Added.read(posting.body());
+              long unit = scope.unitOf(posting.strand());
+              read.add(
+                  new Part(unit, added.sum(), 1, posting.position(), added.timeMillis()),
+                  scope.forked(posting.strand()));
             }
           });
     }
-    return positions;
+    return read;
   }
 
   private Spot spotOf(BatchStart start) {

@@ -3,12 +3,12 @@ package muster.hub.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -31,6 +31,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.NewestReport;
 import muster.proof.merge.Page;
+import muster.proof.merge.Part;
 import muster.proof.merge.Query;
 import muster.proof.merge.RecordBatch;
 import muster.proof.merge.SeenSum;
@@ -321,9 +322,8 @@ final class RandomLogs {
     }
     if (leastBlobBytes == 0 && !ids.isEmpty() && random.nextInt(3) == 0) {
       RecordId seen = pick(ids);
-      blob =
-          new SeenSum(Map.of(seen.unit(), new SeenSum.Share(seen.position(), random.nextInt(6))))
-              .encode();
+      Part part = new Part(seen.unit(), BigInteger.ZERO, random.nextInt(6), seen.position(), 0);
+      blob = new SeenSum(List.of(part), List.of()).encode();
     }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {
@@ -352,7 +352,7 @@ final class RandomLogs {
     };
   }
 
-  private static Cut cut(List<Log> logs, Roster roster) {
+  static Cut cut(List<Log> logs, Roster roster) {
     List<Log> tips = new ArrayList<>();
     for (Log log : logs) {
       if (tips.stream().noneMatch(tip -> tip.startsWith(log))) {

@@ -24,6 +24,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Carry;
 import muster.protocol.unit.UnitLog.Stretch;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -225,7 +226,7 @@ class OutboxModelTest {
     Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
     assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
     new CarriedLog(disk, outbox, cutOff, notes::add)
-        .copyTo(carried::add, UNIT + 1, log.subList(0, cut)::forEach);
+        .copyTo(carried::add, UNIT + 1, 0, log.subList(0, cut)::forEach);
 
     Set<String> counted = new HashSet<>();
     log.subList(0, cut).forEach(record -> counted.add(record.requestId()));
@@ -237,6 +238,9 @@ class OutboxModelTest {
       } else if (counted.add(log.get(position).requestId())) {
         expected.add(log.get(position));
       }
+    }
+    if (!expected.isEmpty()) {
+      expected.addFirst(new Carry(List.of(new Carry.Step(UNIT, cut, expected.size()))).toRecord(0));
     }
     assertThat(carried).isEqualTo(expected);
     assertThat(notes.stream().anyMatch(note -> note.contains("no longer in"))).isEqualTo(lacksSome);

@@ -40,8 +40,13 @@ public record BatchName(Role role, String name) {
         form.group(1).equals("import") ? ofImport : Role.CORRECTION, form.group(2));
   }
 
+  /** Whether it has a record for each row of a file. */
+  public boolean hasRows() {
+    return role == Role.IMPORT || role == Role.UNDO;
+  }
+
   /** What follows the content in the name. Not for takes. */
-  String suffix() {
+  public String suffix() {
     return name.substring(SharedIds.CONTENT_DIGITS);
   }
 

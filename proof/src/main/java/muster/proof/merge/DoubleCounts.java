@@ -2,23 +2,19 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName.Role;
 
@@ -26,34 +22,40 @@ import muster.proof.merge.BatchName.Role;
 public final class DoubleCounts {
   private record Spot(long unit, long position) {}
 
-  private record Named(long unit, String name) {}
-
-  /** A unit's import, by the hash of its undo blob or, from Muster 0.2, by the end of its name. */
-  private record Successor(long unit, String mark) {}
-
   private final Predicate<BatchStart> superseded;
-  private final LongFunction<List<Long>> forked;
+  private final Function<BatchStart, BatchEnd> ends;
+  private final Succession succession;
   private final Map<Role, List<BatchStart>> byRole;
-  private final Map<Named, BatchStart> undos = new HashMap<>();
+  private final Sheets sheets;
 
   /** The corrections that supersede each record. */
   private final Map<Spot, Set<BatchStart>> corrected = new HashMap<>();
+
+  /** For each correction that says what it saw. */
+  private final Map<BatchStart, CorrectionBasis> bases = new HashMap<>();
 
   private final Set<BatchStart> doubted = new HashSet<>();
 
   private DoubleCounts(
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
-      LongFunction<List<Long>> forked) {
-    this.forked = forked;
+      Function<BatchStart, BatchEnd> ends,
+      Supplier<SumPieces> pieces,
+      Succession succession) {
     this.superseded = superseded;
+    this.ends = ends;
+    this.succession = succession;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
-    all(Role.UNDO).forEach(undo -> undos.put(named(undo), undo));
+    sheets = new Sheets(all(Role.IMPORT), all(Role.UNDO), ends, succession);
     for (BatchStart correction : all(Role.CORRECTION)) {
       for (RecordId id : correction.supersedes()) {
         corrected
             .computeIfAbsent(new Spot(id.unit(), id.position()), _ -> new HashSet<>())
             .add(correction);
+      }
+      SeenSum seen = correction.seen();
+      if (seen != null) {
+        bases.put(correction, new CorrectionBasis(correction, seen, pieces.get(), succession));
       }
     }
   }
@@ -61,26 +63,25 @@ public final class DoubleCounts {
   /**
    * The doubted ones among the counted starts of one sum. Some may be superseded.
    *
-   * @param forked the positions of a unit's counted records in the sum, or none unless it has
-   *     several standing branches or is revoked
+   * @param ends asked only about imports and undos
+   * @param pieces asked for only if the sum has corrections, and once for each
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
-      LongFunction<List<Long>> forked,
-      LongPredicate revoked) {
-    DoubleCounts counts = new DoubleCounts(starts, superseded, forked);
-    List<BatchStart> imports =
-        counts.all(Role.IMPORT).stream().filter(rows -> !counts.isUndone(rows)).toList();
-    if (hasTwoUnits(imports)) {
+      Function<BatchStart, BatchEnd> ends,
+      Supplier<SumPieces> pieces,
+      Succession succession) {
+    DoubleCounts counts = new DoubleCounts(starts, superseded, ends, pieces, succession);
+    if (counts.hasTwoUnits(counts.all(Role.IMPORT))) {
+      List<BatchStart> imports = counts.sheets.live();
       counts.findSameSheets(imports);
       counts.findUnnamedSheets(imports);
     }
     counts.findCorrectedTwice();
-    counts.all(Role.CORRECTION).forEach(counts::findUnseenBy);
-    counts
-        .all(Role.CORRECTION)
-        .forEach(correction -> counts.findExcludedSince(correction, revoked));
+    counts.bases.forEach(counts::findUnseenBy);
+    starts.stream().filter(counts::isStale).forEach(counts.doubted::add);
+    counts.doubted.removeIf(counts::isSettledCopy);
     return counts.doubted;
   }
 
@@ -90,48 +91,25 @@ public final class DoubleCounts {
   }
 
   /**
-   * Rows that a correction supersedes still count. Whoever else supersedes them takes them back.
+   * Rows still count if a correction or an unfinished undo supersedes their start. Whoever else
+   * does that takes them back.
    */
   private void findSameSheets(List<BatchStart> imports) {
-    Map<Successor, List<BatchStart>> replaced = new HashMap<>();
-    for (BatchStart rows : all(Role.IMPORT)) {
-      BatchStart undo = undos.get(named(rows));
-      if (undo != null) {
-        String mark =
-            undo.blobHash().equals(Hash.ZERO)
-                ? SharedIds.suffixOf(rows.batch().name())
-                : undo.blobHash().hex();
-        replaced
-            .computeIfAbsent(new Successor(rows.unit(), mark), _ -> new ArrayList<>())
-            .add(rows);
-      }
-    }
     Map<String, List<BatchStart>> byContent = new HashMap<>();
     for (BatchStart rows : imports) {
-      for (String content : versionsOf(rows, replaced)) {
+      for (String content : sheets.versionsOf(rows)) {
         byContent.computeIfAbsent(content, _ -> new ArrayList<>()).add(rows);
       }
     }
     for (List<BatchStart> same : byContent.values()) {
-      doubtIfTwoUnits(same, rows -> corrected.containsKey(spot(rows)) || !superseded.test(rows));
+      doubtIfTwoUnits(
+          same,
+          rows ->
+              corrected.containsKey(spot(rows))
+                  || !sheets.undosOf(rows).isEmpty()
+                  || !superseded.test(rows));
     }
-  }
-
-  /** The content of these rows, and of each sheet that they replaced, directly or not. */
-  private static Set<String> versionsOf(
-      BatchStart rows, Map<Successor, List<BatchStart>> replaced) {
-    Set<String> contents = new HashSet<>();
-    Deque<BatchStart> open = new ArrayDeque<>(List.of(rows));
-    while (!open.isEmpty()) {
-      BatchStart next = open.remove();
-      contents.add(next.batch().content());
-      Stream.of(Hash.of(undoBlob(next.batch().name())).hex(), next.batch().suffix())
-          .flatMap(
-              mark -> replaced.getOrDefault(new Successor(next.unit(), mark), List.of()).stream())
-          .filter(earlier -> earlier.position() < next.position())
-          .forEach(open::add);
-    }
-    return contents;
+    imports.stream().filter(doubted::contains).map(sheets::undosOf).forEach(doubted::addAll);
   }
 
   /**
@@ -143,7 +121,7 @@ public final class DoubleCounts {
       all(Role.IMPORT).stream()
           .filter(rows -> rows.unit() == undo.unit() && rows.position() < undo.position())
           .max(Comparator.comparingLong(BatchStart::position).thenComparing(r -> r.batch().name()))
-          .filter(rows -> !isUndone(rows) && !superseded.test(rows))
+          .filter(rows -> imports.contains(rows) && !superseded.test(rows))
           .ifPresent(rows ->
               doubtIfTwoUnits(
                   imports.stream()
@@ -171,12 +149,12 @@ public final class DoubleCounts {
         .collect(Collectors.groupingBy(correction -> correction.batch().content()))
         .values()
         .forEach(same -> doubtIfTwoUnits(same, _ -> true));
-    for (BatchStart rows : all(Role.IMPORT)) {
-      BatchStart undo = undos.get(named(rows));
-      for (BatchStart correction : corrected.getOrDefault(spot(rows), Set.of())) {
-        if (undo != null && takesBackAgain(undo, correction)) {
-          doubted.addAll(List.of(undo, correction));
-        }
+    for (BatchStart undo : all(Role.UNDO)) {
+      BatchStart rows = sheets.rowsOf(undo);
+      if (rows != null) {
+        corrected.getOrDefault(spot(rows), Set.of()).stream()
+            .filter(correction -> takesBackAgain(undo, correction))
+            .forEach(correction -> doubted.addAll(List.of(undo, correction)));
       }
     }
   }
@@ -192,31 +170,71 @@ public final class DoubleCounts {
    * A correction has made up for all that was wrong with the sum as it saw it. Whatever else makes
    * up for some of that does so again.
    */
-  private void findUnseenBy(BatchStart correction) {
-    SeenSum seen = correction.seen();
-    if (seen == null) {
-      return;
+  private void findUnseenBy(BatchStart correction, CorrectionBasis basis) {
+    for (BatchStart other : all(Role.CORRECTION)) {
+      if (!other.equals(correction) && !saw(other, correction) && !saw(correction, other)) {
+        doubted.addAll(List.of(correction, other));
+      }
     }
-    Stream<BatchStart> corrections =
-        all(Role.CORRECTION).stream()
-            .filter(other -> !other.equals(correction) && !saw(other, correction));
-    Stream<BatchStart> undosOfSeenRows =
-        all(Role.IMPORT).stream()
-            .filter(seen::reaches)
-            .flatMap(rows -> Stream.ofNullable(undos.get(named(rows))));
-    Stream.concat(corrections, undosOfSeenRows)
-        .filter(other -> !saw(correction, other))
-        .forEach(other -> doubted.addAll(List.of(correction, other)));
+    for (BatchStart undo : all(Role.UNDO)) {
+      BatchStart rows = sheets.rowsOf(undo);
+      if (rows != null && basis.reaches(rows) && !saw(correction, undo)) {
+        doubted.addAll(List.of(correction, undo));
+      }
+    }
   }
 
-  /** A revocation also makes up for what it excludes. */
-  private void findExcludedSince(BatchStart correction, LongPredicate revoked) {
-    SeenSum seen = correction.seen();
-    if (seen != null
-        && seen.byUnit().keySet().stream()
-            .anyMatch(unit -> revoked.test(unit) && seen.surplus(unit, forked.apply(unit)) < 0)) {
-      doubted.add(correction);
+  /** A correction, an undo or a replacement is right only while what it met counts as it did. */
+  private boolean isStale(BatchStart start) {
+    CorrectionBasis basis = bases.get(start);
+    if (basis != null) {
+      return !basis.holds()
+          || sheets.batches().anyMatch(batch -> sawOnlyPartOf(batch, basis))
+          || bases.entrySet().stream()
+              .anyMatch(other -> basis.surelySaw(other.getKey()) && basis.missed(other.getValue()));
     }
+    return switch (start.batch().role()) {
+      case CORRECTION -> supersedesExcluded(start);
+      case UNDO -> supersedesExcluded(start) || mayLackRows(start);
+      case IMPORT -> isCarriedReplacement(start) && succession.lacksLeadUp(start.unit());
+      case TAKE -> false;
+    };
+  }
+
+  private boolean sawOnlyPartOf(List<BatchStart> batch, CorrectionBasis basis) {
+    return batch.stream().anyMatch(basis::reaches)
+        && !batch.stream()
+            .allMatch(start -> basis.reaches(start.unit(), ends.apply(start).position()));
+  }
+
+  private boolean supersedesExcluded(BatchStart start) {
+    return start.supersedes().stream()
+        .anyMatch(id -> succession.isCutOff(id.unit(), id.position()));
+  }
+
+  /** A cut-off that is lowered after a carry may fall among rows that an undo has left behind. */
+  private boolean mayLackRows(BatchStart undo) {
+    BatchStart rows = sheets.rowsOf(undo);
+    if (rows == null) {
+      return !undo.supersedes().isEmpty() || !undo.amount().equals("0");
+    }
+    return rows.unit() != undo.unit() && succession.lacksLeadUp(undo.unit());
+  }
+
+  private boolean isCarriedReplacement(BatchStart start) {
+    return !start.batch().suffix().isEmpty() && isCopy(start);
+  }
+
+  private boolean isCopy(BatchStart start) {
+    return succession.isCopy(start.unit(), start.position());
+  }
+
+  /** A correction supersedes the doubts that it ends, but cannot name their later copies. */
+  private boolean isSettledCopy(BatchStart start) {
+    return isCopy(start)
+        && bases.entrySet().stream()
+            .filter(other -> !other.getKey().equals(start))
+            .anyMatch(other -> other.getValue().surelySaw(start) && !isStale(other.getKey()));
   }
 
   /**
@@ -224,13 +242,10 @@ public final class DoubleCounts {
    * whoever did that answers for it.
    */
   private boolean saw(BatchStart correction, BatchStart other) {
-    SeenSum seen = correction.seen();
-    if (seen == null || !seen.reaches(other)) {
-      return false;
-    }
-    int itself = correction.unit() == other.unit() && seen.reaches(correction) ? 1 : 0;
-    return seen.surplus(other.unit(), forked.apply(other.unit())) <= itself
-        || superseded.test(other);
+    CorrectionBasis basis = bases.get(correction);
+    return basis != null
+        && basis.reaches(other)
+        && (basis.surelySaw(other) || superseded.test(other));
   }
 
   /** The test is the dearer step, so it is made only if it can matter. */
@@ -242,20 +257,15 @@ public final class DoubleCounts {
     }
   }
 
-  private static boolean hasTwoUnits(List<BatchStart> starts) {
-    return starts.stream().anyMatch(start -> start.unit() != starts.getFirst().unit());
-  }
-
-  private boolean isUndone(BatchStart rows) {
-    return undos.containsKey(named(rows));
+  /** A unit does not know what a replacement that was carried to it has replaced. */
+  private boolean hasTwoUnits(List<BatchStart> starts) {
+    return starts.stream().anyMatch(start -> start.unit() != starts.getFirst().unit())
+        || (starts.stream().anyMatch(this::isCarriedReplacement)
+            && !starts.stream().allMatch(this::isCopy));
   }
 
   private List<BatchStart> all(Role role) {
     return byRole.getOrDefault(role, List.of());
-  }
-
-  private static Named named(BatchStart start) {
-    return new Named(start.unit(), start.batch().name());
   }
 
   private static Spot spot(BatchStart start) {

@@ -1,14 +1,13 @@
 package muster.proof.merge;
 
 import java.util.List;
-import java.util.function.LongPredicate;
 
 /** Gathers the rows of a {@link Query.Doubts} that are not the merged values of look-alike keys. */
 sealed interface DoubtedRecords permits FirstDoubts, SecondDoubts {
-  static DoubtedRecords of(Query.Doubts query, LongPredicate revoked) {
+  static DoubtedRecords of(Query.Doubts query, Succession succession) {
     return switch (query.rules()) {
       case FIRST -> new FirstDoubts(query.keys());
-      case SECOND -> new SecondDoubts(query.keys(), revoked);
+      case SECOND -> new SecondDoubts(query.keys(), succession);
     };
   }
 

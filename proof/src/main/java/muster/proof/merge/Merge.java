@@ -1,10 +1,11 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -28,9 +29,10 @@ public final class Merge {
   private final Roster roster;
   private final List<Rows> pages = new ArrayList<>();
   private final Set<Long> finished = new HashSet<>();
+  private final Map<Long, Carry> carries = new HashMap<>();
   private @Nullable UnitMerge current;
 
-  /** The roster is the frontier's own: only its cut-offs are used. */
+  /** The roster is the frontier's own: only its cut-offs and names are used. */
   public Merge(Query query, Frontier frontier, Roster roster) {
     this(List.of(query), frontier, roster);
   }
@@ -39,10 +41,12 @@ public final class Merge {
   public Merge(List<Query> queries, Frontier frontier, Roster roster) {
     this.frontier = frontier;
     this.roster = roster;
-    LongPredicate revoked = unit -> Revocation.of(roster, unit) != null;
+    Succession succession = new Succession(roster, carries::get);
     for (Query query : queries) {
       pages.add(
-          pages.isEmpty() ? new Rows(query, revoked) : pages.getFirst().beside(query, revoked));
+          pages.isEmpty()
+              ? new Rows(query, succession)
+              : pages.getFirst().beside(query, succession));
     }
   }
 
@@ -77,7 +81,13 @@ public final class Merge {
         throw new IllegalArgumentException("the records of a unit must come together: " + entry);
       }
       List<Entry> entries = frontier.entriesOf(entry.unit());
-      unit = new UnitMerge(entry.unit(), entries, Revocation.of(roster, entry.unit()), pages);
+      unit =
+          new UnitMerge(
+              entry.unit(),
+              entries,
+              Revocation.of(roster, entry.unit()),
+              pages,
+              carry -> carries.put(entry.unit(), carry));
       current = unit;
     }
     return unit;

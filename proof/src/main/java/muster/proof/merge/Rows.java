@@ -9,7 +9,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -40,18 +39,18 @@ final class Rows {
       new NewestReport<>(Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id));
   private final Set<RecordId> oldTakes;
 
-  Rows(Query query, LongPredicate revoked) {
-    this(query, revoked, new Supersessions(), new HashSet<>(), new HashSet<>());
+  Rows(Query query, Succession succession) {
+    this(query, succession, new Supersessions(), new HashSet<>(), new HashSet<>());
   }
 
   /** Another page of the same question, which learns from this one what is superseded. */
-  Rows beside(Query other, LongPredicate revoked) {
-    return new Rows(other, revoked, superseded, overruled, oldTakes);
+  Rows beside(Query other, Succession succession) {
+    return new Rows(other, succession, superseded, overruled, oldTakes);
   }
 
   private Rows(
       Query query,
-      LongPredicate revoked,
+      Succession succession,
       Supersessions superseded,
       Set<RecordId> overruled,
       Set<RecordId> oldTakes) {
@@ -59,7 +58,8 @@ final class Rows {
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
-    this.doubted = query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts, revoked) : null;
+    this.doubted =
+        query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts, succession) : null;
     this.page = new PageBuilder(query);
   }
 

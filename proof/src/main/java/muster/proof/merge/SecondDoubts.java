@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -19,10 +18,10 @@ final class SecondDoubts implements DoubtedRecords {
 
   private record UnitBatch(long unit, BatchName batch) {}
 
-  private record UnitSum(long unit, Series series) {}
+  private record SumBatch(Series series, long unit, BatchName batch) {}
 
   private final Keys keys;
-  private final LongPredicate revoked;
+  private final Succession succession;
 
   /** Records that are in doubt unless they turn out to be superseded. */
   private final List<Report> listed = new ArrayList<>();
@@ -36,10 +35,11 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<BranchOf, List<Mention>> branches = new HashMap<>();
   private final Map<Series, Map<UnitBatch, Selected>> firstOfBatch = new HashMap<>();
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
-  private final Map<UnitSum, List<Long>> forkedPositions = new HashMap<>();
+  private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
+  private final Map<Series, SumPieces> pieces = new HashMap<>();
 
-  SecondDoubts(Keys keys, LongPredicate revoked) {
-    this.revoked = revoked;
+  SecondDoubts(Keys keys, Succession succession) {
+    this.succession = succession;
     this.keys = keys;
   }
 
@@ -62,10 +62,14 @@ final class SecondDoubts implements DoubtedRecords {
           .computeIfAbsent(series, _ -> new HashMap<>())
           .putIfAbsent(new UnitBatch(start.unit(), start.batch()), record);
     }
-    if (counted && (record.forked() || revoked.test(report.id().unit())) && series.op() == Op.ADD) {
-      forkedPositions
-          .computeIfAbsent(new UnitSum(report.id().unit(), series), _ -> new ArrayList<>())
-          .add(report.id().position());
+    if (counted && start != null && start.batch().hasRows()) {
+      ends.merge(
+          new SumBatch(series, start.unit(), start.batch()),
+          BatchEnd.at(start.position(), report.requestId()),
+          BatchEnd::max);
+    }
+    if (counted && series.op() == Op.ADD) {
+      piecesOf(series).add(Part.of(report), record.forked());
     }
     if (own && counted) {
       addCounted(report, record.branches());
@@ -105,8 +109,11 @@ final class SecondDoubts implements DoubtedRecords {
       DoubleCounts.among(
               starts.keySet(),
               start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
-              unit -> forkedPositions.getOrDefault(new UnitSum(unit, series), List.of()),
-              revoked)
+              start ->
+                  Objects.requireNonNull(
+                      ends.get(new SumBatch(series, start.unit(), start.batch()))),
+              () -> piecesOf(series),
+              succession)
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
     found.removeIf(report -> supersessions.contains(report.id()));
@@ -155,6 +162,10 @@ final class SecondDoubts implements DoubtedRecords {
           }
         });
     return starts;
+  }
+
+  private SumPieces piecesOf(Series series) {
+    return pieces.computeIfAbsent(series, _ -> new SumPieces(succession));
   }
 
   private Report wordOf(Mention mention) {

@@ -1,24 +1,25 @@
 package muster.proof.merge;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
-/** How much of a sum a correction was worked out from. It is the blob of the correction's start. */
-public record SeenSum(Map<Long, Share> byUnit) {
-  private static final int VERSION = 1;
+/**
+ * What a correction was worked out from. It is the blob of the correction's start.
+ *
+ * @param revoked the units of which it saw all that was to count
+ */
+public record SeenSum(List<Part> parts, List<Long> revoked) {
+  private static final int VERSION = 2;
 
-  /** One unit's records in the sum: the position of the last, and how many there were. */
-  public record Share(long position, long count) {}
-
-  public static SeenSum of(List<Part> parts) {
-    Map<Long, Share> shares = new TreeMap<>();
-    parts.forEach(part -> shares.put(part.unit(), new Share(part.position(), part.count())));
-    return new SeenSum(shares);
+  /** The parts were read at a frontier with this roster. */
+  public static SeenSum of(List<Part> parts, Roster roster) {
+    return new SeenSum(
+        parts, roster.units().stream().filter(UnitInfo::revoked).map(UnitInfo::id).toList());
   }
 
   /** Null if the blob is none, as in a correction of Muster 0.2. */
@@ -31,38 +32,16 @@ public record SeenSum(Map<Long, Share> byUnit) {
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder().u8(VERSION).varint(byUnit.size());
-    byUnit.forEach((unit, share) -> out.i64(unit).varint(share.position).varint(share.count));
-    return out.toByteArray();
-  }
-
-  /** The same, once the last of what it saw of a unit's records are another's. */
-  public SeenSum moved(long fromUnit, long toUnit, Share copies) {
-    Map<Long, Share> shares = new TreeMap<>(byUnit);
-    shares.computeIfPresent(
-        fromUnit, (_, all) -> new Share(all.position, Math.max(0, all.count - copies.count)));
-    shares.put(toUnit, copies);
-    return new SeenSum(shares);
-  }
-
-  /** Whether it went as far along that unit's log. On a fork it may have gone another way. */
-  boolean reaches(BatchStart start) {
-    Share share = byUnit.get(start.unit());
-    return share != null && share.position >= start.position();
-  }
-
-  /** Of all the positions of a unit's records, how many more are as far along than were seen. */
-  long surplus(long unit, List<Long> positions) {
-    Share share = byUnit.getOrDefault(unit, new Share(-1, 0));
-    return positions.stream().filter(position -> position <= share.position).count() - share.count;
+    return new Encoder()
+        .u8(VERSION)
+        .list(parts, Part::write)
+        .list(revoked, (unit, out) -> out.i64(unit))
+        .toByteArray();
   }
 
   private static SeenSum read(Decoder in) {
     in.version(VERSION, "what a correction saw");
-    Map<Long, Share> shares = new TreeMap<>();
-    for (int left = in.count(in.remaining()); left > 0; left--) {
-      shares.put(in.i64(), new Share(in.varint(), in.varint()));
-    }
-    return new SeenSum(shares);
+    return new SeenSum(
+        in.list(Roster.MAX_UNITS, Part::read), in.list(Roster.MAX_UNITS, Decoder::i64));
   }
 }

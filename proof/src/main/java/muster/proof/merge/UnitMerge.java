@@ -7,8 +7,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
@@ -35,6 +37,7 @@ final class UnitMerge {
   private final List<Entry> entries;
   private final @Nullable Revocation revocation;
   private final List<Rows> pages;
+  private final Consumer<Carry> carried;
 
   /** The pages select the same records, so any one can speak for all. */
   private final Rows rows;
@@ -44,8 +47,15 @@ final class UnitMerge {
   private final TreeMap<RecordId, Seen> undecided = new TreeMap<>();
   private final Map<Entry, FirstUses> firstUses = new HashMap<>();
   private final Map<Entry, OldTakes> oldTakes = new HashMap<>();
+  private final Map<Entry, Carry> carries = new HashMap<>();
 
-  UnitMerge(long unit, List<Entry> entries, @Nullable Revocation revocation, List<Rows> pages) {
+  UnitMerge(
+      long unit,
+      List<Entry> entries,
+      @Nullable Revocation revocation,
+      List<Rows> pages,
+      Consumer<Carry> carried) {
+    this.carried = carried;
     this.unit = unit;
     this.entries = entries;
     this.revocation = revocation;
@@ -84,6 +94,10 @@ final class UnitMerge {
           && batch.after((int) toCutOff).root().equals(revocation.cutOff().root())) {
         includingCutOff.add(entry);
       }
+    }
+    Carry carry = before.size() == 0 && count > 0 ? Carry.of(batch.get(0)) : null;
+    if (carry != null) {
+      carries.put(entry, carry);
     }
     if (rows.passesOverTakes()) {
       findOldTakes(oldTakes.computeIfAbsent(entry, _ -> new OldTakes()), batch, count);
@@ -136,6 +150,7 @@ final class UnitMerge {
     long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     boolean suspect = revocation != null && includingCutOff.isEmpty();
     boolean forked = Arrays.stream(standing).filter(size -> size > 0).count() > 1;
+    noteCarry(standing);
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
       Status status = statusOf(seen, standing);
@@ -156,6 +171,21 @@ final class UnitMerge {
       }
     }
     undecided.clear();
+  }
+
+  private void noteCarry(long[] standing) {
+    if (carries.isEmpty()) {
+      return;
+    }
+    Carry carry =
+        Carry.common(
+            IntStream.range(0, standing.length)
+                .filter(branch -> standing[branch] > 0)
+                .mapToObj(branch -> Optional.ofNullable(carries.get(entries.get(branch)))));
+    if (carry != null) {
+      carried.accept(carry);
+    }
+    carries.clear();
   }
 
   private Status statusOf(Seen seen, long[] standing) {

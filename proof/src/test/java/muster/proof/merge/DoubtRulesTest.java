@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
 import muster.proof.log.FieldRecord;
@@ -157,8 +155,7 @@ class DoubtRulesTest {
     expect(NONE, "-100 5", undone, longer, corrected);
 
     FieldRecord bare = correction(2, 95);
-    var seen =
-        new SeenSum(Map.of(U0.unit(), new SeenSum.Share(2, 4), U1.unit(), new SeenSum.Share(0, 1)));
+    SeenSum seen = seen(roster, undone, longer, corrected);
     List<RecordId> both = List.of(lastId(undone), lastId(corrected));
     FieldRecord ending =
         FieldRecord.of("k", "a", Op.ADD, 7, bare.requestId(), both, bare.value(), seen.encode());
@@ -288,17 +285,16 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/raised-cut-off-doubles-resolved-sum.md")
   void aCorrectionIsInDoubtOnceARaisedCutOffCountsMore() {
-    TestLog whileExcluded = log(U1, seeing(1, 100));
-    roster = roster.apply(new RosterChange.Revoke(U0.entry()).toRecord(0));
+    revoke(U0);
+    TestLog whileExcluded = log(U1, seeing(1, 100, seen(roster, first)));
+    expect(NONE, NONE, first, whileExcluded);
     roster = roster.apply(new RosterChange.Revoke(first.entry()).toRecord(0));
 
     assertThat(doubts(DoubtRules.SECOND, first, whileExcluded)).isNotEmpty();
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undo-outlives-its-import.md")
   void anUndoWhoseRowsAreExcludedIsInDoubt() {
     TestLog otherBranch = log(U0, undo(SHEET, -100, "0", lastId(first)));
     revoke(otherBranch);
@@ -307,7 +303,6 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/carry-ends-doubt-of-undo.md")
   void anUndoThatWasCarriedStillMeetsACorrection() {
     TestLog corrected = log(second, correction(1, -100, lastId(first), lastId(second)));
     TestLog successor = log(U2, undo(SHEET, -100, "0", lastId(first)));
@@ -317,12 +312,47 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/carry-ends-doubt-of-replacement.md")
   void aReplacementThatWasCarriedStillDoublesItsSheet() {
     TestLog successor = log(U2, undo(SHEET, -100, EDITED, lastId(first)), rows(EDITED, 110));
     revoke(first);
 
     assertThat(doubts(DoubtRules.SECOND, first, second, successor)).isNotEmpty();
+  }
+
+  @Test
+  void aCorrectionIsInDoubtOnceWhatItSawIsLostAndSoIsTheNextOnceThatIsBack() {
+    TestLog desk =
+        log(U2, seeing(1, -100, seen(roster, first, second), lastId(first), lastId(second)));
+    TestLog again = log(desk, seeing(2, 101, seen(roster, first, desk), lastId(desk)));
+
+    expect(NONE, NONE, first, second, desk);
+    expect(NONE, "-100", first, desk);
+    expect(NONE, NONE, first, again);
+    expect(NONE, "101", first, second, again);
+  }
+
+  @Test
+  void aCorrectionIsInDoubtOnceAThiefsRecordGivesWayToAnother() {
+    TestLog robbed = log(first, record("a", Op.ADD, "-1000", 7, ""));
+    TestLog honest = log(first, record("a", Op.ADD, "5", 7, ""));
+    revoke(honest);
+
+    expect(NONE, "1000", robbed, honest, log(U1, seeing(1, 1000, robbed)));
+  }
+
+  @Test
+  void soIsOneOfTheReleaseBeforeOnceWhatItSupersedesIsExcluded() {
+    revoke(U1);
+
+    expect(NONE, "-100", log(first, correction(1, -100, lastId(first), lastId(second))), second);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/lost-records-written-over.md")
+  void aCorrectionStaysInDoubtWhenOtherRecordsTakeThePlaceOfLostOnes() {
+    TestLog restored = log(U1, record("a", Op.ADD, "1", 7, ""), record("a", Op.ADD, "2", 7, ""));
+
+    expect(NONE, "-100", first, restored, log(U2, seeing(1, -100, first, second)));
   }
 
   private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {
@@ -333,13 +363,9 @@ class DoubtRulesTest {
   /** The values of the rows, sorted. */
   private String doubts(DoubtRules rules, TestLog... logs) {
     Query query = new Query.Doubts(Keys.one("k", "a"), Page.FIRST, rules);
-    Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), roster);
-    for (TestLog log : logs) {
-      log.records().forEach(record -> merge.add(log.entry(), record));
-    }
     return String.join(
         " ",
-        merge.finish().results().stream()
+        ask(query, roster, logs).stream()
             .map(row ->
                 switch (row) {
                   case Report report -> report.content().valueText();
@@ -354,17 +380,28 @@ class DoubtRulesTest {
     roster = CLUSTER.roster.apply(new RosterChange.Revoke(cutOff.entry()).toRecord(0));
   }
 
-  /** A correction that was worked out from these logs. */
+  /** A correction that was worked out from these logs, before any revocation. */
   private static FieldRecord seeing(int name, int amount, TestLog... logs) {
+    return seeing(name, amount, seen(CLUSTER.roster, logs));
+  }
+
+  private static FieldRecord seeing(int name, int amount, SeenSum seen, RecordId... doubted) {
     FieldRecord bare = correction(name, amount);
-    SeenSum seen =
-        new SeenSum(
-            Arrays.stream(logs)
-                .collect(
-                    Collectors.toMap(
-                        TestLog::unit, log -> new SeenSum.Share(log.size() - 1L, log.size()))));
     return FieldRecord.of(
-        "k", "a", Op.ADD, 7, bare.requestId(), List.of(), bare.value(), seen.encode());
+        "k", "a", Op.ADD, 7, bare.requestId(), List.of(doubted), bare.value(), seen.encode());
+  }
+
+  private static SeenSum seen(Roster then, TestLog... logs) {
+    List<Result> sums = ask(new Query.Values(Keys.one("k", "a"), Page.FIRST), then, logs);
+    return SeenSum.of(sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(), then);
+  }
+
+  private static List<Result> ask(Query query, Roster at, TestLog... logs) {
+    Merge merge = new Merge(query, TestCluster.frontier(List.of(logs)), at);
+    for (TestLog log : logs) {
+      log.records().forEach(record -> merge.add(log.entry(), record));
+    }
+    return merge.finish().results();
   }
 
   private static TestLog log(TestLog base, FieldRecord... records) {

@@ -1,0 +1,18 @@
+# A correction is not doubted when hubs lose what it saw
+
+Status: fixed
+
+**Found by** an independent test of the latest fixes, as a lead, at 8612e94f.
+
+**How it showed.** Two units import one sheet, and the desk resolves the sum. The hubs then lose one unit's rows, as after a
+declared loss. The correction takes them back a second time, with no doubt.
+
+**Cause.** Only revoked units were checked against what a correction saw.
+
+**Fix.** Every part is. If the desk resolves again and the unit then gives the records back, the second correction is in doubt,
+since the first shows that they are older than it. See [one rule for stale batches](../stale-batches.md).
+
+**Limit.** With no earlier correction, records that a unit gives back are like any that waited in an outbox: a `resolve` that
+did not see them takes them for later deliveries.
+
+**Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceWhatItSawIsLostAndSoIsTheNextOnceThatIsBack`, and `CarriedStockModelTest`.

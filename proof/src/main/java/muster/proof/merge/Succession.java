@@ -1,0 +1,98 @@
+package muster.proof.merge;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import muster.proof.merge.Carry.Step;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Which units have held one name in turn at a frontier, and which of their records are copies. */
+public final class Succession {
+  private final Roster roster;
+  private final LongFunction<@Nullable Carry> carries;
+  private final Map<Long, List<Step>> steps = new HashMap<>();
+  private @Nullable Map<String, List<Long>> revokedByName;
+
+  /**
+   * @param carries the one that starts all the standing branches of a unit, or null. It is asked
+   *     only about units that have taken over a name
+   */
+  public Succession(Roster roster, LongFunction<@Nullable Carry> carries) {
+    this.roster = roster;
+    this.carries = carries;
+  }
+
+  /** The earlier holders of a unit's name, oldest first. */
+  List<Long> predecessors(long unit) {
+    if (revokedByName == null) {
+      revokedByName =
+          roster.units().stream()
+              .filter(UnitInfo::revoked)
+              .collect(
+                  Collectors.groupingBy(
+                      UnitInfo::name, Collectors.mapping(UnitInfo::id, Collectors.toList())));
+    }
+    UnitInfo info = roster.unit(unit);
+    List<Long> revoked = info == null ? null : revokedByName.get(info.name());
+    return revoked == null ? List.of() : revoked.stream().takeWhile(id -> id != unit).toList();
+  }
+
+  long firstHolder(long unit) {
+    return predecessors(unit).stream().findFirst().orElse(unit);
+  }
+
+  boolean isRevoked(long unit) {
+    return Revocation.of(roster, unit) != null;
+  }
+
+  /** Whether the unit is revoked, and keeps no record at that position. */
+  boolean isCutOff(long unit, long position) {
+    Revocation revocation = Revocation.of(roster, unit);
+    return revocation != null && position >= revocation.cutOff().size();
+  }
+
+  boolean isCopy(long unit, long position) {
+    List<Step> steps = stepsTo(unit);
+    return !steps.isEmpty() && position <= steps.getFirst().copies();
+  }
+
+  /** The unit from which a record was carried, or else its own. */
+  long origin(long unit, long position) {
+    return isCopy(unit, position) ? stepsTo(unit).getFirst().fromUnit() : unit;
+  }
+
+  /** Whether one of these units may have written the record first. */
+  boolean mayStemFrom(List<Long> units, long unit, long position) {
+    boolean found = units.contains(unit);
+    long lowest = position;
+    for (Step step : stepsTo(unit)) {
+      if (found || lowest > step.copies()) {
+        break;
+      }
+      found = units.contains(step.fromUnit());
+      lowest = step.cutOff();
+    }
+    return found;
+  }
+
+  /** Whether records that stood before those which were carried to a unit are now excluded. */
+  boolean lacksLeadUp(long unit) {
+    return stepsTo(unit).stream().anyMatch(step -> isCutOff(step.fromUnit(), step.cutOff() - 1));
+  }
+
+  private List<Step> stepsTo(long unit) {
+    return steps.computeIfAbsent(unit, this::findSteps);
+  }
+
+  private List<Step> findSteps(long unit) {
+    List<Long> earlier = predecessors(unit);
+    Carry carry = earlier.isEmpty() ? null : carries.apply(unit);
+    return carry != null && earlier.contains(carry.steps().getFirst().fromUnit())
+        ? carry.steps()
+        : List.of();
+  }
+}
