@@ -130,6 +130,33 @@ class DamagedLinksTest {
     assertThat(run.reportToProofMs().p99()).isLessThan(5_000);
   }
 
+  /** Either every pair has a link across, or only h3 and h4 do. A save needs one far hub. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        """
+        {"at_s": 0, "do": "partition", "sides": ["h0-2", "h4-7"]},
+        {"at_s": 0, "do": "partition", "sides": ["h3", "h5-7"]}
+        """
+      })
+  void smallBundlesLeaveRoomForRecordsBetweenTwoRegionsOfFour(String cuts) throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"hubs": 8, "rate": [[0, 20]], "duration_s": 90, "links": [{"on": "h*", "delay_ms": 2}],
+             "bottlenecks": [{"between": ["h0-3", "h4-7"], "mbit": 0.256}], "events": [%s]}
+            """
+                .formatted(cuts));
+
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.ackMs().p50()).isLessThan(3_000);
+    assertThat(run.series().subList(45, 90))
+        .extracting(RunReport.Second::ackP99Ms)
+        .allMatch(millis -> millis == null || millis < 6_000);
+  }
+
   @Test
   void reportsLeaveRoomForRecordsOnTheDownlinkOfOneHubOfThree() throws IOException {
     RunReport run =

@@ -203,7 +203,7 @@ public final class InventoryAnnouncer {
     if (path == null) {
       return peer.reachable() && !peer.direct() ? KEEP_MILLIS : 0;
     }
-    return 2 * (InventorySchedule.MAX_GAP_MILLIS + path.roundTripMillis() + path.waitMillis());
+    return 2 * (LinkMonitor.MAX_SPACING_MILLIS + path.roundTripMillis() + path.waitMillis());
   }
 
   /** This hub is a witness like any other, and echoes its own last inventory. */

@@ -6,7 +6,6 @@ import muster.protocol.node.Turn;
 import muster.transport.flow.Batching;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.PathState;
 
 /**
  * When the next inventory is due. While records flow it is soon; otherwise it is just often enough
@@ -15,19 +14,8 @@ import muster.transport.flow.PathState;
 final class InventorySchedule {
   private static final long IDLE_MILLIS = 1_500;
 
-  /**
-   * A routed report costs every link on its way. A hub that is outrun has no more room for them.
-   */
-  private static final long ROUTED_MILLIS = 200;
-
   /** A shorter wait on one path is jitter, or a burst. */
   private static final int USUAL_WAIT_MILLIS = 15;
-
-  /** A path with a longer wait is full, whatever share of the cluster's records it carries. */
-  private static final int FULL_WAIT_MILLIS = 150;
-
-  /** Short enough for a hub to count as heard from, and for its evidence to stay fresh. */
-  static final long MAX_GAP_MILLIS = 2_500;
 
   private final LinkMonitor monitor;
   private final Turn turn;
@@ -56,11 +44,10 @@ final class InventorySchedule {
   /** The least time between reports to that peer, which skips the inventories in between. */
   long gapMillis(Peer peer) {
     if (!peer.direct()) {
-      return Math.clamp(peer.roundTripMillis() / 2, ROUTED_MILLIS, MAX_GAP_MILLIS);
+      return monitor.spacingMillis(peer);
     }
     HubLoad load = monitor.loadOf(peer);
-    PathState path = monitor.pathTo(peer);
-    int waitMillis = path == null ? 0 : path.waitMillis();
+    int waitMillis = monitor.waitMillis(peer);
     int queueMillis =
         Math.max(load == null ? 0 : load.linkMillis(), waitMillis - USUAL_WAIT_MILLIS);
     Feeding feeding = monitor.feedingOf(peer);
@@ -68,13 +55,12 @@ final class InventorySchedule {
     long usualMillis =
         Math.min(
             IDLE_MILLIS, Batching.reportGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
-    long fullMillis =
-        Math.min(
-            MAX_GAP_MILLIS, Batching.reportGapMillis(roundBytes, waitMillis - FULL_WAIT_MILLIS, 0));
     // Reports are never dropped, so they must not come faster than they leave.
     long leastMillis =
-        Math.max(waitMillis - FULL_WAIT_MILLIS, feeding == Feeding.OUTRUN ? ROUTED_MILLIS : 0);
-    return Math.max(Math.max(usualMillis, fullMillis), leastMillis);
+        Math.max(
+            waitMillis - LinkMonitor.FULL_WAIT_MILLIS,
+            feeding == Feeding.OUTRUN ? LinkMonitor.ROUTED_SPACING_MILLIS : 0);
+    return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
   void made(long roundBytes) {

@@ -33,6 +33,15 @@ public final class LinkMonitor {
   /** A full buffer of unsynced writes counts as this much lag. */
   private static final int FULL_DISK_MILLIS = 600;
 
+  /** A path with a longer wait is full, whatever share of the cluster's records it carries. */
+  public static final int FULL_WAIT_MILLIS = 150;
+
+  /** What is routed costs every link on its way. */
+  public static final long ROUTED_SPACING_MILLIS = 200;
+
+  /** Short enough for a hub to count as heard from, and for its evidence to stay fresh. */
+  public static final long MAX_SPACING_MILLIS = 2_500;
+
   private final Peers peers;
   private final Turn turn;
   private final RateMeter records;
@@ -133,6 +142,26 @@ public final class LinkMonitor {
   /** Null if the peer is not linked. */
   public @Nullable PathState pathTo(Peer peer) {
     return links.paths().get(peer.hub());
+  }
+
+  /**
+   * The least time between two reports, or two small bundles, that leaves room for records on the
+   * way to that peer. It is 0 for a link that is not full.
+   */
+  public long spacingMillis(Peer peer) {
+    long millis =
+        peer.direct()
+            ? Batching.GAP_FOR_QUEUE * (waitMillis(peer) - FULL_WAIT_MILLIS)
+            : Math.max(
+                Batching.GAP_FOR_QUEUE * peer.queueMillis(),
+                Math.max(ROUTED_SPACING_MILLIS, peer.roundTripMillis() / 2));
+    return Math.clamp(millis, 0, MAX_SPACING_MILLIS);
+  }
+
+  /** As {@link PathState#waitMillis}, and 0 if the peer is not linked. */
+  public int waitMillis(Peer peer) {
+    PathState path = pathTo(peer);
+    return path == null ? 0 : path.waitMillis();
   }
 
   /** What the peer last said of how it wants new records. */

@@ -13,6 +13,9 @@ public final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long MAX_ROUND_TRIP_MILLIS = 30_000;
 
+  /** For each sample. The least round trip is slowly forgotten, since paths change. */
+  private static final double LENGTHENING = 1.002;
+
   private static final int REFUSALS_TO_WITHHOLD = 2;
   private static final long WITHHOLDS_FOR_MILLIS = 60_000;
 
@@ -51,6 +54,8 @@ public final class Peer {
 
   private long session;
   private double roundTripMillis = -1;
+  private double leastRoundTripMillis = Double.MAX_VALUE;
+  private double queueMillis;
 
   private long refusals;
   private long refusedAtMillis = NEVER;
@@ -113,6 +118,11 @@ public final class Peer {
     return Math.round(roundTripMillis);
   }
 
+  /** How much longer than its least the round trip has lately been, by the way in use. */
+  int queueMillis() {
+    return (int) queueMillis;
+  }
+
   /** It has answered a pull with none of the records that it lists, or has given some. */
   public void noteGiving(boolean gave, long nowMillis) {
     refusals = gave ? 0 : refusals + 1;
@@ -142,6 +152,8 @@ public final class Peer {
     // Falling fast and rising slowly keeps a retransmission from passing for distance.
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
+    leastRoundTripMillis = Math.min((double) sample, leastRoundTripMillis * LENGTHENING + 0.1);
+    queueMillis += (sample - leastRoundTripMillis - queueMillis) / 3;
   }
 
   /** Begins afresh by that route. With none, it is by the link, if there is one. */
@@ -149,6 +161,7 @@ public final class Peer {
     route = List.copyOf(hubs);
     direct = linked && hubs.isEmpty();
     routedAtMillis = nowMillis;
+    leastRoundTripMillis = Double.MAX_VALUE;
     greeted = false;
     restart();
   }

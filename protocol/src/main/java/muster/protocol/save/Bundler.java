@@ -140,7 +140,7 @@ public final class Bundler {
     fanout.send(bundle, false);
     nextAtMillis = turn.millis();
     if (pushes.isEmpty()) {
-      nextAtMillis += monitor.batching().bundleMillis(burstBytes);
+      nextAtMillis += Math.max(monitor.batching().bundleMillis(burstBytes), fanout.spacingMillis());
       burstBytes = 0;
     }
     if (!sessions.isEmpty()) {

@@ -29,9 +29,20 @@ public final class Fanout {
     this.turn = turn;
   }
 
+  /** How far apart bundles must be for the way to the slowest hub that a save needs. */
+  long spacingMillis() {
+    return peers.all().stream()
+        .filter(peer -> peer.partner() && peer.reachable())
+        .mapToLong(monitor::spacingMillis)
+        .sorted()
+        .limit(receipts.getAsInt() - 1L)
+        .max()
+        .orElse(0);
+  }
+
   /**
-   * A hub with no direct link gets only the manifest, and pulls the records from a neighbour. So
-   * does one that takes no pushes, if receipts are overdue.
+   * A hub that has no direct link, or takes no pushes, pulls the records. It gets the manifest if
+   * receipts are overdue. One with no link also gets it if saving needs it, or for the heartbeats.
    *
    * @param unlisted whether the records are old, and yet no hub can pull them
    */
@@ -56,7 +67,8 @@ public final class Fanout {
           };
       if (peer.direct() && pushed) {
         pushedTo.add(peer.hub());
-      } else if (!peer.direct() || !bundle.asks().isEmpty()) {
+      } else if (!bundle.asks().isEmpty()
+          || (!peer.direct() && (tooFew || !bundle.heartbeats().isEmpty()))) {
         peers.send(peer, bundle.withoutRecords());
       }
     }

@@ -52,7 +52,7 @@ public record Batching(
   private static final double MAX_REPORTS_PER_SECOND = 1_100;
 
   /** So reports alone keep no queue of more than a quarter of the time between them. */
-  private static final double GAP_FOR_QUEUE = 4;
+  public static final long GAP_FOR_QUEUE = 4;
 
   /**
    * A bundle is of use only when it is whole, so most should arrive with no packet lost. In a quiet
@@ -107,7 +107,7 @@ public record Batching(
   public static long reportGapMillis(long roundBytes, int queueMillis, double liveBytesPerSecond) {
     return (long)
         Math.min(
-            GAP_FOR_QUEUE * queueMillis,
+            (double) GAP_FOR_QUEUE * queueMillis,
             1000 * roundBytes / (CONTROL_SHARE * liveBytesPerSecond + 1));
   }
 
