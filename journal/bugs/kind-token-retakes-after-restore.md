@@ -16,5 +16,4 @@ Reading each key's history instead would cost every take the whole history of a 
 **Test.** `OwnRecordsTest.norWithATokenThatMayNotReadDecisions`, which fails without the fix. The script exits with
 0.
 
-**Limit.** With such a token, a restored unit can use a ref again for wholly other keys. That is no retry, and both
-takes count, so the sums are right.
+It left [a ref that is used again on other keys](kind-token-reuses-ref-on-other-keys.md).

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,17 @@ public final class HubClient {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     parameters.put("cursor", cursor);
     return json(openCurrent("/v1/kinds", parameters, null, options), Reading.class);
+  }
+
+  /** The kinds of this page and of all that follow it. */
+  public List<String> allKinds(Reading first) throws IOException {
+    List<String> kinds = new ArrayList<>();
+    for (Reading page = first; ; page = kinds(page.cursor(), ReadOptions.RECENT)) {
+      page.results().forEach(result -> kinds.add(result.path("kind").asText()));
+      if (page.cursor() == null) {
+        return kinds;
+      }
+    }
   }
 
   private InputStream openChanges(

@@ -36,8 +36,10 @@ public record Question(
   public record NewestOn(String kind, String key, long untilMillis, boolean anyChange)
       implements Subject {}
 
-  /** The record on one key that counts under a unit's request id. */
-  public record RequestedOn(String kind, String key, String unit, String requestId)
+  /**
+   * The record on one key, or with none on any of its kind, that counts under a unit's request id.
+   */
+  public record RequestedOn(String kind, @Nullable String key, String unit, String requestId)
       implements Subject {}
 
   /** One candidate of a {@code set} value, such as one that a very large row has omitted. */

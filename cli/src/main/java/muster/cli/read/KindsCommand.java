@@ -2,11 +2,9 @@ package muster.cli.read;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Output;
-import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import picocli.CommandLine.Command;
@@ -29,7 +27,7 @@ public final class KindsCommand implements Callable<Integer> {
         hub,
         client -> {
           Reading first = client.kinds(null, ReadOptions.RECENT);
-          List<String> kinds = all(client, first);
+          List<String> kinds = client.allKinds(first);
           if (output.json()) {
             output.printJson(ReadingText.json(first).putPOJO("kinds", kinds));
           } else {
@@ -38,16 +36,5 @@ public final class KindsCommand implements Callable<Integer> {
           }
           return ReadingText.exitCode(first);
         });
-  }
-
-  /** Those of this page and of all that follow it. */
-  static List<String> all(HubClient client, Reading first) throws IOException {
-    List<String> kinds = new ArrayList<>();
-    for (Reading page = first; ; page = client.kinds(page.cursor(), ReadOptions.RECENT)) {
-      page.results().forEach(result -> kinds.add(result.path("kind").asText()));
-      if (page.cursor() == null) {
-        return kinds;
-      }
-    }
   }
 }

@@ -126,7 +126,7 @@ public final class QueryCommand implements Callable<Integer> {
       keepEvidence(first, first);
       ReadOptions cited = ReadOptions.RECENT.citing(Hash.fromHex(first.evidence().proofHash()));
       ReadOptions same = atProofOf(first.evidence(), options);
-      for (String kind : KindsCommand.all(client, client.kinds(null, cited))) {
+      for (String kind : client.allKinds(client.kinds(null, cited))) {
         Question question = question(new Question.ContestedKeys(kind, ""));
         print(client, question, client.query(question, same), label, printer);
       }

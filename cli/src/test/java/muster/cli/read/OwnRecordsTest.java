@@ -135,6 +135,22 @@ class OwnRecordsTest {
   }
 
   @Test
+  void norFromAnotherKindThatSuchATokenMayRead() throws IOException {
+    cluster.save(1, WATER.formatted(500), "{'kind':'fuel','key':'diesel','op':'add','value':90}");
+    Path access = temp.resolve("access.json");
+    muster("token", "add", hub(), "--name=desk", "--kind=supply", "--kind=fuel", "-o", access)
+        .exitedWith(0);
+    Path backup = copy(desk);
+    String diesel = "--take=fuel:diesel=9";
+
+    muster("decide", desk, "--hub", access, "--ref=T", "--fresh=60s", "--wait=60s", TAKE)
+        .exitedWith(0);
+    muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", diesel).exitedWith(2);
+    muster("decide", backup, "--hub", access, "--ref=U", "--fresh=60s", "--wait=60s", diesel)
+        .exitedWith(0);
+  }
+
+  @Test
   void takesWaitForASilentHubSideBySide() throws Exception {
     int takes = 3;
     CountDownLatch waiting = new CountDownLatch(takes);

@@ -28,6 +28,7 @@ import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all that a decision needs at one frontier, and checks the hub's proof before using it. */
 final class Decider {
@@ -131,25 +132,25 @@ final class Decider {
       return false;
     }
     try {
-      return isUsed(hub, proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref()));
+      return isUsed(hub, proof, Decision.KIND, terms.ref(), Take.idOf(terms.ref()));
     } catch (ApiException e) {
       if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
         throw e;
       }
     }
-    // A token that may not read decisions may still read what they took from these keys.
-    for (Take take : terms.takes()) {
-      if (isUsed(hub, proof, take.item().keys(), take.requestId(terms.ref()))) {
+    // A token that may not read decisions may still read what they took, from any of its kinds.
+    for (String kind : hub.allKinds(hub.kinds(null, ReadOptions.RECENT.citing(proof)))) {
+      if (isUsed(hub, proof, kind, null, Take.subtractionsOf(terms.ref()))) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean isUsed(HubClient hub, Hash proof, Keys keys, String requestId)
+  private boolean isUsed(
+      HubClient hub, Hash proof, String kind, @Nullable String key, String requestId)
       throws IOException {
-    var subject =
-        new Question.RequestedOn(keys.kind(), keys.text(), known.folder().self().name(), requestId);
+    var subject = new Question.RequestedOn(kind, key, known.folder().self().name(), requestId);
     Reading found =
         hub.query(Question.of(subject).canonicalOnly(), ReadOptions.RECENT.citing(proof));
     Evidence evidence = found.evidence();

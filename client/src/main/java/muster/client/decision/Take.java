@@ -50,6 +50,11 @@ public record Take(Item item, BigInteger amount) {
     return ID_PREFIX + hex(ref);
   }
 
+  /** What the request ids of its subtractions start with. */
+  static String subtractionsOf(String ref) {
+    return idOf(ref) + ":";
+  }
+
   /** Whether this is such a decision, or one of its subtractions. */
   static boolean isPartOfOne(FieldRecord record) {
     return record.requestId().startsWith(ID_PREFIX);
@@ -57,7 +62,7 @@ public record Take(Item item, BigInteger amount) {
 
   /** The request id of the subtraction. Hubs count it once, however often the ref takes. */
   String requestId(String ref) {
-    return idOf(ref) + ":" + hex(item.text()).substring(0, KEY_DIGITS);
+    return subtractionsOf(ref) + hex(item.text()).substring(0, KEY_DIGITS);
   }
 
   FieldRecord record(Ruling ruling) {

@@ -37,7 +37,8 @@ final class Driver {
   private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
   private final Semaphore syncWanted = new Semaphore(0);
   private final Semaphore syncUrgent = new Semaphore(0);
-  private final Thread timer = Thread.ofVirtual().name("unit-timer").unstarted(this::keepTime);
+  private final Thread timer =
+      Thread.ofVirtual().name("unit-timer").unstarted(() -> runUntilStopped(this::keepTime));
   private volatile Progress progress;
   private volatile boolean stopped;
   private long wakeAtMillis = Long.MIN_VALUE;
@@ -54,7 +55,7 @@ final class Driver {
   void start() {
     handle(options.hubs() == null ? TICK : new UnitEvent.UseHubs(options.hubs()));
     timer.start();
-    Thread.ofPlatform().daemon().name("unit-sync").start(this::keepSyncing);
+    Thread.ofPlatform().daemon().name("unit-sync").start(() -> runUntilStopped(this::keepSyncing));
   }
 
   /** It takes no lock, so it works even on a unit that is stuck. */
@@ -145,7 +146,7 @@ final class Driver {
       case UnitEffect.Report report -> {
         progress = report.progress();
         if (!stopped) {
-          options.listener().accept(report.progress());
+          tellListener(report.progress());
         }
       }
       case UnitEffect.WakeAt(long millis) -> {
@@ -154,6 +155,27 @@ final class Driver {
         }
         wakeAtMillis = millis;
       }
+    }
+  }
+
+  /** The app's fault is reported as the JVM reports any other, and is no reason to stop saving. */
+  private void tellListener(Progress news) {
+    try {
+      options.listener().accept(news);
+    } catch (RuntimeException | Error e) {
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
+    }
+  }
+
+  /** If one of its threads dies, the unit stops, so that nobody waits for that thread. */
+  private void runUntilStopped(Runnable loop) {
+    try {
+      loop.run();
+    } catch (RuntimeException | Error e) {
+      stop();
+      handle(TICK);
+      throw e;
     }
   }
 

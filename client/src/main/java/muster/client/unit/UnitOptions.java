@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param disk where the outbox lives, or null for the folder's {@code data/}
  * @param hubs the only hubs to use, home first, or null for the unit's homes and then all others
  * @param keptBytes how many bytes of saved records to keep, for a hub that finds a gap
- * @param listener told of each change of progress, in order; it must not block
+ * @param listener told of each change of progress, in order; it must not block, and what it throws
+ *     is only reported
  */
 public record UnitOptions(
     @Nullable Disk disk,

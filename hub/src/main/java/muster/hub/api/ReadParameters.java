@@ -93,19 +93,22 @@ final class ReadParameters {
       }
       return new Question.ContestedKeys(kind, Objects.requireNonNullElse(prefix, ""));
     }
+    if (requestUnit != null && requestId != null) {
+      if (kind == null || prefix != null || history || aboutUnit || aspects > 1) {
+        throw ApiException.badRequest("request_id goes with kind, and perhaps key.");
+      }
+      return new Question.RequestedOn(kind, key, requestUnit, requestId);
+    }
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(
-            "One of overruled, doubts, candidate, newest_until_ms and request_id goes with kind and key alone.");
+            "One of overruled, doubts, candidate and newest_until_ms goes with kind and key alone.");
       }
       if (doubts) {
         return new Question.DoubtsOn(kind, key);
       }
       if (untilMillis != null) {
         return new Question.NewestOn(kind, key, untilMillis, anyChange);
-      }
-      if (requestUnit != null && requestId != null) {
-        return new Question.RequestedOn(kind, key, requestUnit, requestId);
       }
       return candidate == null
           ? new Question.OverruledOn(kind, key)

@@ -1,7 +1,11 @@
 package muster.hub.index;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongFunction;
@@ -86,6 +90,20 @@ final class BufferedStore {
       }
     }
     return store.get(key);
+  }
+
+  /** The keys of the request ids that start with this one's. */
+  Collection<byte[]> requestKeys(byte[] prefix) {
+    Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+    keys.addAll(unstoredSeries(prefix));
+    try (OrderedStore.Cursor cursor = store.cursor()) {
+      for (byte[] key = cursor.seek(prefix);
+          key != null && IndexKeys.startsWith(key, prefix);
+          key = cursor.step()) {
+        keys.add(key);
+      }
+    }
+    return keys;
   }
 
   /** A cursor over everything but the postings and request ids in memory. */

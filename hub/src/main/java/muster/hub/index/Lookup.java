@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
@@ -77,10 +78,11 @@ final class Lookup {
   }
 
   private void findRequested(Query.Requested asked) {
-    RequestIds.firstUses(source.store(), asked.unit(), asked.requestId()).stream()
+    RequestIds.firstUses(source.store(), asked).stream()
         .filter(source::stands)
         .map(spot -> source.report(spot, asked.page().blobs()))
         .filter(use -> use.status() == Report.Status.COUNTED && asked.keys().contains(use.series()))
+        .sorted(Comparator.comparing(use -> page.placeOf(use.series(), use.id())))
         .forEach(page::add);
   }
 

@@ -11,6 +11,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Query;
 import muster.proof.merge.Retries;
 import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
@@ -95,11 +96,14 @@ final class RequestIds {
         .anyMatch(use -> use.strand() == strand && use.position() == position);
   }
 
-  /** Each branch's first indexed record with this request id. */
-  static List<Spot> firstUses(BufferedStore store, long unit, String requestId) {
-    return usesIn(store, IndexKeys.request(unit, requestId)).stream()
-        .map(use -> new Spot(use.strand(), use.position()))
-        .toList();
+  /** Each branch's first indexed record with each request id that is asked for. */
+  static List<Spot> firstUses(BufferedStore store, Query.Requested asked) {
+    byte[] key = IndexKeys.request(asked.unit(), asked.requestId());
+    return (asked.isPrefix() ? store.requestKeys(key) : List.of(key))
+        .stream()
+            .flatMap(each -> usesIn(store, each).stream())
+            .map(use -> new Spot(use.strand(), use.position()))
+            .toList();
   }
 
   /** Whether indexed records of several branches have this id, with no use that they share. */

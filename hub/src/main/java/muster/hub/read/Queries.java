@@ -36,7 +36,11 @@ final class Queries {
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
         case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
-            new Query.Requested(Keys.one(kind, key), names.idOf(unit), requestId, page);
+            new Query.Requested(
+                key == null ? Keys.all(kind) : Keys.one(kind, key),
+                names.idOf(unit),
+                requestId,
+                page);
         case Question.OneCandidate(String kind, String key, RecordId id) ->
             new Query.History(
                 Keys.one(kind, key),

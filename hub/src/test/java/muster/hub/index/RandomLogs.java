@@ -284,11 +284,14 @@ final class RandomLogs {
       case 5 ->
           new Query.Newest(
               Keys.one(keys.kind(), keys.text()), random.nextInt(5), !keys.exact(), page);
-      case 6 ->
-          new Query.Requested(keys, pick(branches).unit(), "request-" + random.nextInt(60), page);
+      case 6 -> new Query.Requested(keys, pick(branches).unit(), askedId(random.nextInt(60)), page);
       default ->
           random.nextInt(4) == 0 ? new Query.Contested(keys, page) : new Query.Values(keys, page);
     };
+  }
+
+  private static String askedId(int number) {
+    return number % 3 == 0 ? "take:%016x:".formatted(number % 2) : "request-" + number;
   }
 
   <T> T pick(List<T> items) {

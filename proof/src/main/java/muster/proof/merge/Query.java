@@ -97,7 +97,8 @@ public sealed interface Query {
   }
 
   /**
-   * The unit's counted record with this request id, if it is on these keys, as a {@link Report}.
+   * The unit's counted record with this request id, if it is on these keys, as a {@link Report}. An
+   * id of the form {@code take:NAME:} stands for all that start with it.
    */
   record Requested(Keys keys, long unit, String requestId, Page page) implements Query {
     public Requested {
@@ -105,6 +106,14 @@ public sealed interface Query {
           !requestId.isEmpty()
               && requestId.getBytes(UTF_8).length <= FieldRecord.MAX_REQUEST_ID_BYTES,
           "a request id has 1 to " + FieldRecord.MAX_REQUEST_ID_BYTES + " bytes");
+    }
+
+    public boolean isPrefix() {
+      return requestId.matches("take:[^:]+:");
+    }
+
+    public boolean matches(String id) {
+      return id.equals(requestId) || (id.startsWith(requestId) && isPrefix());
     }
 
     @Override

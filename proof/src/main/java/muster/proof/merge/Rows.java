@@ -78,7 +78,7 @@ final class Rows {
               && keys.contains(Series.of(record));
       case Query.Requested one ->
           one.unit() == unit
-              && one.requestId().equals(record.requestId())
+              && one.matches(record.requestId())
               && one.keys().contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };

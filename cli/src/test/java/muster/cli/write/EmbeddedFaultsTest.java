@@ -1,0 +1,67 @@
+package muster.cli.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import muster.cli.cluster.ClusterFolder;
+import muster.cli.cluster.ClusterPlan;
+import muster.cli.read.RunningCluster;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The parts that an app gives its unit may throw on the unit's own threads. */
+@Timeout(value = 120, threadMode = SEPARATE_THREAD)
+class EmbeddedFaultsTest {
+  private static final FieldRecord NOTE =
+      FieldRecord.of("note", "n", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
+
+  @TempDir private Path temp;
+
+  @Test
+  void aListenerThatThrowsStopsNothing() throws IOException {
+    UnitOptions options = UnitOptions.defaults().withListener(_ -> failWhileSyncing());
+    try (RunningCluster cluster = new RunningCluster(temp);
+        Unit unit = Unit.open(cluster.folder.unit(0), options)) {
+      appendThree(unit);
+      assertThat(unit.flush(RunningCluster.PATIENCE).saved()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void noAppendWaitsForAThreadThatHasDied() throws IOException {
+    var plan = ClusterPlan.of(ClusterPlan.loopback(1, 1), 1, 0, 0);
+    Path folder = ClusterFolder.create(temp.resolve("c"), plan).unit(0);
+    UnitOptions offline = UnitOptions.defaults().withHubs(List.of());
+    UnitOptions options =
+        offline.withClock(() -> {
+          failWhileSyncing();
+          return offline.clock().get();
+        });
+    try (Unit unit = Unit.open(folder, options)) {
+      appendThree(unit);
+    }
+    try (Unit unit = Unit.open(folder, offline)) {
+      assertThat(unit.progress().queued()).isEqualTo(3);
+    }
+  }
+
+  private static void appendThree(Unit unit) throws IOException {
+    for (int i = 0; i < 3; i++) {
+      unit.append(NOTE);
+    }
+  }
+
+  private static void failWhileSyncing() {
+    if (Thread.currentThread().getName().equals("unit-sync")) {
+      throw new IllegalStateException("a fault in the app");
+    }
+  }
+}
