@@ -122,6 +122,17 @@ class DecisionAuditTest {
   }
 
   @Test
+  void aDecisionThatWasFetchedWithoutItsProofCannotBeChecked() throws IOException {
+    decide(R12_OPEN).exitedWith(0);
+    ReadOptions fresh = ReadOptions.RECENT.withFresh(RunningCluster.PATIENCE).withProof();
+    Reading bare = cluster.client(0).query(Question.ofKey(Decision.KIND, "T"), fresh);
+    Path file = temp.resolve("bare.proof");
+    Files.write(file, Evidence.toFile(List.of(bare.evidence())).toBytes());
+
+    assertThat(verify(file).exitedWith(3).out()).contains("COULD NOT CHECK", "blobs=true");
+  }
+
+  @Test
   void aFullAuditCatchesAFalseValueThatTheTruckWentOn() throws Exception {
     cluster.save(0, ROAD.formatted("R12", "closed", ""));
     NodeFolder liar = NodeFolder.open(cluster.folder.hub(0));

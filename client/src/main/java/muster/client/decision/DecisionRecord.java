@@ -92,8 +92,8 @@ public final class DecisionRecord {
         record.content().blobLength() > 0, "it has no proof, so `muster decide` did not make it");
     Bytes blob = record.content().blob();
     if (blob == null) {
-      throw new MalformedException(
-          "its proof is not in this file; fetch it with `query --kind decision -o`");
+      throw new ProofParts.MissingPartException(
+          "its proof is not in this file; fetch it with `query --kind decision -o`, or blobs=true");
     }
     Decoder in = new Decoder(blob.toArray());
     Occasion occasion = new Occasion(in.u8(), record.timeMillis());

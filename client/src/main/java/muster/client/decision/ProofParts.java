@@ -22,12 +22,14 @@ public final class ProofParts {
   private static final Pattern VALUE =
       Pattern.compile("\\{\"proof_part\":[0-9]+,\"proof_sha256\":\"[0-9a-f]{64}\"\\}");
 
-  /** A decision can be saved before its parts, so this says nothing against it. */
+  /**
+   * A decision can be saved before its parts, or read without them. That says nothing against it.
+   */
   public static final class MissingPartException extends Exception {
     private static final long serialVersionUID = 1;
 
-    private MissingPartException(int index) {
-      super("part " + index + " of its proof is not in this file");
+    MissingPartException(String lack) {
+      super(lack);
     }
   }
 
@@ -65,7 +67,7 @@ public final class ProofParts {
     for (int index = 0; index < count; index++) {
       Bytes blob = blobs.get(new PartName(unit, valueOf(index, file)));
       if (blob == null) {
-        throw new MissingPartException(index);
+        throw new MissingPartException("part " + index + " of its proof is not in this file");
       }
       whole.raw(blob.toArray());
     }
