@@ -145,6 +145,34 @@ class FormerHubsTest extends OnAFreshCluster {
   @Test
   void aHubThatLosesItsDiskAfterItsFirstPeersWereReplacedIsToldOfTheirSuccessors()
       throws Exception {
+    replaceFirstPeersOfH0();
+    site.stop("h0", "h1", "h2");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("lost"));
+
+    site.start("h0");
+
+    eventually(() -> status("h0"), now -> now.status().equals("complete"));
+    assertThat(site.total("h0")).isEqualTo(5);
+  }
+
+  @Test
+  void andOfAForcedChangeThatWaitsForIt() throws Exception {
+    replaceFirstPeersOfH0();
+    site.stop("h0", "h1", "h2", "h4");
+    for (String hub : List.of("h0", "h4")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-lost"));
+    }
+    eventually(() -> status("h3"), now -> now.hubsInReach() == 1);
+    site.sign("set", "--force", "--hub", site.dir("h3")).exitedWith(0);
+    muster("ingest", site.dir("h3"), site.change).exitedWith(0);
+
+    site.start("h0", "h4");
+
+    eventually(() -> status("h0"), now -> now.status().equals("complete"));
+    assertThat(site.total("h0")).isEqualTo(5);
+  }
+
+  private void replaceFirstPeersOfH0() throws Exception {
     startAndLink();
     site.add("u0", "60s", 5).exitedWith(0);
     site.sign("add", site.csv(List.of("h3", "h4")), "--retire=h1,h2").exitedWith(0);
@@ -154,13 +182,6 @@ class FormerHubsTest extends OnAFreshCluster {
     site.start("h3", "h4").submit("h0").exitedWith(0);
     site.total("h3");
     site.total("h4");
-    site.stop("h0", "h1", "h2");
-    Files.move(site.dir("h0").resolve("data"), root.resolve("lost"));
-
-    site.start("h0");
-
-    eventually(() -> status("h0"), now -> now.status().equals("complete"));
-    assertThat(site.total("h0")).isEqualTo(5);
   }
 
   private void startAndLink() throws Exception {

@@ -52,11 +52,11 @@ public record HubView(
 
   /**
    * The hubs that this one must tell of its roster: those of any branch that no longer serve, less
-   * any whose address a present hub has. There are none unless it {@link #speaksForRoster}.
+   * any whose address a present hub has. There are none until it counts in the newest epoch.
    */
   public List<HubInfo> formerHubs() {
     Roster roster = roster();
-    if (!speaksForRoster()) {
+    if (!speaksForRoster() || !standing.countsIn(roster, roster.quorum().epoch())) {
       return List.of();
     }
     Set<VerifyingKey> keys = new HashSet<>();
@@ -73,9 +73,16 @@ public record HubView(
         .toList();
   }
 
-  /** A new hub may have joined with a change that was never submitted, and must not spread that. */
+  /**
+   * Whether it is a present hub that has settled in some epoch of its own. A new one may have
+   * joined with a change that was never submitted, and must not spread that.
+   */
   public boolean speaksForRoster() {
+    int settled = standing.settledEpoch();
     Quorum quorum = roster().quorum();
-    return quorum.contains(hub) && standing.countsIn(roster(), quorum.epoch());
+    return quorum.contains(hub)
+        && !standing.lost()
+        && settled != Standing.NO_EPOCH
+        && roster().quorum(Math.min(settled, quorum.epoch())).contains(hub);
   }
 }
