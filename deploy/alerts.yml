@@ -49,7 +49,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: '{{ $labels.instance }} cannot write. Make room; it resumes by itself.'
+          summary: '{{ $labels.instance }} cannot write. Make room, or mend the disk; it resumes by itself.'
 
       - alert: MusterDiskFilling
         expr: predict_linear(muster_disk_free_bytes[1h], 86400) < 0

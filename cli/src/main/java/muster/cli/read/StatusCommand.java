@@ -104,7 +104,7 @@ public final class StatusCommand implements Callable<Integer> {
         "%s used, %s free%s",
         Words.megabytes(hub.disk().usedBytes()),
         Words.megabytes(hub.disk().freeBytes()),
-        hub.disk().writable() ? "" : "; REFUSING WRITES until there is room");
+        hub.disk().writable() ? "" : "; REFUSING WRITES until there is room and the disk works");
     fact("Version", "%s, up %s", hub.version(), Words.duration(hub.counters().uptimeMillis()));
     if (!hub.needUpgrade().isEmpty()) {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));

@@ -51,6 +51,22 @@ class SafeToStopTest {
   }
 
   @Test
+  void aDiskThatHangsIsSaidToTakeNoWritesUntilItMovesAgain() {
+    stage.hub(2).setSyncMicros(120_000_000);
+    stage.add(stage.unit(0), 7);
+    stage.run(20_000);
+
+    assertThat(stage.view(2).writable()).isFalse();
+    assertThat(stage.view(0).sync().peers())
+        .extracting(SyncStatus.Peer::writable)
+        .containsExactly(true, false);
+
+    stage.hub(2).setSyncMicros(1_000);
+    stage.until(() -> stage.view(0).sync().peers().stream().allMatch(SyncStatus.Peer::writable));
+    stage.throughout(() -> stage.view(2).writable());
+  }
+
+  @Test
   void notWhileOneOfThemHasDamagedRecords() {
     SimUnit unit = stage.unit(2);
     stage.add(unit, 7);

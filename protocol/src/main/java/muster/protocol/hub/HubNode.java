@@ -444,7 +444,7 @@ public final class HubNode implements Node {
       announcer.stir();
     }
     if (now >= announcer.dueAtMillis()) {
-      announcer.announce(intake.writable());
+      announcer.announce(publisher.takesWrites());
     }
 
     long due = Math.min(choresAtMillis, Math.min(signer.dueAtMillis(), bundler.dueAtMillis()));

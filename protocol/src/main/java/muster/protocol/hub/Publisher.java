@@ -30,6 +30,7 @@ final class Publisher {
   private final InventoryAnnouncer announcer;
   private final Turn turn;
   private final CatchUpMeter catchUp = new CatchUpMeter();
+  private final DiskStall stall = new DiskStall();
   private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
   private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0);
@@ -56,6 +57,7 @@ final class Publisher {
   void survey(long pulledRecords, boolean crawling, int waitingUnits) {
     Holdings held = ledger.stored();
     heard = intake.heard();
+    stall.check(intake.mark(), ledger.syncedMark(), turn.millis());
     long behindRecords = SyncSummary.behindRecords(witnesses, held);
     status =
         new SyncStatus(
@@ -67,6 +69,11 @@ final class Publisher {
             intake.repeatedBytes(),
             intake.keptBytes(),
             waitingUnits);
+  }
+
+  /** What readers and peers are told of the disk. */
+  boolean takesWrites() {
+    return intake.writable() && !stall.isStalled();
   }
 
   /** Whether readers now see all that was saved before that moment. */
@@ -85,7 +92,7 @@ final class Publisher {
         && last.holdings() == ledger.holdings()
         && last.witnesses() == witnesses.all()
         && last.standing() == currentStanding.standing()
-        && last.writable() == intake.writable()
+        && last.writable() == takesWrites()
         && last.sync() == status) {
       return;
     }
@@ -95,7 +102,7 @@ final class Publisher {
             currentStanding.identity().isEnrolled(),
             ledger.holdings(),
             currentStanding.standing(),
-            intake.writable(),
+            takesWrites(),
             witnesses.all(),
             announcer.own(),
             heard,
