@@ -28,7 +28,7 @@ Past eight, a hub refuses growth too. Otherwise each round of different next rec
 A lying hub with the unit's key could offer any number, and nobody can tell its branches from an honest hub's. So each peer may bring
 eight heads, and what `b + 1` hubs list is free. Hubs spend their quotas in random order: if all chose the same eight of a peer's
 sixteen, the rest would never get a second lister. A quota that refills would always converge, but has no bound. We chose the bound.
-If the quotas run out, hubs differ in that log, and reads may be provisional until the unit is revoked.
+If the quotas run out, hubs differ in that log, so they are [renewed ever more slowly](bugs/j42-liar-uses-up-fork-quotas.md) while that blocks reads.
 
 ## What a branch costs
 

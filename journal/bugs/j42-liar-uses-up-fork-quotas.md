@@ -2,15 +2,30 @@
 
 Status: open
 
+Fixed once the liar stops. Open while it goes on and exactly `R` honest hubs are up.
+
 **Found by** the notes on [forked logs](../forked-logs.md).
 
-**How it shows.** Of four hubs with `f` and `b` of 1, the two honest ones that are up each hold sixteen other branches.
-Each may fetch only eight from the other, and 30 s later a read is not complete. With five hubs and only the liar gone,
-the same attack failed: what one hub fetched gave it a second lister, and within 60 s reads were complete.
+**How it showed.** Of four hubs with `f` and `b` of 1, the two honest ones that are up each hold sixteen other branches.
+Each may fetch only eight from the other. The liar is gone, and no read is complete again. With five hubs and only the liar gone,
+the same attack failed: what one hub fetched gave it a second lister.
 
-**Why it stays.** With exactly `R` hubs up, any branch that one of them lists may have been saved. So a complete read
-needs them all, and nobody can tell a liar's from an honest hub's. Either the quota is finite, and can be used up, or one
-liar with one key fills every disk and proof. The first gives no wrong answer, and revoking the unit ends it.
+**Cause.** With exactly `R` hubs up, any branch that one of them lists may have been saved, so a complete read needs them all. The quota was for life.
 
-**Tests.** `KnownLimitsTest.readsAreCompleteAfterALiarHasGivenEachHubOtherBranches`, expected to fail.
-`ForkLimitTest.hubsThatStoredDifferentBranchesEndAlikeOnceTheUnitIsRevoked` shows the cure.
+**The part that is fixed.** A spent quota is renewed if `R` hubs are heard, and fewer would be without the peers whose quotas are spent. That happens after `max_age` in that state, and
+then each time that total has doubled. In the simulator, with a `max_age` of 5 s, 16 branches at each hub are complete within 30 s, and 40 within 90 s.
+
+| Option | Why not |
+|---|---|
+| Renew at intervals, always | A liar grows every proof while all is well |
+| Renew when blocked, at a fixed rate | A liar adds eight branches at each hub every `max_age`, for as long as `f` hubs are down. By arithmetic, 41 hubs then pass the 1 MiB that a decision can record in a quarter of an hour |
+| **Renew when blocked, ever more slowly** | About 20 renewals in a year. Any attack that ends is got over |
+
+**Why no quota fixes the rest.** A hub cannot tell an honest peer from the liar, so it allows each the same `q` branches by a given time. An honest peer holds its own 8 and the liar's `q`, and all of
+them are needed. So `q` would have to be at least `8 + q`. The test with a liar that spends each renewal shows it: no read is complete after 90 s.
+
+That proof assumes that a branch does not show where it came from. If each hub signed for the branches that it passed on, a chain of `b + 1` signers would include an honest one, and could be taken
+freely. That needs a new signed format and stored chains, and was not built. No answer is wrong meanwhile, and revoking the unit ends it.
+
+**Tests.** `ForkLimitTest.readsAreCompleteAfterALiarHasGivenEachHubOtherBranches` failed without the fix. `aLiarThatGoesOnAddsBranchesEverMoreSlowly` holds the bound.
+`KnownLimitsTest.readsAreCompleteWhileALiarSpendsEachRenewedQuota` is expected to fail.

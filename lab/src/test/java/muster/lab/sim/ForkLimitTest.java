@@ -153,6 +153,27 @@ class ForkLimitTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2 * LIMIT, 5 * LIMIT})
+  void readsAreCompleteAfterALiarHasGivenEachHubOtherBranches(int branchesAtEach) {
+    LiarsBranches attack = new LiarsBranches(branchesAtEach);
+
+    attack.stage.run(branchesAtEach == 2 * LIMIT ? 30_000 : 90_000);
+
+    assertThat(attack.stage.isComplete(0)).isTrue();
+    assertThat(attack.held(0)).isEqualTo(2 * branchesAtEach);
+  }
+
+  @Test
+  void aLiarThatGoesOnAddsBranchesEverMoreSlowly() {
+    LiarsBranches attack = new LiarsBranches(2 * LIMIT);
+
+    attack.goOnFor(120_000);
+
+    // Quotas are renewed after 5, 10, 20, 40 and 80 s, for the liar and for the honest peer.
+    assertThat(attack.held(0)).isBetween(4 * LIMIT, (3 + 2 * 5) * LIMIT);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRestoreAtOneHubEndsHoweverManyBranchesItExpects(boolean revoked) {
     SimAuthority authority = stage.world.authority;

@@ -61,17 +61,12 @@ class KnownLimitsTest {
 
   @Test
   @ExpectedToFail("journal/bugs/j42-liar-uses-up-fork-quotas.md")
-  void readsAreCompleteAfterALiarHasGivenEachHubOtherBranches() {
-    ScriptedCluster stage = new ScriptedCluster(4, 1, 1);
-    StolenUnit thief = new StolenUnit(stage.world, stage.unit(1));
+  void readsAreCompleteWhileALiarSpendsEachRenewedQuota() {
+    LiarsBranches attack = new LiarsBranches(16);
 
-    // As many as a hub takes from the unit, and then fetches from the liar.
-    stage.hub(0).ingest(thief.comb(16));
-    stage.hub(1).ingest(thief.comb(16));
-    stage.world.hubs.subList(2, 4).forEach(stage.world::destroy);
+    attack.goOnFor(90_000);
 
-    stage.run(30_000);
-    assertThat(stage.isComplete(0)).isTrue();
+    assertThat(attack.stage.isComplete(0)).isTrue();
   }
 
   private static void save(ScriptedCluster stage) {

@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Quorum;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * What a hub still pulls of a log that has {@link Holdings#MAX_BRANCHES} already. Other hubs may
  * have taken other branches before they knew, and those may be saved. So each peer may bring as
  * many heads as it could have taken itself, and whatever {@code b + 1} hubs list, or the authority
- * expects, is taken freely.
+ * expects, is taken freely. A liar can make honest hubs hold more than that, so quotas are renewed
+ * while they keep this hub from proving, each time after twice as long.
  */
 public final class ForkQuota {
   /** Looking an entry up takes hashing, and a liar's need never run out. */
@@ -30,10 +33,17 @@ public final class ForkQuota {
   /** A revocation changes which branches peers list, so it starts the quota afresh. */
   private record Account(int hub, long unit, @Nullable Entry cutOff) {}
 
+  private static final long REVIEW_EVERY_MILLIS = 1_000;
+
   private final Ledger ledger;
   private final Witnesses witnesses;
   private final RandomGenerator random;
   private final Map<Account, Set<Entry>> heads = new HashMap<>();
+
+  /** By unit, how long its quotas have kept this hub from proving, in all. */
+  private final Map<Long, Long> blockedMillis = new HashMap<>();
+
+  private @Nullable Long reviewedAtMillis;
 
   public ForkQuota(Ledger ledger, Witnesses witnesses, RandomGenerator random) {
     this.ledger = ledger;
@@ -78,6 +88,45 @@ public final class ForkQuota {
     Set<Entry> brought = heads.computeIfAbsent(account(hub, head.unit()), _ -> new HashSet<>());
     return brought.contains(head.entry())
         || (brought.size() < Holdings.MAX_BRANCHES && brought.add(head.entry()));
+  }
+
+  /** Renews the quotas that are due. */
+  public void review(long nowMillis) {
+    if (reviewedAtMillis != null && nowMillis - reviewedAtMillis < REVIEW_EVERY_MILLIS) {
+      return;
+    }
+    reviewedAtMillis = nowMillis;
+    long maxAgeMillis = ledger.roster().maxAgeMillis();
+    for (long unit : heads.keySet().stream().map(Account::unit).distinct().toList()) {
+      List<Integer> spent = spentAndNeeded(unit, nowMillis - maxAgeMillis);
+      if (!spent.isEmpty()) {
+        long millis = blockedMillis.merge(unit, REVIEW_EVERY_MILLIS, Long::sum);
+        if (Long.highestOneBit(millis / maxAgeMillis)
+            > Long.highestOneBit((millis - REVIEW_EVERY_MILLIS) / maxAgeMillis)) {
+          spent.forEach(hub -> heads.remove(account(hub, unit)));
+        }
+      }
+    }
+  }
+
+  /** The hubs whose quota is spent, if enough are heard for a proof, but too few without them. */
+  private List<Integer> spentAndNeeded(long unit, long heardSinceMillis) {
+    Holdings held = ledger.holdings();
+    Quorum quorum = held.roster().quorum();
+    List<ReceivedInventory> heard =
+        quorum.hubs().stream()
+            .map(hub -> witnesses.of(hub).newest())
+            .filter(Objects::nonNull)
+            .filter(newest -> newest.arrivedAt().millis() >= heardSinceMillis)
+            .toList();
+    List<Integer> spent =
+        heard.stream()
+            .filter(newest ->
+                !hasRoom(newest.hub(), unit) && newest.aheadAt(held, UnitId.ordinal(unit)) > 0)
+            .map(ReceivedInventory::hub)
+            .toList();
+    int needed = quorum.witnesses();
+    return heard.size() >= needed && heard.size() - spent.size() < needed ? spent : List.of();
   }
 
   private Account account(int hub, long unit) {

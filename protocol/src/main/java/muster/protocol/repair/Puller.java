@@ -169,6 +169,7 @@ public final class Puller {
     }
     tookPushes = monitor.takesPushes();
     grace.review(intake.addedBytes(), receivedBytes, intake.repeatedBytes(), turn.millis());
+    forks.review(turn.millis());
     expire();
     plan();
   }
