@@ -2,17 +2,29 @@
 
 Status: open
 
+Fixed where only `data/` goes back. Proved impossible where the hub's whole folder does.
+
 **Found by** the project's own guarantees.
 
 **How it shows.** Three hubs, no liar allowed. h2 is down while h0 and h1 save a record. h1 then goes down, h0's disk is
-put back from before, with no `--restored`, and h2 starts. The two prove themselves complete without the record.
+put back from before, with no `--restored`, and h2 starts. On processes, h2 was `complete` with a total of 1 of 11.
 
-**Why no fix is possible.** Take a second history, in which h0 and h1 both went down at the moment of the copy, and nothing
-was saved. h0 and h2 then have the same disks, and get the same messages. There they must prove, since only `f` hubs are down.
-Only state outside the disk could tell the two apart. A counter in hardware is not on every machine, and a file's
-inode or times come back with a snapshot of the volume.
+**The part that is fixed.** `data/` is what is big, has a volume of its own, and is put back alone. So a hub now keeps the number of its last durable write
+beside it, in `last-write`, and is lost if it opens a store that ends sooner. The same run on processes now gives no answer until h1 returns, and then 11.
+The file is written after each commit, before anything is signed, and is never synced. So it is never too high, and a power cut can leave it
+as much too low as the kernel had yet to write.
 
-**What is covered.** Any peer that saw the later disk exposes it, and so does `--restored`. With the default budget, one
-such hub is borne as the liar.
+| Option | Why not |
+|---|---|
+| Move `synced` out of `data/` | Exact, but each commit would wait for a second disk, and a fault in that would stop the hub |
+| Count starts only | A snapshot that is taken while the hub runs has the same count |
+| Compare inodes or file times | They come back with a snapshot, and change with an honest move |
 
-**Test.** `KnownLimitsTest.anOldDiskThatMeetsOnlyHubsThatMissedItsLaterLifeProvesNothing`, expected to fail.
+**Why the rest cannot be fixed.** Let the whole folder go back. Take a second history, in which h0 and h1 both went down at the moment of the copy, and nothing
+was saved. In both, h0 and h2 start from the same bytes and get the same messages, so they act alike. In the second they must prove, since only `f` hubs are down.
+So they prove in the first. Only state that cannot be copied could tell the two apart, and a counter in hardware is not on every machine.
+
+Any peer that saw the later disk exposes it, and so does `--restored`. With the default budget, one such hub is borne as the liar.
+
+**Tests.** `RestoredHubTest.oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt` failed without the fix.
+`KnownLimitsTest.anOldDiskThatMeetsOnlyHubsThatMissedItsLaterLifeProvesNothing` is expected to fail.

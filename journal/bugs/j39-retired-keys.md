@@ -2,17 +2,25 @@
 
 Status: open
 
+Proved impossible for a checker that knows only the cluster id. Fixed for all who know more.
+
 **Found by** the project's own guarantees.
 
 **How it shows.** All hubs are replaced, and a record is saved. `R` images from before are started where no present hub
 reaches them, and prove the old roster current.
 
-**Why no fix is possible for a checker that knows only the cluster id.** Everything that it sees could have come from a
-cluster whose roster never changed, where it must accept. A roster that expires would tell them apart, but needs the
-offline authority to sign at intervals, and a clock at the checker. A cluster whose authority is out of reach would then
-stop proving.
+**Proof.** Take a second history, in which the power failed at the moment of the images, the roster never changed, and the same `R` hubs are started at the same
+later time. They hold the same bytes and hear the same messages in both, and so sign the same proof. In the second, `R` honest hubs are up, so they must prove, and the checker must accept.
+It sees nothing else, so it accepts in the first. A fix must therefore give the hubs or the checker something that differs between the two histories, or break a promise in the second:
 
-**What is covered.** Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at
-their old addresses or know a present hub. `decide` refuses once its unit has a later roster, and `verify` once one is pinned.
+| Option | What it does here |
+|---|---|
+| Hubs erase their keys when retired, or use keys that evolve | The images were taken before |
+| A hub that was off for long waits for a peer that was not | After a long power cut there is none, and nobody proves again |
+| Rosters expire | The offline authority must sign at intervals, and the checker needs a clock. A cluster whose authority is out of reach stops proving, which is the case that Muster is for |
+| Tell the hubs | Built. Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at their old addresses or know a present hub |
+| Tell the checker | Built. `decide` refuses once its unit has a later roster, and `verify` once one is pinned |
+
+`query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar.
 
 **Test.** `KnownLimitsTest.theImageOfARetiredHubThatNoPresentHubReachesProvesNothing`, expected to fail.

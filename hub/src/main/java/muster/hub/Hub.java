@@ -79,15 +79,16 @@ public final class Hub implements AutoCloseable {
     NodeFolder node = folder.node();
     own(HubLock.take(folder.path()));
     FirstStart firstStart = new FirstStart(parts.disk());
+    store = Store.open(parts.disk(), StoreLimits.DEFAULT);
+    LastWrite lastWrite = own(new LastWrite(folder.path(), store.mark()));
     HubSetup setup =
         new HubSetup(
             node.cluster(),
             node.key(),
             node.rosterRun(),
             firstStart.isMarked(),
-            options.restored(),
+            options.restored() || lastWrite.isPastTheStore(),
             new SecureRandom());
-    store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     Threads threads = new Threads();
     loop = new NodeLoop(threads, parts.clock(), this::publish, failure::complete);
     own(
@@ -95,6 +96,7 @@ public final class Hub implements AutoCloseable {
             store,
             event -> {
               firstStart.observe(event);
+              lastWrite.observe(event);
               loop.post(event);
             },
             failure::complete));

@@ -9,7 +9,7 @@ import muster.proof.roster.HubInfo;
 
 /**
  * A hub's folder. Besides a node's files it holds {@code pid} and {@code api.json} while the hub
- * runs, and all that the hub stores is under {@code data/}.
+ * runs, and its {@link LastWrite}. All that the hub stores is under {@code data/}.
  *
  * @param enrolled the hub as the roster had it at enrolment
  */
