@@ -62,7 +62,7 @@ The file is sparse: at a million ids it is 307 MB long, since a few full buckets
 
 ## What is still not seen
 
-- An edited copy of a file at a second unit, and a file that a unit imports again after losing `imports/`, if the first time was with `--replaces`.
+- [Some edited copies](bugs/j4-edited-copy-at-another-unit.md) of a file at a second unit, and a file that a unit imports again after losing `imports/`, if the first time was with `--replaces`.
 - Letters of different scripts that look alike, and missing accents. The first needs Unicode's table of confusables, and the second would join real Vietnamese names.
 - A hidden report below a still later one that has been superseded, since the index keeps one highest time for each unit.
 - A row that was said again when a later import was taken back is no longer part of its own import, and outlives that one's withdrawal.

@@ -19,6 +19,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /** The records of all a table's rows, or else what is wrong with them. */
@@ -43,6 +44,7 @@ final class CheckedRows {
   /** The records in the spool that may be totals, and at the end those that are. */
   private final BitSet suspects = new BitSet();
 
+  private final SheetSample.Builder sample = new SheetSample.Builder();
   private Fingerprint ofSuspects = Fingerprint.NONE;
   private Fingerprint fingerprint = Fingerprint.NONE;
   private long blanks;
@@ -125,6 +127,11 @@ final class CheckedRows {
     return fingerprint;
   }
 
+  /** The blob to give each record. */
+  byte[] blob() {
+    return mapping.op() == Op.ADD ? sample.build().encode() : new byte[0];
+  }
+
   /** The records, in the order in which to append them. */
   Spool.Source records() {
     if (mapping.op() == Op.SET && mapping.hasTimes()) {
@@ -166,7 +173,14 @@ final class CheckedRows {
       case TOTAL -> {
         return;
       }
-      case ROW -> fingerprint = fingerprint.with(Fingerprint.of(record, row.json()));
+      case ROW -> {
+        Fingerprint own = Fingerprint.of(record, row.json());
+        fingerprint = fingerprint.with(own);
+        // Sheets of one template share their zeros.
+        if (record.op() == Op.ADD && !record.valueText().equals("0")) {
+          sample.add(own.rows());
+        }
+      }
       case SUSPECT -> {
         ofSuspects = ofSuspects.with(Fingerprint.of(record, row.json()));
         suspects.set(Math.toIntExact(spool.count()));

@@ -64,6 +64,7 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
   /** The records to append. */
   Spool.Source recordsOf(ImportEntry entry) {
     Spool.Source source = rows.records();
+    byte[] blob = rows.blob();
     AtomicInteger index = new AtomicInteger();
     return () -> {
       FieldRecord row = source.next();
@@ -77,7 +78,7 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
               new RowId(entry.id(), false, index.getAndIncrement()).text(),
               List.of(),
               row.value(),
-              row.blob());
+              blob);
     };
   }
 
@@ -103,7 +104,7 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
   private long markOf(FieldRecord row) {
     long time = rows.hasTimes() ? row.timeMillis() : 0;
     return FieldRecord.of(
-            row.kind(), row.key(), row.op(), time, "", row.supersedes(), row.value(), row.blob())
+            row.kind(), row.key(), row.op(), time, "", row.supersedes(), row.value(), new byte[0])
         .leafHash()
         .w0();
   }

@@ -1,5 +1,6 @@
 package muster.cli.table;
 
+import static java.util.stream.Collectors.joining;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -378,12 +379,45 @@ class ImportHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/j4-edited-copy-at-another-unit.md")
   void anEditedCopyAtAnotherUnitIsInDoubt() throws IOException {
     add(sheet("water,500~rice,70")).exitedWith(0);
     unit = cluster.folder.unit(0);
     add(sheet("water,500~rice,71")).exitedWith(0);
     assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/respelt-copy-at-another-unit.md")
+  void aCopyWithItsDatesRespeltAtAnotherUnitIsInDoubt() throws IOException {
+    add(Files.writeString(sheet(""), "k,v,day\nwater,500,2027-01-05\nrice,70,2027-01-05"))
+        .exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(Files.writeString(sheet(""), "k,v,day\nwater,500,1/5/2027\nrice,70,1/5/2027"))
+        .exitedWith(0);
+    assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  void theEditedRowOfALongSheetIsInDoubtUntilOneCopyIsUndone() throws IOException {
+    String rows = IntStream.range(1, 100).mapToObj(i -> "item" + i + "," + i).collect(joining("~"));
+    add(sheet(rows + "~edited,70")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    Path copy = sheet("edited,71~new,5~" + rows);
+    add(copy).exitedWith(0);
+    assertThat(read().path("doubts").findValuesAsText("key"))
+        .contains("edited")
+        .doesNotContain("new");
+
+    add(copy, "--undo").exitedWith(0);
+    assertThat(read().has("doubts")).isFalse();
+  }
+
+  @Test
+  void sheetsThatShareOnlyZerosAndAFewRowsAreInNoDoubt() throws IOException {
+    add(sheet("oil,0~salt,0~tea,0~water,500~rice,70~tents,9")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(sheet("oil,0~salt,0~tea,0~water,500~rice,20~tents,4")).exitedWith(0);
+    assertThat(read().has("doubts")).isFalse();
   }
 
   @Test

@@ -10,6 +10,7 @@ import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.SeenSum;
+import muster.proof.merge.SheetSample;
 
 /**
  * A strand's first record of a batch in a series, as the index keeps it.
@@ -26,6 +27,7 @@ record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
 
   byte[] encode() {
     SeenSum seen = start.seen();
+    SheetSample sample = start.sample();
     return new Encoder(96)
         .varint(strand)
         .i64(start.unit())
@@ -36,6 +38,7 @@ record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
         .hash(start.blobHash())
         .list(start.supersedes(), RecordId::write)
         .bytes(seen == null ? new byte[0] : seen.encode())
+        .bytes(sample == null ? new byte[0] : sample.encode())
         .varint(row)
         .bool(repeat)
         .toByteArray();
@@ -52,7 +55,8 @@ record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
             in.text(bytes.length),
             Hash.read(in),
             in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read),
-            SeenSum.decode(in.bytes(bytes.length))),
+            SeenSum.decode(in.bytes(bytes.length)),
+            SheetSample.decode(in.bytes(bytes.length))),
         in.varint(),
         in.bool());
   }

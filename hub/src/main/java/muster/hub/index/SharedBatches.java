@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
@@ -12,6 +13,7 @@ import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.Carry;
+import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,7 @@ final class SharedBatches {
     entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, row, repeat).encode()));
     boolean doubtful =
         switch (batch.role()) {
-          case IMPORT -> hasOtherUnit(batch, series, unit) || mayBeCarriedReplacement(batch);
+          case IMPORT -> hasOtherUnit(start, series, unit) || mayBeCarriedReplacement(batch);
           case UNDO -> start.isBareUndo() || !followsItsRows(start, series);
           case CORRECTION, TAKE -> true;
         };
@@ -64,8 +66,19 @@ final class SharedBatches {
     }
   }
 
-  private boolean hasOtherUnit(BatchName batch, byte[] series, byte[] unit) {
-    byte[] first = putIfAbsent(IndexKeys.batch(batch.content(), series), unit);
+  /** The marks of a sample are noted for all series at once, so a sheet has only a few entries. */
+  private boolean hasOtherUnit(BatchStart rows, byte[] series, byte[] unit) {
+    boolean found = isOthers(IndexKeys.batch(rows.batch().content(), series), unit);
+    SheetSample sample = rows.sample();
+    for (int mark : sample == null ? Set.<Integer>of() : sample.marks()) {
+      found |= isOthers(IndexKeys.batch("row " + mark, new byte[0]), unit);
+    }
+    return found;
+  }
+
+  /** Notes the key for this unit, unless one has come first. */
+  private boolean isOthers(byte[] key, byte[] unit) {
+    byte[] first = putIfAbsent(key, unit);
     return first != null && !Arrays.equals(first, unit);
   }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param blobHash {@link Hash#ZERO} if it has no blob
  * @param seen null unless it is a correction that says what it was worked out from
+ * @param sample null unless it is an import that has one
  */
 public record BatchStart(
     long unit,
@@ -19,7 +20,8 @@ public record BatchStart(
     String amount,
     Hash blobHash,
     List<RecordId> supersedes,
-    @Nullable SeenSum seen) {
+    @Nullable SeenSum seen,
+    @Nullable SheetSample sample) {
   /** What the record would start, if it is in a batch. */
   public static @Nullable BatchStart of(long unit, long position, FieldRecord record) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
@@ -33,7 +35,8 @@ public record BatchStart(
         record.valueText(),
         Content.of(record, false).blobHash(),
         record.supersedes(),
-        batch.role() == BatchName.Role.CORRECTION ? SeenSum.decode(record.blob()) : null);
+        batch.role() == BatchName.Role.CORRECTION ? SeenSum.decode(record.blob()) : null,
+        SheetSample.of(record));
   }
 
   /** Whether this is an undo of Muster 0.1, which names neither its rows nor their successor. */

@@ -95,9 +95,15 @@ public final class DoubleCounts {
    * does that takes them back.
    */
   private void findSameSheets(List<BatchStart> imports) {
+    Map<String, Set<String>> alike = SheetSample.alikeAmong(all(Role.IMPORT));
     Map<String, List<BatchStart>> byContent = new HashMap<>();
     for (BatchStart rows : imports) {
-      for (String content : sheets.versionsOf(rows)) {
+      Set<String> contents = new HashSet<>();
+      for (String version : sheets.versionsOf(rows)) {
+        contents.add(version);
+        contents.addAll(alike.getOrDefault(version, Set.of()));
+      }
+      for (String content : contents) {
         byContent.computeIfAbsent(content, _ -> new ArrayList<>()).add(rows);
       }
     }

@@ -9,11 +9,15 @@ import muster.proof.log.RecordId;
 public final class Retries {
   private Retries() {}
 
-  /** The same for a record and its retries. It covers all but the time, which is often "now". */
+  /**
+   * The same for a record and its retries. It covers all but the time, which is often "now", and a
+   * {@link SheetSample}, which the same row lacks if an earlier release imported it.
+   */
   public static long digest(FieldRecord record) {
     Encoder out = new Encoder(record.encodedSize());
     Series.of(record).write(out);
     out.list(record.supersedes(), RecordId::write);
-    return Hash.of(out.bytes(record.value()).bytes(record.blob())).w0();
+    byte[] blob = SheetSample.of(record) == null ? record.blob() : new byte[0];
+    return Hash.of(out.bytes(record.value()).bytes(blob)).w0();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
 import muster.proof.log.FieldRecord;
@@ -66,6 +67,29 @@ class DoubtRulesTest {
 
     expect(NONE, "100 101", first, log(second, opposite, rows(successor, 101)));
     expect(NONE, NONE, first, otherSheet);
+  }
+
+  @Test
+  void sheetsThatShareHalfTheirRowsAreInDoubt() {
+    TestLog original = log(U0, sampled(SHEET, 100, 1, 2, 3, 4));
+    TestLog edited = log(U1, sampled(EDITED, 101, 1, 2, 5, 6));
+    String again = "1".repeat(24);
+
+    expect(NONE, "100 101", original, edited);
+    expect(
+        NONE,
+        "100 102",
+        original,
+        log(edited, undo(EDITED, -101, again, lastId(edited)), sampled(again, 102, 7)));
+    expect(NONE, NONE, original, log(edited, undo(EDITED, -101, "0", lastId(edited))));
+    expect(NONE, NONE, original, log(U1, sampled(EDITED, 101, 1)));
+    expect(NONE, NONE, log(original, sampled(EDITED, 101, 1, 2, 3, 5)));
+    expect(NONE, NONE, log(U0, sampled(SHEET, 100)), log(U1, sampled(EDITED, 101)));
+  }
+
+  @Test
+  void aRowWithASampleIsARetryOfTheSameRowWithNone() {
+    expect(NONE, NONE, log(first, sampled(SHEET, 100, 1, 2)));
   }
 
   @Test
@@ -414,6 +438,12 @@ class DoubtRulesTest {
 
   private static FieldRecord rows(String id, int amount) {
     return record("a", Op.ADD, Integer.toString(amount), 7, "import:" + id + ":0");
+  }
+
+  private static FieldRecord sampled(String id, int amount, Integer... marks) {
+    FieldRecord row = rows(id, amount);
+    byte[] blob = new SheetSample(Set.of(marks)).encode();
+    return FieldRecord.of("k", "a", Op.ADD, 7, row.requestId(), List.of(), row.value(), blob);
   }
 
   private static FieldRecord bareUndo(String id, int amount) {

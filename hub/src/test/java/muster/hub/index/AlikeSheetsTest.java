@@ -1,0 +1,56 @@
+package muster.hub.index;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.hub.index.IndexTest.catchUp;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
+import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.SheetSample;
+import org.junit.jupiter.api.Test;
+
+/** The index must mark each sum that has alike sheets, in whatever order their rows reach it. */
+class AlikeSheetsTest {
+  private static final Query DOUBTS = new Query.Doubts(Keys.all("supply"), Page.FIRST);
+
+  @Test
+  void theIndexFindsWhatTheMergeFinds() {
+    int doubted = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Cut all = logs.of(Stream.generate(() -> sheets(logs.random)).limit(3).toList());
+      Index index = logs.index(new MemoryHome());
+      catchUp(index, logs.holdings(logs.below(all)));
+      catchUp(index, logs.holdings(all));
+
+      IndexTest.assertPagesMatch(index, DOUBTS, all, "seed " + seed);
+      doubted += all.merge(DOUBTS).results().isEmpty() ? 0 : 1;
+    }
+    assertThat(doubted).isBetween(20, 90);
+  }
+
+  private static List<FieldRecord> sheets(Random random) {
+    List<FieldRecord> rows = new ArrayList<>();
+    for (int sheet = 0; sheet < 2; sheet++) {
+      String id = "import:%016x:".formatted(random.nextLong());
+      byte[] blob = new SheetSample(Set.of(random.nextInt(12), 12 + random.nextInt(12))).encode();
+      for (int row = 0; row < 3; row++) {
+        String key = "item-" + random.nextInt(10);
+        rows.add(
+            FieldRecord.of(
+                "supply", key, Op.ADD, 0, id + row, List.of(), "1".getBytes(UTF_8), blob));
+      }
+    }
+    return rows;
+  }
+}
