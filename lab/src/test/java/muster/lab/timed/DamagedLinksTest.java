@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.IntUnaryOperator;
 import muster.cli.cluster.BudgetOptions;
 import muster.lab.report.Rejoins;
 import muster.lab.report.RunReport;
@@ -41,7 +42,7 @@ class DamagedLinksTest {
                         {"at_s": 10, "do": "destroy", "on": "h3-4"}]}
             """);
 
-    assertSavesEveryFewSeconds(run);
+    assertSavesEveryFewSeconds(run, 10);
   }
 
   @Test
@@ -57,7 +58,37 @@ class DamagedLinksTest {
              "events": [{"at_s": 0, "do": "silent", "on": "u3-4", "for_s": 65}]}
             """);
 
-    assertSavesEveryFewSeconds(run);
+    assertSavesEveryFewSeconds(run, 10);
+  }
+
+  /** Two hubs save. Only h1 is level with h0, and what is pushed to it for 12 s is lost. */
+  @Test
+  void aLostPushIsMadeUpForWhileMostPeersAreFarBehind() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"hubs": 4, "settle_s": 5, "preload": [{"records": 20000, "units": "u0", "hubs": "h0-1"}],
+             "links": [{"on": "h2-3", "down_mbit": 0.5}, {"on": "h0", "up_mbit": 2}],
+             "events": [{"at_s": 10, "do": "partition", "sides": ["h0", "h1"], "for_s": 12}]}
+            """,
+            _ -> 1);
+
+    assertSavesEveryFewSeconds(run, 30);
+  }
+
+  @Test
+  void aHubThatIsCatchingUpPushesAgainWhatItKeepsBeyondItsGap() throws IOException {
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"hubs": 3, "settle_s": 5, "preload": [{"records": 20000, "units": "u0", "hubs": "h1-2"}],
+             "links": [{"on": "h0", "down_mbit": 0.5}],
+             "events": [{"at_s": 10, "do": "partition", "sides": ["h0", "h1-2"], "for_s": 12}]}
+            """);
+
+    assertSavesEveryFewSeconds(run, 30);
   }
 
   @Test
@@ -306,8 +337,8 @@ class DamagedLinksTest {
     assertThat(run.records().saved()).isEqualTo(run.records().made());
   }
 
-  private static void assertSavesEveryFewSeconds(RunReport run) {
-    for (int from = 10; from < 60; from += 5) {
+  private static void assertSavesEveryFewSeconds(RunReport run, int fromSecond) {
+    for (int from = fromSecond; from < 60; from += 5) {
       assertThat(run.series().subList(from, from + 5))
           .as("from second %d", from)
           .anyMatch(second -> second.saved() > 0);
@@ -315,13 +346,17 @@ class DamagedLinksTest {
   }
 
   private RunReport play(int recordBytes, String changes) throws IOException {
+    return play(recordBytes, changes, hubs -> hubs / 2);
+  }
+
+  private RunReport play(int recordBytes, String changes, IntUnaryOperator crashesOfHubs) throws IOException {
     ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
     scenario.setAll(json.readValue(changes, ObjectNode.class));
     ObjectNode kind = scenario.putArray("kinds").addObject();
     kind.put("name", "note").put("op", "log").put("share", 1).put("keys", 100).put("skew", 0);
     kind.putArray("bytes").add(recordBytes).add(recordBytes);
     int hubs = scenario.get("hubs").intValue();
-    return new Playback(BudgetOptions.quorum(hubs, hubs / 2, 0), Hardware.MEASURED, 1)
+    return new Playback(BudgetOptions.quorum(hubs, crashesOfHubs.applyAsInt(hubs), 0), Hardware.MEASURED, 1)
         .play(scenario.toString(), out, _ -> {});
   }
 }

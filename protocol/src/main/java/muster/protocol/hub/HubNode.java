@@ -155,11 +155,11 @@ public final class HubNode implements Node {
             ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
     Admission admission = new Admission(ledger, intake, bundler, peers, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
+    release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     desk =
         new UnitDesk(
-            ledger, intake, bundler, gatherer, admission, monitor, publisher::isCurrentSince, turn);
+            ledger, intake, bundler, release, gatherer, admission, monitor, publisher::isCurrentSince, turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
-    release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     donations = new Donations(monitor, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);

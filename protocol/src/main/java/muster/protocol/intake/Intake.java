@@ -241,6 +241,16 @@ public final class Intake {
         return false;
       }
     }
+    return affordsPush(run);
+  }
+
+  /** The kept run that has this record, if it has no rival and the unit's share allows a push. */
+  public @Nullable Run keptToPush(long unit, long position) {
+    Run run = kept.soleRunAt(unit, position);
+    return run != null && affordsPush(run) ? run : null;
+  }
+
+  private boolean affordsPush(Run run) {
     WorkShare share =
         keptShares.computeIfAbsent(run.unit(), _ -> new WorkShare(KEPT_PUSH_PERCENT, turn));
     long costMicros = Costs.ofTrying(run, ledger.written(run.unit()).size());

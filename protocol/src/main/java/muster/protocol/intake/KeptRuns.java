@@ -91,6 +91,15 @@ final class KeptRuns {
     return keptOf(unit).stream().map(kept -> kept.chain).toList();
   }
 
+  /** The run that has this record, unless no chain has it, several do, or it cannot be read. */
+  @Nullable Run soleRunAt(long unit, long position) {
+    List<RunChain> having =
+        of(unit).stream()
+            .filter(chain -> chain.base().size() <= position && position < chain.tip().size())
+            .toList();
+    return having.size() == 1 ? having.getFirst().runAt(position, replica) : null;
+  }
+
   /** Where the chains begin that reach an entry with no gap, going by sizes, or else that entry. */
   Entry startOf(Entry tip) {
     Entry start = tip;

@@ -186,14 +186,21 @@ public final class BacklogPush {
    */
   private void send(Run run) {
     Bundle bundle = new Bundle(peers.self(), Bundle.UNNUMBERED, List.of(run), List.of(), List.of());
-    boolean stalled = turn.millis() < restUntilMillis && !heard.isEmpty();
-    Peer one = stalled ? peers.get(heard.get(stalls % heard.size()).hub()) : null;
+    Peer one = turn.millis() < restUntilMillis ? nextLevelPeer(UnitId.ordinal(run.unit())) : null;
     if (one != null && one.direct()) {
       peers.send(one, bundle);
       handedBytes += run.byteSize();
     } else {
       fanout.send(bundle, listing.leavesOut(run.head().entry()));
     }
+  }
+
+  /** A peer that is far behind in that log could only drop the records. */
+  private @Nullable Peer nextLevelPeer(int ordinal) {
+    long enough = listedByEnough(ordinal);
+    List<ReceivedInventory> level =
+        heard.stream().filter(received -> received.sizeAt(ordinal) >= enough).toList();
+    return level.isEmpty() ? null : peers.get(level.get(stalls % level.size()).hub());
   }
 
   /** It doubles with each stall, up to what the thinnest link needs, at a byte a millisecond. */
@@ -240,7 +247,7 @@ public final class BacklogPush {
 
   private void noteListed() {
     while (!unlisted.isEmpty()
-        && listedByMost(unlisted.getFirst().ordinal()) >= unlisted.getFirst().end()) {
+        && listedByEnough(unlisted.getFirst().ordinal()) >= unlisted.getFirst().end()) {
       Sent sent = unlisted.removeFirst();
       if (sent.endsLog()) {
         logs.remove(sent.ordinal());
@@ -261,7 +268,7 @@ public final class BacklogPush {
         .filter(ordinal -> logs.getOrDefault(ordinal, 0L) < heldSize(ordinal))
         .min(Comparator.comparingLong(this::soleRecords))
         .ifPresent(ordinal -> {
-          long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByMost(ordinal));
+          long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByEnough(ordinal));
           Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
           int bytes =
               Math.clamp(
@@ -288,9 +295,11 @@ public final class BacklogPush {
     return ordinal < held.count() ? held.sizeAt(ordinal) : 0;
   }
 
-  private long listedByMost(int ordinal) {
+  /** How much of a log most peers list, or as many as a save needs if those list more. */
+  long listedByEnough(int ordinal) {
     long[] sizes =
         heard.stream().mapToLong(received -> received.sizeAt(ordinal)).sorted().toArray();
-    return sizes.length == 0 ? 0 : sizes[sizes.length / 2];
+    int needed = Math.max(1, ledger.roster().quorum().receipts() - 1);
+    return sizes.length == 0 ? 0 : sizes[Math.max(sizes.length / 2, sizes.length - needed)];
   }
 }

@@ -18,6 +18,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.log.UnitId;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
@@ -45,6 +46,7 @@ public final class UnitDesk {
 
   private static final long FILL_EVERY_MILLIS = 5_000;
   private static final long MAX_PATIENCE_MILLIS = 2_000;
+  private static final int MAX_PUSHED_AGAIN_BYTES = 1 << 20;
 
   private record Unsynced(long mark, UnitSession session, Entry entry) {}
 
@@ -54,6 +56,7 @@ public final class UnitDesk {
   private final Ledger ledger;
   private final Intake intake;
   private final Bundler bundler;
+  private final BacklogPush backlog;
   private final ReceiptGatherer gatherer;
   private final Admission admission;
   private final LinkMonitor monitor;
@@ -73,6 +76,7 @@ public final class UnitDesk {
       Ledger ledger,
       Intake intake,
       Bundler bundler,
+      BacklogPush backlog,
       ReceiptGatherer gatherer,
       Admission admission,
       LinkMonitor monitor,
@@ -83,6 +87,7 @@ public final class UnitDesk {
     this.ledger = ledger;
     this.intake = intake;
     this.bundler = bundler;
+    this.backlog = backlog;
     this.gatherer = gatherer;
     this.monitor = monitor;
     this.turn = turn;
@@ -194,12 +199,31 @@ public final class UnitDesk {
       }
       if (waiting != null && turn.millis() >= session.askAtMillis) {
         session.progressAtMillis = progressDueMillis();
+        pushKeptAgain(session);
         bundler.askAgain(session, waiting);
         session.patienceMillis = Math.min(2 * session.patienceMillis, mostPatienceMillis());
         session.askAtMillis = turn.millis() + session.patienceMillis;
       }
     }
     answerInquiries();
+  }
+
+  /**
+   * No inventory lists runs beyond this hub's gap, so nobody can pull those whose push was lost.
+   * Peers that have all the earlier records get a second's worth more.
+   */
+  private void pushKeptAgain(UnitSession session) {
+    long position = backlog.listedByEnough(UnitId.ordinal(session.unit));
+    double bytesLeft = Math.min(MAX_PUSHED_AGAIN_BYTES, monitor.links().uplinkBytesPerSecond());
+    Run run;
+    while (bytesLeft > 0
+        && admission.allowsRelease()
+        && (run = intake.keptToPush(session.unit, position)) != null) {
+      bundler.push(session, run.withBefore(null));
+      admission.released(run.byteSize());
+      bytesLeft -= run.byteSize();
+      position = run.end();
+    }
   }
 
   private void answerInquiries() {
