@@ -349,14 +349,16 @@ class DamagedLinksTest {
     return play(recordBytes, changes, hubs -> hubs / 2);
   }
 
-  private RunReport play(int recordBytes, String changes, IntUnaryOperator crashesOfHubs) throws IOException {
+  private RunReport play(int recordBytes, String changes, IntUnaryOperator crashesOfHubs)
+      throws IOException {
     ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
     scenario.setAll(json.readValue(changes, ObjectNode.class));
     ObjectNode kind = scenario.putArray("kinds").addObject();
     kind.put("name", "note").put("op", "log").put("share", 1).put("keys", 100).put("skew", 0);
     kind.putArray("bytes").add(recordBytes).add(recordBytes);
     int hubs = scenario.get("hubs").intValue();
-    return new Playback(BudgetOptions.quorum(hubs, crashesOfHubs.applyAsInt(hubs), 0), Hardware.MEASURED, 1)
+    return new Playback(
+            BudgetOptions.quorum(hubs, crashesOfHubs.applyAsInt(hubs), 0), Hardware.MEASURED, 1)
         .play(scenario.toString(), out, _ -> {});
   }
 }

@@ -158,7 +158,15 @@ public final class HubNode implements Node {
     release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     desk =
         new UnitDesk(
-            ledger, intake, bundler, release, gatherer, admission, monitor, publisher::isCurrentSince, turn);
+            ledger,
+            intake,
+            bundler,
+            release,
+            gatherer,
+            admission,
+            monitor,
+            publisher::isCurrentSince,
+            turn);
     puller = new Puller(replica, ledger, intake, peers, witnesses, monitor, random, turn);
     donations = new Donations(monitor, release::covers, turn);
     salvage = new Salvage(replica, ledger, identity, turn);
