@@ -22,6 +22,9 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   static ImportPlan of(Imports imports, Sheet sheet, @Nullable String replaces, boolean separate)
       throws IOException {
     ImportEntry same = withContent(imports.entries(), sheet.content(), replaces != null);
+    if (same != null && same.replacedBy() == null && imports.lacksRows(same)) {
+      return completing(sheet, same, replaces);
+    }
     if (replaces != null) {
       return replacing(imports, sheet, same, named(imports, replaces));
     }
@@ -38,6 +41,16 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     String plainId = ImportEntry.idOf(sheet.content());
     String suffix = imports.hasUndone(plainId) ? ImportEntry.suffixOf(plainId) : "";
     return fresh(sheet, mayReturn ? sheet.occasion() : suffix, null);
+  }
+
+  /** The file's order may have changed, so all its rows come in place of those that are left. */
+  private static ImportPlan completing(Sheet sheet, ImportEntry part, @Nullable String replaces) {
+    if (replaces != null && !replaces.equals(part.id())) {
+      throw CommandFailure.badInput(
+          "Only a part of these rows was carried here, as import " + part.id() + ". Nothing was written.",
+          "Import the file with no --replaces, and take back " + replaces + " with --undo if it stands.");
+    }
+    return fresh(sheet, ImportEntry.suffixOf(part.id()), part);
   }
 
   private static ImportPlan replacing(

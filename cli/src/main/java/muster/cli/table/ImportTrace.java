@@ -36,13 +36,22 @@ final class ImportTrace {
     }
   }
 
-  /** A log has no last row without those before it, though the unit may no longer keep them. */
+  /** The rows before the last were written too, though they may be trimmed, or not carried here. */
   boolean endsWithRow(long count) {
     return count > 0 && rows.length() == count;
   }
 
   boolean hasFirstRow() {
     return rows.get(0);
+  }
+
+  /** The index of the first row that was seen, or -1. */
+  int firstIndex() {
+    return rows.nextSetBit(0);
+  }
+
+  int rowCount() {
+    return rows.cardinality();
   }
 
   boolean hasRows() {

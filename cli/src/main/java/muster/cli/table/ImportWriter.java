@@ -42,6 +42,7 @@ final class ImportWriter {
       }
       if (old != null && old.op() == Op.SET) {
         new RestoredReports(imports, old, sheet).write(spool);
+        new InheritedRows(imports, old).restoreHidden(sheet, spool);
       }
       if (old != null && old.op() != Op.ADD) {
         new Withdrawal(imports, old).write(entry, spool);

@@ -80,6 +80,18 @@ final class Imports {
     return entry.rows() == 0 ? tookEffect(entry) : (trimmed || isSeen(entry));
   }
 
+  /** Whether a carry brought the end of this import, and some rows before that count nowhere. */
+  boolean lacksRows(ImportEntry entry) throws IOException {
+    ImportTrace trace = traceOf(entry);
+    if (!entry.content().isEmpty() || trace.hasFirstRow() || !history.isHeir()) {
+      return false;
+    }
+    if (!history.hasHub()) {
+      throw OwnHistory.hubNeeded("the first rows of import " + entry.id());
+    }
+    return trace.hasRows() && trace.rowCount() + new InheritedRows(this, entry).count() < entry.rows();
+  }
+
   /** Whether its command was killed before it could say that its rows were queued. */
   boolean wasCutShort(ImportEntry entry) {
     return cutShort.contains(entry.id());

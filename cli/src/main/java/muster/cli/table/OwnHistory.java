@@ -1,5 +1,8 @@
 package muster.cli.table;
 
+import java.util.List;
+import java.util.ArrayList;
+import muster.proof.roster.UnitInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -42,6 +45,7 @@ final class OwnHistory {
   private final UnitFolder unit;
   private final Outbox.Sizes sizes;
   private final @Nullable Saved hub;
+  private final List<Saved> earlierHolders = new ArrayList<>();
 
   OwnHistory(UnitFolder unit, @Nullable Saved hub) throws IOException {
     this.sizes = Outbox.peek(unit.disk(), unit.self().id());
@@ -50,7 +54,13 @@ final class OwnHistory {
   }
 
   static OwnHistory of(UnitFolder unit, @Nullable Path hub) throws IOException {
-    return new OwnHistory(unit, hub == null ? null : new LogAtHub(hub, unit)::visit);
+    OwnHistory history = new OwnHistory(unit, hub == null ? null : new LogAtHub(hub, unit)::visit);
+    if (hub != null) {
+      for (UnitInfo holder : history.predecessors().reversed()) {
+        history.earlierHolders.add(new LogAtHub(hub, unit, holder)::visit);
+      }
+    }
+    return history;
   }
 
   static CommandFailure hubNeeded(String unknown) {
@@ -61,6 +71,23 @@ final class OwnHistory {
 
   long size() {
     return sizes.queued();
+  }
+
+  /** Whether the unit took over its name, so that its log may begin with a carry. */
+  boolean isHeir() {
+    return !predecessors().isEmpty();
+  }
+
+  /** The logs of those who had its name, newest first. With no hub there are none. */
+  List<Saved> earlierHolders() {
+    return earlierHolders;
+  }
+
+  private List<UnitInfo> predecessors() {
+    return unit.roster().units().stream()
+        .takeWhile(other -> other.id() != unit.self().id())
+        .filter(other -> other.name().equals(unit.self().name()))
+        .toList();
   }
 
   boolean hasHub() {

@@ -2,6 +2,7 @@ package muster.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -24,12 +25,14 @@ final class Withdrawal {
   private final OwnHistory history;
   private final ImportEntry entry;
   private final ImportTrace trace;
+  private final InheritedRows inherited;
   private final List<RecordId> superseded = new ArrayList<>();
   private final BitSet opposed = new BitSet();
   private int notices;
 
   /** Refuses unless every row, and all that may have taken it back, can be seen. */
-  Withdrawal(Imports imports, ImportEntry entry) {
+  Withdrawal(Imports imports, ImportEntry entry) throws IOException {
+    this.inherited = new InheritedRows(imports, entry);
     this.history = imports.history();
     this.entry = entry;
     this.trace = imports.traceOf(entry);
@@ -50,6 +53,14 @@ final class Withdrawal {
   void write(ImportEntry successor, Spool out) throws IOException {
     byte[] blob = DoubleCounts.undoBlob(successor.id());
     long before = out.count();
+    inherited.visit(report -> {
+      FieldRecord row = report.toRecord();
+      if (row.op() == Op.ADD) {
+        oppose(row, Objects.requireNonNull(RowId.of(row)).index(), report.id(), blob, out);
+      } else {
+        supersede(report.id(), blob, out);
+      }
+    });
     Branches branches = new Branches();
     Restatements restatements = new Restatements(entry.kind(), branches);
     OwnHistory.Reach reach =
@@ -62,10 +73,7 @@ final class Withdrawal {
                 oppose(record, row.index(), id, blob, out);
               } else {
                 for (RecordId target : restatements.shownBy(record, id, own)) {
-                  superseded.add(target);
-                  if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
-                    addNotice(blob, out);
-                  }
+                  supersede(target, blob, out);
                 }
               }
             });
@@ -75,6 +83,13 @@ final class Withdrawal {
     }
     if (!superseded.isEmpty()
         || (out.count() == before && entry.rows() > 0 && !trace.isWithdrawn())) {
+      addNotice(blob, out);
+    }
+  }
+
+  private void supersede(RecordId id, byte[] blob, Spool out) throws IOException {
+    superseded.add(id);
+    if (superseded.size() == FieldRecord.MAX_SUPERSEDES) {
       addNotice(blob, out);
     }
   }

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.proof.roster.UnitInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import muster.proof.merge.Result;
 public final class LogAtHub {
   private final Path hub;
   private final UnitFolder unit;
+  private final UnitInfo writer;
   private ReadOptions options = ReadOptions.RECENT.withFresh(Duration.ofSeconds(30));
 
   /** Takes the records of every branch, counted or not, in the order of their ids. */
@@ -29,6 +31,12 @@ public final class LogAtHub {
   }
 
   public LogAtHub(Path hub, UnitFolder unit) {
+    this(hub, unit, unit.self());
+  }
+
+  /** The log of another unit of that folder's cluster. */
+  public LogAtHub(Path hub, UnitFolder unit, UnitInfo writer) {
+    this.writer = writer;
     this.hub = hub;
     this.unit = unit;
   }
@@ -43,7 +51,7 @@ public final class LogAtHub {
       throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
     }
     Question question =
-        Question.ofUnit(unit.self().name() + "@" + UnitId.ordinal(unit.self().id()), 0)
+        Question.ofUnit(writer.name() + "@" + UnitId.ordinal(writer.id()), 0)
             .withLimit(Page.MAX_LIMIT)
             .withBlobs()
             .canonicalOnly();

@@ -1,0 +1,102 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import muster.cli.read.RunningCluster.Ran;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cut-off falls inside an import of u0, and the rest is carried to the folder {@code new}. */
+class CarriedImportsTest {
+  @TempDir private Path root;
+  private AdministeredCluster site;
+  private Path hub;
+
+  @BeforeEach
+  void start() throws IOException {
+    site = new AdministeredCluster(root).start("h0", "h1");
+    hub = site.dir("h0");
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  @Test
+  void aCorrectionTakesBackTheRowsInBothLogs() throws IOException {
+    String rows = "a,1\nb,2\na,4\nc,8";
+    String id = load("u0", "add", rows).exitedWith(0).json().path("import").asText();
+    carryPast(2);
+
+    assertThat(load("new", "add", rows).exitedWith(2).err()).contains("--hub");
+    assertThat(load("new", "add", rows, "--hub", hub).exitedWith(0).out()).contains("\"changed\":false");
+    assertThat(values()).containsExactly("a=5", "b=2", "c=8");
+
+    load("new", "add", "a,10\nc,20", "--replaces", id, "--hub", hub).exitedWith(0);
+    assertThat(values()).containsExactly("a=10", "b=0", "c=20");
+  }
+
+  @Test
+  void anUndoBringsBackWhatTheRowsInTheOldLogHid() throws IOException {
+    site.append("u0", "60s", "{'kind':'k','key':'a','op':'set','value':7,'time':'2020-01-01'}").exitedWith(0);
+    String rows = "a,1\nb,2\nc,3";
+    load("u0", "set", rows).exitedWith(0);
+    carryPast(3);
+
+    load("new", "set", rows, "--undo", "--hub", hub).exitedWith(0);
+
+    assertThat(values()).containsExactly("a=7");
+  }
+
+  @Test
+  void importingAgainAddsTheRowsThatAreLost() throws IOException {
+    load("u0", "add", "a,1\nb,2\nc,4").exitedWith(0);
+    carryPast(2);
+    site.sign("revoke", "u0@1", "--keep", 0, "--hub", hub).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    for (boolean changed : new boolean[] {true, false}) {
+      Ran again = load("new", "add", "c,4\nb,2\na,1", "--hub", hub).exitedWith(0);
+      assertThat(again.json().path("changed").asBoolean()).isEqualTo(changed);
+    }
+    assertThat(values()).containsExactly("a=1", "b=2", "c=4");
+  }
+
+  private void carryPast(int keep) {
+    values();
+    site.sign("revoke", "u0", "--keep", keep, "--hub", hub).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("new", 0).exitedWith(0);
+    muster("carry", site.dir("u0"), site.dir("new"), "--wait", "60s").exitedWith(0);
+  }
+
+  private Ran load(String unit, String op, String rows, Object... more) throws IOException {
+    Path file = Files.writeString(root.resolve("sheet.csv"), "key,value\n" + rows + "\n");
+    List<Object> arguments = new ArrayList<>(List.of("import", site.dir(unit), file, "--op", op));
+    arguments.addAll(List.of("--kind=k", "--key=key", "--value=value", "--wait=60s", "--json"));
+    arguments.addAll(List.of(more));
+    return muster(arguments.toArray());
+  }
+
+  /** None may be in doubt. */
+  private List<String> values() {
+    JsonNode answer = muster("query", hub, "--kind=k", "--fresh=60s", "--json").exitedWith(0).json();
+    assertThat(answer.path("doubts")).isEmpty();
+    return answer
+        .path("results")
+        .valueStream()
+        .map(row -> row.path("key").asText() + "=" + row.path("value").asText())
+        .toList();
+  }
+}
