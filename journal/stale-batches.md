@@ -42,3 +42,6 @@ The rule as first written passed the four reported cases, and failed the model:
 A second carry after a cut-off inside the first one's copies, or a cut-off that is lowered after a carry, can doubt a right sum. One resolve
 ends that. A read of a resolved sum goes through all its postings if a revoked, forked or carried unit has a part in it, as it did for the
 first two. A carry of 0.2 left no mark, so its copies pass for new records.
+
+A wrong guess: two starts with one name and origin were at first always one import. That hid the doubt on an import that was
+appended twice and carried between the two. The copy must now end with a later row.

@@ -4,8 +4,8 @@ Status: fixed
 
 **Found by** an independent test of the latest fixes, as a lead, at 8612e94f.
 
-**How it showed.** Two units import one sheet, and the desk resolves the sum. The hubs then lose one unit's rows, as after a
-declared loss. The correction takes them back a second time, with no doubt.
+**How it showed.** Two units import one sheet, and the desk resolves the sum. The cluster is restored by force from an export
+that lacks one unit's rows, and the desk gives its correction back. On real processes, a `complete` answer was 0 for 100, with no doubt.
 
 **Cause.** Only revoked units were checked against what a correction saw.
 

@@ -1,6 +1,6 @@
 # After a `carry` that lacked the start of an import, importing the file again adds nothing and says `saved`
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -16,6 +16,9 @@ the first rows stand in the old log, and here they are gone, so the two need dif
 
 **Control.** No carry: all rows come.
 
-**Where it stands.** No fix has been tried.
+**Fix.** A unit that took over a name, and has an import without its first row, counts the rest at `--hub`. If some count nowhere,
+the file replaces the part that is left. Adding only the missing rows would go by their numbers, which change if the file is sorted.
 
-**Test.** None yet.
+**Cost.** Importing such a file again needs `--hub`, even if nothing is missing.
+
+**Test.** `CarriedImportsTest.importingAgainAddsTheRowsThatAreLost`, which fails without the fix. The script exits with 0.

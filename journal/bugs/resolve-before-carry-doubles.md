@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** an independent test of the latest fixes, as a lead, at 8612e94f.
 
-**How it showed.** u0 delivers 100, and the desk takes 60. u0 is revoked with `--keep 0`, so the sum is overdrawn, and the desk
+**How it showed.** On real processes: u0 delivers 100, and the desk takes 60. u0 is revoked with `--keep 0`, so the sum is overdrawn, and the desk
 resolves it to the 40 on the shelf. `carry` then brings the 100 again: 140, with no doubt.
 
 **Cause.** A copy looked like a new delivery of the new unit. Nothing in any log said that it was older than the count.

@@ -1,6 +1,6 @@
 # An undo or correction of a half-carried import takes back half, and says that it took all
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the latest fixes, on real processes, at 8612e94f.
 
@@ -18,6 +18,12 @@ but it does list this one, says "already imported", and accepts its id.
 
 **Control.** `--keep 0`: all rows are carried, and both commands are right.
 
-**Where it stands.** No fix has been tried.
+**Fix.** With `--hub`, the first rows are read in the logs of the earlier holders of the name, and taken back with the rest. Under
+`set`, the new unit says again what they had hidden. Rows there count as the same import only if they all come before the carried ones,
+so a second import of the whole file is left alone.
 
-**Test.** None yet.
+**Other ways.** `carry` could copy the whole import and take back the standing part, but the outbox may lack that part. Refusing the
+undo would leave no way to take back thousands of rows.
+
+**Test.** `CarriedImportsTest.aCorrectionTakesBackTheRowsInBothLogs` and `anUndoBringsBackWhatTheRowsInTheOldLogHid`. Both fail without the
+fix. The script exits with 0 for `--undo` and for `--replaces`.

@@ -47,8 +47,12 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   private static ImportPlan completing(Sheet sheet, ImportEntry part, @Nullable String replaces) {
     if (replaces != null && !replaces.equals(part.id())) {
       throw CommandFailure.badInput(
-          "Only a part of these rows was carried here, as import " + part.id() + ". Nothing was written.",
-          "Import the file with no --replaces, and take back " + replaces + " with --undo if it stands.");
+          "Only a part of these rows was carried here, as import "
+              + part.id()
+              + ". Nothing was written.",
+          "Import the file with no --replaces, and take back "
+              + replaces
+              + " with --undo if it stands.");
     }
     return fresh(sheet, ImportEntry.suffixOf(part.id()), part);
   }

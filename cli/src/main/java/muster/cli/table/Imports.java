@@ -89,7 +89,8 @@ final class Imports {
     if (!history.hasHub()) {
       throw OwnHistory.hubNeeded("the first rows of import " + entry.id());
     }
-    return trace.hasRows() && trace.rowCount() + new InheritedRows(this, entry).count() < entry.rows();
+    return trace.hasRows()
+        && trace.rowCount() + new InheritedRows(this, entry).count() < entry.rows();
   }
 
   /** Whether its command was killed before it could say that its rows were queued. */

@@ -1,12 +1,12 @@
 package muster.cli.table;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import muster.cli.write.LogAtHub;
 import muster.cli.write.Spool;

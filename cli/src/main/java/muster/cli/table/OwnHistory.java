@@ -1,11 +1,10 @@
 package muster.cli.table;
 
-import java.util.List;
-import java.util.ArrayList;
-import muster.proof.roster.UnitInfo;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import muster.cli.CommandFailure;
 import muster.cli.write.LogAtHub;
@@ -17,6 +16,7 @@ import muster.client.unit.UnitFolder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** What a unit has written: all that its outbox keeps, and with a hub the rest too. */

@@ -2,12 +2,12 @@ package muster.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import muster.cli.write.Spool;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;

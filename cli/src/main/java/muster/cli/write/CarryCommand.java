@@ -47,7 +47,7 @@ public final class CarryCommand implements Callable<Integer> {
   @Option(
       names = "--hub",
       paramLabel = "HUB",
-      description = "Where to read what a restore of the old unit skipped. " + Hubs.DESCRIPTION)
+      description = "Where to read what the old outbox lacks. " + Hubs.DESCRIPTION)
   private @Nullable Path hub;
 
   @Mixin private Delivery delivery;
@@ -144,7 +144,7 @@ public final class CarryCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "The unit in "
               + old
-              + " was restored, and cannot tell which of its records are retries of ones that stand.",
+              + " keeps only a part of its log, and cannot tell which of its records are retries of ones that stand.",
           "Nothing was written. Give --hub, so that those are read there.");
     }
     new LogAtHub(hub, old)

@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.proof.roster.UnitInfo;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +16,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.roster.UnitInfo;
 
 /** Reads all that is saved of a unit's log, for a command that its outbox tells too little. */
 public final class LogAtHub {

@@ -39,7 +39,8 @@ class CarriedImportsTest {
     carryPast(2);
 
     assertThat(load("new", "add", rows).exitedWith(2).err()).contains("--hub");
-    assertThat(load("new", "add", rows, "--hub", hub).exitedWith(0).out()).contains("\"changed\":false");
+    assertThat(load("new", "add", rows, "--hub", hub).exitedWith(0).out())
+        .contains("\"changed\":false");
     assertThat(values()).containsExactly("a=5", "b=2", "c=8");
 
     load("new", "add", "a,10\nc,20", "--replaces", id, "--hub", hub).exitedWith(0);
@@ -48,7 +49,8 @@ class CarriedImportsTest {
 
   @Test
   void anUndoBringsBackWhatTheRowsInTheOldLogHid() throws IOException {
-    site.append("u0", "60s", "{'kind':'k','key':'a','op':'set','value':7,'time':'2020-01-01'}").exitedWith(0);
+    site.append("u0", "60s", "{'kind':'k','key':'a','op':'set','value':7,'time':'2020-01-01'}")
+        .exitedWith(0);
     String rows = "a,1\nb,2\nc,3";
     load("u0", "set", rows).exitedWith(0);
     carryPast(3);
@@ -91,7 +93,8 @@ class CarriedImportsTest {
 
   /** None may be in doubt. */
   private List<String> values() {
-    JsonNode answer = muster("query", hub, "--kind=k", "--fresh=60s", "--json").exitedWith(0).json();
+    JsonNode answer =
+        muster("query", hub, "--kind=k", "--fresh=60s", "--json").exitedWith(0).json();
     assertThat(answer.path("doubts")).isEmpty();
     return answer
         .path("results")

@@ -360,6 +360,32 @@ class ExportIngestTest extends OnAFreshCluster {
   }
 
   @Test
+  void aRetryIsLeftOutThoughItsFirstUseWasDroppedBeforeIdsWereNoted() throws Exception {
+    site.start("h1");
+    try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withKeptBytes(0))) {
+      unit.append(waybillRecord(500));
+      for (int i = 0; i < 4; i++) {
+        unit.append(
+            FieldRecord.of(
+                "photo", "p", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[900_000]));
+      }
+      assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
+    }
+    // 0.1 had no such table.
+    Files.delete(site.dir("u0").resolve("data/used-ids"));
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      unit.append(waybillRecord(500));
+    }
+    Path successor = successor("new", 5);
+
+    assertThat(muster("carry", site.dir("u0"), successor).exitedWith(2).err()).contains("--hub");
+    muster("carry", site.dir("u0"), successor, "--hub", site.dir("h0"), "--wait", "60s")
+        .exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(500);
+  }
+
+  @Test
   void aUnitThatHasLearnedOfARosterChangeCanStillExport() throws Exception {
     site.start("h1");
     site.sign("set", "u1", "--region", "north").exitedWith(0);

@@ -47,6 +47,7 @@ public final class CarriedLog {
   private final List<Carry.Step> steps = new ArrayList<>();
 
   private boolean hasUnplacedId;
+  private boolean hasUnplacedAppsId;
   private Peaks copied = Peaks.EMPTY;
 
   /** Takes the copies in order. */
@@ -133,7 +134,9 @@ public final class CarriedLog {
     if (use != null && use.position() < cutOff.size()) {
       noteStanding(record.requestId(), use.digest());
     } else {
-      hasUnplacedId |= !standingIds.contains(record.requestId());
+      boolean unplaced = !standingIds.contains(record.requestId());
+      hasUnplacedId |= unplaced;
+      hasUnplacedAppsId |= unplaced && IdCheck.isChecked(record);
     }
   }
 
@@ -142,11 +145,25 @@ public final class CarriedLog {
     said.add(Map.entry(requestId, digest));
   }
 
-  /** The table of ids has those that were trimmed, but none that another copy of the unit wrote. */
+  /**
+   * The table of ids has none that another copy of the unit wrote. Nor has it those that were
+   * trimmed before it was begun, as by Muster 0.1.
+   */
   private boolean lacksStandingIds() throws IOException {
-    boolean hadOtherCopy = OtherCopies.end(disk) > 0;
-    return gaps.stream()
-        .anyMatch(gap -> gap.from < cutOff.size() && (hadOtherCopy || !gap.trimmed));
+    List<Gap> standing = gaps.stream().filter(gap -> gap.from < cutOff.size()).toList();
+    return !standing.isEmpty()
+        && (OtherCopies.end(disk) > 0
+            || standing.stream().anyMatch(gap -> !gap.trimmed)
+            || (hasUnplacedAppsId && !hasAllTrimmedIds()));
+  }
+
+  private boolean hasAllTrimmedIds() throws IOException {
+    if (!disk.list().contains(UsedIds.FILE_NAME)) {
+      return false;
+    }
+    try (UsedIds used = new UsedIds(disk)) {
+      return used.isFromTheStart();
+    }
   }
 
   /**

@@ -91,7 +91,7 @@ final class IdCheck implements Closeable {
   /**
    * An imported row's id is a hash of its file, so it needs no place among the ids that apps give.
    */
-  private static boolean isChecked(FieldRecord record) {
+  static boolean isChecked(FieldRecord record) {
     String id = record.requestId();
     return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
   }

@@ -125,6 +125,20 @@ final class UsedIds implements Closeable {
     }
   }
 
+  /** Whether it has the id of the log's first record, and so was begun before any was deleted. */
+  boolean isFromTheStart() throws IOException {
+    ByteBuffer block = ByteBuffer.allocate(SCAN_BYTES);
+    for (long offset = BUCKET_BYTES; offset < fileBytes; offset += SCAN_BYTES) {
+      read(offset, block);
+      for (int slot = 0; slot < SCAN_BYTES; slot += SLOT_BYTES) {
+        if (block.getLong(slot + POSITION_AT) == 1) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   void sync() throws IOException {
     if (changed || leftOpen) {
       file.sync();

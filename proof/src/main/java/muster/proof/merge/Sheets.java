@@ -64,8 +64,13 @@ final class Sheets {
   List<BatchStart> live() {
     return byOrigin.values().stream()
         .filter(one -> lastRow(undosOf(one.getFirst())) < lastRow(one))
-        .map(List::getFirst)
+        .flatMap(one -> one.stream().filter(rows -> !continues(rows, one.getFirst())))
         .toList();
+  }
+
+  /** A copy that goes no further has repeated the rows. */
+  private boolean continues(BatchStart rows, BatchStart first) {
+    return ends.apply(rows).row() > ends.apply(first).row();
   }
 
   List<BatchStart> undosOf(BatchStart rows) {

@@ -365,7 +365,20 @@ class DoubtRulesTest {
   }
 
   @Test
-  void soIsOneOfTheReleaseBeforeOnceWhatItSupersedesIsExcluded() {
+  void aCarryMayContinueAnImportButNotRepeatIt() {
+    revoke(first);
+    var heir = new RosterChange.NewUnit("u0", "", TestCluster.key("u3").verifyingKey(), List.of(0));
+    roster = roster.apply(new RosterChange.EnrolUnits(List.of(heir)).toRecord(0));
+    TestLog carried =
+        log(CLUSTER.log(3), new Carry(List.of(new Carry.Step(U0.unit(), 1, 1))).toRecord(7));
+
+    expect(
+        "100 5", NONE, first, log(carried, record("a", Op.ADD, "5", 7, "import:" + SHEET + ":1")));
+    expect("100 100", "100 100", first, log(carried, rows(SHEET, 100)));
+  }
+
+  @Test
+  void aCorrectionOfTheReleaseBeforeIsInDoubtOnceWhatItSupersedesIsExcluded() {
     revoke(U1);
 
     expect(NONE, "-100", log(first, correction(1, -100, lastId(first), lastId(second))), second);
