@@ -78,7 +78,7 @@ final class HubChangeOptions {
 
   /** Without these, new hubs could vouch for each other's empty disks. */
   private List<RosterChange> expectations(Roster roster, Sources sources) throws IOException {
-    List<Frontier> shown = sources.frontiers(roster.cluster());
+    List<Frontier> shown = sources.frontiers(roster);
     if (shown.isEmpty() && !giveUp) {
       throw CommandFailure.badInput(
           "A forced change must say which records the hubs are to hold before they count.",

@@ -60,10 +60,10 @@ final class Sources {
   /**
    * What the hub, the exports and the proofs hold. A change holds no unit's log, and is left out.
    */
-  List<Frontier> frontiers(Hash cluster) throws IOException {
+  List<Frontier> frontiers(Roster roster) throws IOException {
     List<Frontier> frontiers = new ArrayList<>();
     if (hub != null) {
-      frontiers.add(Hubs.use(hub, Survivors::frontierAt));
+      frontiers.add(Hubs.use(hub, client -> Survivors.frontierAt(client, roster)));
     }
     for (Path file : seen) {
       if (TransferFiles.isOne(file)) {
@@ -74,7 +74,7 @@ final class Sources {
         }
       }
     }
-    proofs(cluster).forEach(proof -> frontiers.add(proof.proof().parse().frontier()));
+    proofs(roster.cluster()).forEach(proof -> frontiers.add(proof.proof().parse().frontier()));
     return frontiers;
   }
 

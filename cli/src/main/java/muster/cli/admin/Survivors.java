@@ -9,7 +9,10 @@ import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.client.read.Words;
 import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 
 /** Finds what a forced change is to expect: all that the hubs in one's reach hold between them. */
 final class Survivors {
@@ -19,7 +22,7 @@ final class Survivors {
   private Survivors() {}
 
   /** The hub's frontier, once it has held all that each of the others listed. */
-  static Frontier frontierAt(HubClient hub) throws IOException {
+  static Frontier frontierAt(HubClient hub, Roster roster) throws IOException {
     List<HubStatus.Peer> ahead = aheadOf(hub);
     for (int pauses = 0; !ahead.isEmpty() && pauses < MAX_PAUSES; pauses++) {
       LockSupport.parkNanos(PAUSE.toNanos());
@@ -34,7 +37,27 @@ final class Survivors {
           "Let it catch up, name a hub that holds more, or give each survivor's proof with --seen"
               + " in place of --hub.");
     }
-    return hub.frontier();
+    HubStatus status = hub.status();
+    Frontier frontier = hub.frontier();
+    if (status.lost() || !status.damaged().isEmpty()) {
+      requireEveryUnit(frontier, roster);
+    }
+    return frontier;
+  }
+
+  /** A hub that has lost the end of its roster may hold the logs of units that it cannot name. */
+  private static void requireEveryUnit(Frontier frontier, Roster roster) {
+    List<String> unlisted =
+        roster.units().stream()
+            .filter(unit -> frontier.entriesOf(unit.id()).isEmpty())
+            .map(UnitInfo::name)
+            .toList();
+    if (!unlisted.isEmpty()) {
+      throw CommandFailure.failed(
+          "That hub is damaged, and its roster lacks %s. A forced change would leave out any records that it holds of theirs."
+              .formatted(Words.some(unlisted)),
+          "Nothing was signed. First submit there a change that you signed since they were enrolled.");
+    }
   }
 
   private static List<HubStatus.Peer> aheadOf(HubClient hub) throws IOException {

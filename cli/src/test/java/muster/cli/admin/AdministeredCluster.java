@@ -53,6 +53,10 @@ final class AdministeredCluster implements AutoCloseable {
     return root.resolve(name);
   }
 
+  Path firstSegment(String hub) {
+    return dir(hub).resolve("data/0000000000000000.seg");
+  }
+
   String address(int hub) {
     return "127.0.0.1:" + (basePort + hub);
   }

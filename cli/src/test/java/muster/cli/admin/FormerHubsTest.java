@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,6 +72,28 @@ class FormerHubsTest extends OnAFreshCluster {
     Ran behind = site.sign("retire-hub", "h0", "--force", "--hub", site.dir("h2"));
 
     assertThat(behind.exitedWith(1).err()).contains("h1 may hold");
+  }
+
+  @Test
+  void norAtOneThatCannotListSomeUnitsSinceItsRosterHasRotted() throws Exception {
+    site.start("h0", "h1");
+    site.sign("set", "u0", "--region", "ROTTEN").exitedWith(0);
+    site.sign("add", site.csv(List.of("u2"))).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("u2", 0).exitedWith(0);
+    site.add("u2", "60s", 1, 2, 3).exitedWith(0);
+    site.stop("h0", "h1");
+    byte[] segment = Files.readAllBytes(site.firstSegment("h0"));
+    segment[new String(segment, ISO_8859_1).indexOf("ROTTEN")] ^= 1;
+    Files.write(site.firstSegment("h0"), segment);
+    site.start("h0");
+    Object[] force = {"h1", "h2", "--crashes=0", "--force", "--hub", site.dir("h0")};
+
+    assertThat(site.sign("retire-hub", force).exitedWith(1).err()).contains("u2", "submit");
+
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(3);
+    eventually(() -> site.view("h0").roster().units(), units -> units.size() == 3);
+    assertThat(site.sign("retire-hub", force).exitedWith(0).out()).contains("hold 3 records");
   }
 
   @Test
