@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -10,51 +11,64 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import muster.hub.HubOptions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class RestoredHubTest {
+class RestoredHubTest extends OnAFreshCluster {
   @Test
-  void aHubServesAsRestoredOnlyOnceItsDiskWillRememberThat(@TempDir Path root) throws IOException {
+  void aHubServesAsRestoredOnlyOnceItsDiskWillRememberThat() throws IOException {
     HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
     Callable<?> failure =
         () -> {
           throw new IOException("Input/output error");
         };
-    try (AdministeredCluster site = new AdministeredCluster(root)) {
-      site.start("h0").stop("h0");
+    site.start("h0").stop("h0");
 
-      assertThatIOException()
-          .isThrownBy(() -> site.startOnDiskWhose("syncFolder", failure, "h0", restored))
-          .withMessageContaining("--restored again");
+    assertThatIOException()
+        .isThrownBy(() -> site.startOnDiskWhose("syncFolder", failure, "h0", restored))
+        .withMessageContaining("--restored again");
 
-      site.startOnDiskWhose("freeBytes", () -> 0L, "h0", restored);
-      site.stop("h0");
-      assertThat(site.start("h0").view("h0").standing().lost()).isTrue();
-    }
+    site.startOnDiskWhose("freeBytes", () -> 0L, "h0", restored);
+    site.stop("h0");
+    assertThat(site.start("h0").view("h0").standing().lost()).isTrue();
   }
 
   @Test
-  void oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt(@TempDir Path root) throws Exception {
-    try (AdministeredCluster site = new AdministeredCluster(root)) {
-      site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
-      site.total("h0");
-      site.total("h2");
-      site.stop("h0", "h2");
-      Path old = site.copy("h0", "old").resolve("data");
-      site.start("h0").add("u0", "60s", 10).exitedWith(0);
-      assertThat(site.view("h0").standing().notices()).isEmpty();
-      site.stop("h0", "h1");
-      Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
-      Files.move(old, site.dir("h0").resolve("data"));
+  void oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    site.total("h0");
+    site.total("h2");
+    site.stop("h0", "h2");
+    Path old = site.copy("h0", "old").resolve("data");
+    site.start("h0").add("u0", "60s", 10).exitedWith(0);
+    assertThat(site.view("h0").standing().notices()).isEmpty();
+    site.stop("h0", "h1");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
+    Files.move(old, site.dir("h0").resolve("data"));
 
-      site.start("h0", "h2");
+    site.start("h0", "h2");
 
-      assertThat(site.view("h0").standing().lost()).isTrue();
-      site.start("h1");
-      eventually(() -> site.view("h0").standing(), standing -> !standing.lost());
-      site.stop("h0");
-      assertThat(site.start("h0").total("h0")).isEqualTo(11);
-      assertThat(site.view("h0").standing().notices()).hasSize(1);
-    }
+    assertThat(site.view("h0").standing().lost()).isTrue();
+    site.start("h1");
+    eventually(() -> site.view("h0").standing(), standing -> !standing.lost());
+    site.stop("h0");
+    assertThat(site.start("h0").total("h0")).isEqualTo(11);
+    assertThat(site.view("h0").standing().notices()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHubWhoseFilesAreTakenFromUnderItTakesNoMoreAndCanStillBeExported(boolean all)
+      throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 5).exitedWith(0);
+    site.total("h0");
+
+    Files.move(
+        all ? site.dir("h0").resolve("data") : site.firstSegment("h0"), root.resolve("gone"));
+
+    eventually(() -> site.view("h0"), view -> !view.writable());
+    site.add("u0", "1s", 7).exitedWith(3);
+    Path backup = root.resolve("backup");
+    assertThat(muster("export", site.dir("h0"), "-o", backup).out()).contains("1 record");
   }
 }

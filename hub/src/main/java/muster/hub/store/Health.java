@@ -13,6 +13,7 @@ final class Health {
     COMMIT,
     SPACE,
     READ,
+    DELETED,
     UPKEEP
   }
 

@@ -3,11 +3,14 @@ package muster.hub.store;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the most recently used files open, and never closes one that is in use. */
 final class OpenFiles implements Closeable {
@@ -43,6 +46,24 @@ final class OpenFiles implements Closeable {
       throw stopped;
     } catch (IOException _) {
       return new Lease(disk.openToRead(name), false);
+    }
+  }
+
+  /** One of the open files that the folder no longer has, if there is any. */
+  @Nullable String deleted() {
+    List<String> open;
+    synchronized (this) {
+      open = List.copyOf(leases.keySet());
+    }
+    return open.stream().filter(this::isDeleted).findFirst().orElse(null);
+  }
+
+  private boolean isDeleted(String name) {
+    try {
+      disk.openToRead(name).close();
+      return false;
+    } catch (IOException failure) {
+      return failure instanceof NoSuchFileException;
     }
   }
 

@@ -57,6 +57,11 @@ final class SegmentFiles implements Closeable {
     return names.isEmpty();
   }
 
+  /** A segment that is in use and has been deleted. One that was closed shows as damage. */
+  @Nullable String deleted() {
+    return files.deleted();
+  }
+
   /** The address after the last byte of the last file. */
   long end() throws IOException {
     return names.isEmpty() ? 0 : fileEnd(names.lastEntry());

@@ -138,6 +138,22 @@ public final class Store implements Replica, Closeable {
     });
   }
 
+  /**
+   * Asks for writes to stop for good if a segment has been deleted, and says why. Reads go on,
+   * since the open file may be the last copy.
+   */
+  @Nullable String stopIfDeleted() {
+    String name = parts.segments.deleted();
+    if (name == null) {
+      return null;
+    }
+    String cause =
+        name
+            + " has been deleted, so the hub takes no more records; restart it, after an export if no other hub has its records";
+    parts.health.set(Health.Trouble.DELETED, cause);
+    return cause;
+  }
+
   /** Like {@link #maintain}, but makes a checkpoint of all that is durable, due or not. */
   public void checkpoint() {
     keepUp(upkeep::checkpoint);

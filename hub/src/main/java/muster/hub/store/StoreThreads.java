@@ -102,7 +102,11 @@ public final class StoreThreads implements Closeable {
   }
 
   private void maintain() {
+    String deleted = null;
     for (long round = 1; !stopping; round++) {
+      if (deleted == null && (deleted = store.stopIfDeleted()) != null) {
+        System.getLogger("muster.hub").log(System.Logger.Level.WARNING, deleted);
+      }
       store.maintain();
       if (round % UPKEEPS_PER_CHECKPOINT == 0) {
         store.checkpoint();
