@@ -7,16 +7,36 @@ Status: open
 **How it shows.** A hub signs that a closed road is open, with a true proof of its frontier. `decide` gives a go. A
 full audit later proves that hub a liar.
 
-**Why the dispatcher cannot tell.** A proof commits to each unit's log, and nothing commits to the records of one
-key. So two stores that differ in one closure look the same to anyone who has read neither all the logs nor another
-hub's answer. Showing that the reports in an answer exist does not help, since a liar need only leave one out.
+**Why one hub's proof cannot do.** Heads and inventories commit to each unit's log, and nothing commits to the records of one key.
+Take two clusters that differ in one record of some other unit: a closure in the first, whose hub lies, and a note in the second, whose
+hub is honest. The dispatcher sees the same answer in both, and otherwise only different hashes of records that it has not read. So it
+gives both the same verdict, unless it reads that record or hears another hub's answer. It cannot know which record to read, and a
+liar need only leave one out. That leaves reading every log, 40 million records a day, or waiting for another hub. While none answers,
+a rule that refuses the liar also refuses the honest hub.
 
-| Way out | What it needs |
-|---|---|
-| The same answer from `b + 1` hubs | A token and an address for each. A unit has those for one hub, and hubs share no tokens. Dispatch would stop wherever only one hub is in reach |
-| The asked hub collects `b` more signatures | A new message between hubs, and each signer must hold and index that frontier |
-| Witnesses sign a root of the merged state | Each has another frontier, so each would keep a Merkle tree of every key at many frontiers |
+**The attempt.** So `Decider` was made to hold back each go until a second hub agreed, under three rules. It was given the best case: it
+asked all other hubs at once, over HTTP, with their own tokens and on a link with no limit. Each rule made the test below pass. Then
+each decided on clean data at an honest hub, among five real hubs with `f` and `b` of 1, and with `--fresh 10s`. The table counts goes.
 
-Each is a new feature, and none was built. Until then, `query` at a second hub checks a go by hand.
+| The second hub must give | Idle | A sum that gets up to 50 additions a second | Another unit's backlog | The dispatcher's own delivery behind a backlog |
+|---|---|---|---|---|
+| Nothing, as today | 4 of 4 | 4 of 4 | 3 of 3 | 3 of 3 |
+| The same bytes at the same frontier | 4 of 4 | 4 of 4 | **0 of 3** | **0 of 3** |
+| The same bytes at its own fresh frontier | 4 of 4 | **0 of 4** | 3 of 3 | **0 of 3** |
+| A go of its own, with its own proof | 4 of 4 | 4 of 4 | 3 of 3 | **0 of 3** |
 
-**Test.** `DecisionAuditTest.oneLyingHubGetsNoGo`, expected to fail.
+The backlog was 100 MB at the asked hub, and all links of hubs shared 8 Mbit/s. All five hubs were `complete` before and after each
+part. A first run at 1 Mbit/s showed nothing, since today's rule got only 1 go of 6 there.
+
+**Why it was not kept.** Each rule turns right goes into no-gos when a unit comes back with a backlog, with no hub down and nobody lying.
+People would then override, which checks nothing. The third rule fails least, and is the one to build if that price is accepted. A unit
+has a token for one hub, so it also needs a new message by which a hub asks its neighbours, and `b` more proofs, of 341 kB at sixty
+hubs, across those links for each go. That message was not built.
+
+**What would cost no go** is a head that also commits to its log by key, so that a hub can prove each unit's records on a key or their
+absence. That is a new log format, and would not cover what 0.1 and 0.2 have signed. It was not tried.
+
+Until then, `query` at a second hub checks a go by hand.
+
+**Test.** `DecisionAuditTest.oneLyingHubGetsNoGo`, expected to fail. Its cluster has `b` of 0, so a fix that asks `b` more hubs must
+also raise that.

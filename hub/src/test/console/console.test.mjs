@@ -206,6 +206,15 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#search-label', 'IN DOUBT');
   });
 
+  test('a link opens its very kind and key, though a field cannot hold them', async (t) => {
+    await cluster.save('u1', set('pier ', 'north\nside', 'closed'), set('pier ', 'south', 'open'));
+    const page = await open(t, { kind: 'pier ', key: 'north\nside' });
+    await shows(page, '#results', 'closed');
+    await page.fill('#key', 'south');
+    await page.press('#key', 'Enter');
+    await shows(page, '#results', 'open');
+  });
+
   test('a reused id, a hidden report and a doubled import are each named', async (t) => {
     const { path } = cluster;
     cpSync(`${path}/units/u2`, `${path}/units/restored`, { recursive: true });

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
+import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.hub.read.Overview;
 import muster.hub.read.Overview.Start;
@@ -63,8 +64,9 @@ public final class OverviewRoutes {
         new ChangeEvents(
             (start, options) ->
                 turns.take(() -> {
+                  Changes page = feed.page(start, options);
                   request.checkTokenAgain();
-                  return feed.page(start, options);
+                  return page;
                 }),
             start(request),
             ReadParameters.options(request, null)));

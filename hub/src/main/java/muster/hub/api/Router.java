@@ -74,6 +74,11 @@ final class Router {
               again -> admit(grantOf(authorization), route, again));
       admit(grant, route, request);
       Reply reply = route.handler().handle(request);
+      // A read may have waited a minute. A change has been made by now, so its reply must say so.
+      if (route.role() != Role.ADMIN && !grantOf(authorization).role().includes(route.role())) {
+        reply.discard();
+        throw noToken();
+      }
       return reply instanceof Reply.Streamed(Reply.Writer writer)
           ? new Reply.Streamed(out -> writer.writeTo(new WhileAllowed(out, request)))
           : reply;

@@ -245,6 +245,26 @@ class ApiServerTest {
   }
 
   @Test
+  void aReadWhoseTokenIsRevokedWhileItWaitsGetsNothing() throws IOException {
+    Tokens tokens = new Tokens(folder);
+    Route waiting =
+        Route.get(
+            "/waiting",
+            Role.READ,
+            Set.of(),
+            _ -> {
+              tokens.revoke("ana");
+              return Reply.json(List.of("secret"));
+            });
+    server.close();
+    server = ApiServer.start(folder, ApiListener.loopback(0), new StartingHub(), waiting);
+
+    assertThat(send("GET /waiting", tokens.add("ana", Role.READ), ""))
+        .startsWith("HTTP/1.1 401")
+        .doesNotContain("secret");
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() throws IOException {
     String headers = " HTTP/1.1\r\nAuthorization: Bearer " + server.access().token() + "\r\n";
     String replies =

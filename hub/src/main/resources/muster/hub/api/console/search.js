@@ -104,16 +104,32 @@ export function clearSearch() {
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
 
+/** By field, a link's text and what the field made of it: a field drops line breaks. */
+const linked = {};
+
+function fill(id, text) {
+  byId(id).value = text;
+  linked[id] = { text, inField: byId(id).value };
+}
+
+const unedited = (id) => (linked[id]?.inField === byId(id).value ? linked[id].text : null);
+
+/** A phone's keyboard adds a space to a word, but a kind that the hub has suggested is exact. */
+function typedKind() {
+  const { value } = byId("kind");
+  return [...byId("kinds").options].some((kind) => kind.value === value) ? value : value.trim();
+}
+
 export function searchFor(kind, key, view) {
-  byId("kind").value = kind;
-  byId("key").value = key;
+  fill("kind", kind);
+  fill("key", key);
   byId("view").value = view === "history" || view === "contested" ? view : "values";
   byId("search").requestSubmit();
 }
 
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const [kind, key, view] = [byId("kind").value.trim(), byId("key").value, byId("view").value];
+  const [kind, key, view] = [unedited("kind") ?? typedKind(), unedited("key") ?? byId("key").value, byId("view").value];
   history.replaceState(null, "", `#${new URLSearchParams({ kind, key, ...(view !== "values" && { show: view }) })}`);
   clearSearch();
   shown = { question: { kind, prefix: key, history: view === "history", contested: view === "contested" }, answer: null, problem: null };
