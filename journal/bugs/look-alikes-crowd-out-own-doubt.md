@@ -16,3 +16,4 @@ would cost as much as the look-alike log is long. The `more` of one key no longe
 A proof file still has only the first 100 signed rows, and `verify` says that there are more.
 
 **Test.** `DoubtsTest.lookAlikesDoNotCrowdOutTheDoubtsOnAKeyItself`, which fails without the fix.
+Two later runs of the checker with seed 72 passed, but neither met a reused id, so they say nothing of this fix.
