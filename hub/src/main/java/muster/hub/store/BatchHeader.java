@@ -17,6 +17,9 @@ record BatchHeader(
   static final int HEADER_BYTES = 2 * COPY_BYTES;
   static final int MAX_BATCH_BYTES = 256 << 20;
 
+  /** No store counts so far, and one that went on from a larger mark could overflow. */
+  private static final long MAX_MARK = 1L << 62;
+
   private static final int MAGIC = 'M' << 16 | 'S' << 8 | 'B';
 
   /** Version 1 has the same layout. It had fewer kinds of write, and its readers must not guess. */
@@ -41,7 +44,8 @@ record BatchHeader(
     }
     BatchHeader frame =
         new BatchHeader(address, in.getLong(), in.getInt(), in.getInt(), in.getInt(), in.getInt());
-    boolean sane = frame.mark >= 0 && frame.dataBytes >= 0 && frame.tableBytes > 0;
+    boolean sane =
+        frame.mark >= 0 && frame.mark <= MAX_MARK && frame.dataBytes >= 0 && frame.tableBytes > 0;
     return sane && frame.end() - address <= MAX_BATCH_BYTES ? frame : null;
   }
 

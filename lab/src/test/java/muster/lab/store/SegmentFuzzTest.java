@@ -69,6 +69,14 @@ class SegmentFuzzTest {
   }
 
   @Test
+  void aHeaderWithTheLargestMarkCostsNoLaterWrite() throws IOException {
+    byte[] segment = segments().getFirst();
+    ByteBuffer.wrap(segment).putLong(12, Long.MAX_VALUE);
+
+    check(withRightChecksums(segment, 2));
+  }
+
+  @Test
   void theChecksumsAreAsDocumented() throws IOException {
     byte[] segment = segments().getLast();
 
