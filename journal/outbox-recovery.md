@@ -6,9 +6,8 @@ the end of a torn write. It now cuts only what no sound frame calls synced, and 
 **Marks after each sync.** A frame's marks speak of earlier frames, so the last append had none. A small frame
 now follows each sync, unsynced, which survives a kill.
 
-**No second file for the marks.** It would also catch a wiped end of the outbox. But a backup of a running unit
-copies files one by one, so that file could be newer than the segments, and the restored backup would then be
-refused as damaged with its queued records in it. It was not built.
+**A copy of the marks at the start of each file** catches an end that was cut or zeroed. A second file for them made
+[58 of 60 backups of a running unit](bugs/outbox-end-lost-unnoticed.md) look damaged.
 
 **Past a bad length, every byte is tried.** An attachment can hold what looks like a frame. So a frame that is
 found this way may say that records were synced, which can only stop the unit. It says that they are saved only

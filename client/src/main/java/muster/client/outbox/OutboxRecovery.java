@@ -39,14 +39,17 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
       }
     }
     SegmentChain.require(disk, unit, starts, marks.synced());
-    OutboxRecovery found =
-        base == null
-            ? new OutboxRecovery(null, marks, null)
-            : replay(disk, unit, starts, base, marks);
-    if (marks.synced() > Math.max(found.size(), marks.saved())) {
-      throw damaged(disk, found.size(), marks.synced() - marks.saved());
+    if (base == null) {
+      requireSynced(disk, 0, marks);
+      return new OutboxRecovery(null, marks, null);
     }
-    return found;
+    return replay(disk, unit, starts, base, marks);
+  }
+
+  private static void requireSynced(Disk disk, long size, Marks marks) throws IOException {
+    if (marks.synced() > Math.max(size, marks.saved())) {
+      throw damaged(disk, size, marks.synced() - marks.saved());
+    }
   }
 
   static IOException damaged(Disk disk, long position, long unsaved) {
@@ -89,6 +92,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
     Place end = base;
     Place unsure = new Place(base.segment(), 0, base.log());
     boolean inAppend = false;
+    Marks beyondDamage = Marks.NONE;
     for (long start : starts.subList(starts.indexOf(base.segment()), starts.size())) {
       try (Segment segment = Segment.open(disk, start)) {
         Place first = segment.first(unit);
@@ -97,6 +101,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
         }
         at = first;
         end = inAppend ? end : at;
+        Marks copied = segment.copiedMarks();
         ReadAhead pass = segment.upTo(segment.file().size());
         while (segment.read(at.offset(), pass) instanceof Found(Body body, long next)) {
           at = new Place(start, next, at.log().appendAll(FieldRecord.leafHashes(body.records())));
@@ -104,8 +109,12 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
           end = inAppend ? end : at;
           unsure = body.endsAppend() && at.log().size() <= known.synced() ? at : unsure;
         }
+        // A file that ends with a whole frame may be a backup, whose size was taken before its
+        // start.
+        beyondDamage = at.offset() < pass.limit() ? beyondDamage.max(copied) : beyondDamage;
       }
     }
+    requireSynced(disk, end.log().size(), known.max(beyondDamage));
     return new OutboxRecovery(end, known, unsure);
   }
 }

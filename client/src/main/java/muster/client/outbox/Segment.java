@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32C;
 import muster.client.outbox.Frame.Body;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One file of the outbox, named for its first position. Each frame is stored as its length (4
- * bytes), its CRC-32C (4 bytes) and its content.
+ * bytes), its CRC-32C (4 bytes) and its content. After the header lies a copy of the latest marks,
+ * which is overwritten in place, and outlasts damage to the file's end.
  */
 record Segment(long start, DiskFile file) implements Closeable {
   /** A file of this size takes no further frame of records. */
@@ -29,6 +31,7 @@ record Segment(long start, DiskFile file) implements Closeable {
 
   private static final String PREFIX = "outbox-";
   private static final int PREFIX_BYTES = 8;
+  private static final int COPY_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int READ_AHEAD_BYTES = 16 << 10;
   private static final int MAX_FRAME_BYTES = 2 * FieldRecord.MAX_BYTES;
 
@@ -82,8 +85,41 @@ record Segment(long start, DiskFile file) implements Closeable {
     byte[] bytes = out.toByteArray();
     int length = bytes.length - PREFIX_BYTES;
     ByteBuffer.wrap(bytes).putInt(length).putInt(checksum(bytes, PREFIX_BYTES, length));
-    file.write(offset, bytes);
-    return offset + bytes.length;
+    int after = bytesAfter(frame);
+    file.write(offset, after == 0 ? bytes : Arrays.copyOf(bytes, bytes.length + after));
+    return offset + bytes.length + after;
+  }
+
+  /** Files of 0.1 and 0.2 have no place for the copy, and are left as they are. */
+  void copyMarks(Marks marks) throws IOException {
+    long offset = copyOffset();
+    if (offset > 0) {
+      ByteBuffer copy =
+          ByteBuffer.allocate(COPY_BYTES).putLong(marks.synced()).putLong(marks.saved());
+      file.write(offset, copy.putInt(checksum(copy.array(), 0, 2 * Long.BYTES)).array());
+    }
+  }
+
+  /** What {@link #copyMarks} wrote, or none if that is missing or damaged. */
+  Marks copiedMarks() throws IOException {
+    long offset = copyOffset();
+    if (offset == 0) {
+      return Marks.NONE;
+    }
+    ByteBuffer copy = ByteBuffer.wrap(file.read(offset, COPY_BYTES));
+    Marks marks = new Marks(copy.getLong(), copy.getLong());
+    return copy.getInt() == checksum(copy.array(), 0, 2 * Long.BYTES) ? marks : Marks.NONE;
+  }
+
+  private long copyOffset() throws IOException {
+    return read(0, new ReadAhead(file, file.size(), 0)) instanceof Found(Header header, long end)
+            && bytesAfter(header) > 0
+        ? end - COPY_BYTES
+        : 0;
+  }
+
+  private static int bytesAfter(Frame frame) {
+    return frame instanceof Header header && header.follows() != null ? COPY_BYTES : 0;
   }
 
   /** Starts a pass over the frames that end by {@code limit}. */
@@ -108,7 +144,9 @@ record Segment(long start, DiskFile file) implements Closeable {
       return new Found(null, end);
     }
     try {
-      return new Found(Decoder.whole(content, offset == 0 ? Header::read : Body::read), end);
+      Frame frame = Decoder.whole(content, offset == 0 ? Header::read : Body::read);
+      long next = end + bytesAfter(frame);
+      return next > limit ? null : new Found(frame, next);
     } catch (MalformedException e) {
       throw new IOException(
           name(start) + " needs another version of Muster: " + e.getMessage() + ".", e);

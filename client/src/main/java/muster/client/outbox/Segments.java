@@ -114,6 +114,7 @@ final class Segments implements Closeable {
       SpareRoom.release(disk);
       write(body, end.log());
     }
+    open.getLast().copyMarks(marks);
   }
 
   /** Drops everything after a place, or everything if there is none. A sync must follow. */

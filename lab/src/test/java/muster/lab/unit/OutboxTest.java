@@ -9,6 +9,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -69,6 +70,30 @@ class OutboxTest {
     disk.replace(segment, beforeTheAppend);
 
     assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining("damaged");
+  }
+
+  @Test
+  void oneThatIsCutOrZeroedAnywhereInItsLastAppendSaysSo() throws IOException {
+    Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
+    String segment = disk.list().getFirst();
+    append(outbox, APPENDS.get(0));
+    int before = disk.readAll(segment).length;
+    outbox.append(APPENDS.get(4).iterator(), null);
+    int after = disk.readAll(segment).length;
+    outbox.sync();
+    outbox.abort();
+    byte[] whole = disk.readAll(segment);
+
+    for (int kept = before + 1; kept < after - 10; kept++) {
+      byte[] cut = Arrays.copyOf(whole, kept);
+      for (byte[] left : List.of(cut, Arrays.copyOf(cut, whole.length))) {
+        disk.replace(segment, left);
+        assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining("damaged");
+      }
+    }
+    // A backup that took the file's size, and then waited while the unit wrote on.
+    disk.replace(segment, Arrays.copyOf(whole, before));
+    assertThat(readFrom(Outbox.open(disk, UNIT, KEEP_ALL), 0)).isEqualTo(APPENDS.get(0));
   }
 
   @Test
