@@ -138,11 +138,11 @@ public final class ForkResolution {
    */
   private boolean standsBy(Roster branch, UnitInfo unit, Roster fork) {
     UnitInfo before = fork.unit(unit.id());
-    UnitInfo successor = branch.unitNamed(unit.name());
     return before == null
         || !Objects.equals(before.cutOff(), unit.cutOff())
-        || (successor != null
-            && successor.id() != unit.id()
-            && carrying.unit(successor.id()) != null);
+        || branch.units().stream()
+            .anyMatch(later ->
+                branch.predecessors(later.id()).contains(unit.id())
+                    && carrying.unit(later.id()) != null);
   }
 }

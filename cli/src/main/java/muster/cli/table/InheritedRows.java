@@ -57,8 +57,11 @@ final class InheritedRows {
     if (orphans.isEmpty()) {
       return;
     }
+    Set<Long> carriedRows = new HashSet<>();
     history.visit((record, _, superseded) -> {
-      if (!superseded && isReport(record)) {
+      if (RowId.importOf(record).equals(entry.id())) {
+        carriedRows.add(Restatements.hashOf(record));
+      } else if (!superseded && isReport(record) && !carriedRows.contains(record.leafHash().w0())) {
         orphans.remove(CheckedRows.keyHash(record));
       }
     });
@@ -82,7 +85,7 @@ final class InheritedRows {
       FieldRecord record = report.toRecord();
       long key = CheckedRows.keyHash(record);
       if (report.status() == Report.Status.COUNTED && isReport(record) && keys.contains(key)) {
-        Report before = last.put(key, report);
+        Report before = isRow(report) ? last.remove(key) : last.put(key, report);
         if (isRow(report) && before != null && !before.superseded()) {
           hidden.add(before.toRecord());
         }

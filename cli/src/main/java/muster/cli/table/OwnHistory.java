@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import muster.cli.CommandFailure;
 import muster.cli.write.LogAtHub;
@@ -16,6 +17,7 @@ import muster.client.unit.UnitFolder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +86,9 @@ final class OwnHistory {
   }
 
   private List<UnitInfo> predecessors() {
-    return unit.roster().units().stream()
-        .takeWhile(other -> other.id() != unit.self().id())
-        .filter(other -> other.name().equals(unit.self().name()))
+    Roster roster = unit.roster();
+    return roster.predecessors(unit.self().id()).stream()
+        .map(id -> Objects.requireNonNull(roster.unit(id)))
         .toList();
   }
 

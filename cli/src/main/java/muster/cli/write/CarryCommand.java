@@ -79,16 +79,19 @@ public final class CarryCommand implements Callable<Integer> {
           "Revoke it, submit the change, and run `muster join` on " + successor + ".");
     }
     // Once its name is taken, no command can raise the cut-off, or carry to a second unit.
-    UnitInfo holder = roster.unitNamed(known.name());
-    if (holder == null || holder.id() != successor.self().id() || holder.revoked()) {
+    UnitInfo holder = roster.unit(successor.self().id());
+    if (holder == null
+        || holder.revoked()
+        || !roster.predecessors(holder.id()).contains(known.id())) {
       throw CommandFailure.badInput(
-          "The unit in %s has not taken the name %s.".formatted(successor, known.name()),
-          "Enrol a new key with `muster roster add --name " + known.name() + "`.");
+          "The unit in %s has not taken the name %s from the old one."
+              .formatted(successor, known.name()),
+          "Carry to the unit that has. If none has, enrol a new key with `muster roster add --name "
+              + known.name()
+              + "`.");
     }
     if (roster.units().stream()
-        .dropWhile(unit -> unit.id() != known.id())
-        .skip(1)
-        .filter(unit -> unit.name().equals(known.name()))
+        .filter(unit -> roster.predecessors(unit.id()).contains(known.id()))
         .anyMatch(unit -> unit.cutOff() != null && unit.cutOff().size() > 0)) {
       throw CommandFailure.badInput(
           "Another unit has written as %s since the one in %s, and may have carried its records."

@@ -3,6 +3,7 @@ package muster.cli.write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
 import muster.client.read.Evidence;
@@ -17,12 +18,14 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all that is saved of a unit's log, for a command that its outbox tells too little. */
 public final class LogAtHub {
   private final Path hub;
   private final UnitFolder unit;
   private final UnitInfo writer;
+  private @Nullable String name;
   private ReadOptions options = ReadOptions.RECENT.withFresh(Duration.ofSeconds(30));
 
   /** Takes the records of every branch, counted or not, in the order of their ids. */
@@ -45,13 +48,27 @@ public final class LogAtHub {
     options = Hubs.use(hub, client -> visit(client, visitor));
   }
 
+  /** The unit may not have heard that it was renamed. */
+  private String nameAt(HubClient client) throws IOException {
+    if (name == null) {
+      name =
+          client.roster().stream()
+              .map(signed -> signed.roster().unit(writer.id()))
+              .filter(Objects::nonNull)
+              .findFirst()
+              .orElse(writer)
+              .name();
+    }
+    return name;
+  }
+
   /** Returns what a later read must meet. */
   private ReadOptions visit(HubClient client, Visitor visitor) throws IOException {
     if (!client.status().cluster().equals(unit.roster().cluster().hex())) {
       throw CommandFailure.badInput("That hub belongs to another cluster.", "Nothing was written.");
     }
     Question question =
-        Question.ofUnit(writer.name() + "@" + UnitId.ordinal(writer.id()), 0)
+        Question.ofUnit(nameAt(client) + "@" + UnitId.ordinal(writer.id()), 0)
             .withLimit(Page.MAX_LIMIT)
             .withBlobs()
             .canonicalOnly();

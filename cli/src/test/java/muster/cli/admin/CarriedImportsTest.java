@@ -49,15 +49,14 @@ class CarriedImportsTest {
 
   @Test
   void anUndoBringsBackWhatTheRowsInTheOldLogHid() throws IOException {
-    site.append("u0", "60s", "{'kind':'k','key':'a','op':'set','value':7,'time':'2020-01-01'}")
-        .exitedWith(0);
-    String rows = "a,1\nb,2\nc,3";
-    load("u0", "set", rows).exitedWith(0);
-    carryPast(3);
+    site.append("u0", "60s", report("a", 7), report("b", 8)).exitedWith(0);
+    String rows = "a,1,2021-01-01\na,2,2021-01-02\nb,3,2021-01-03\nb,4,2021-01-04\nc,5,2021-01-05";
+    load("u0", "set", rows, "--time=time").exitedWith(0);
+    carryPast(5);
 
-    load("new", "set", rows, "--undo", "--hub", hub).exitedWith(0);
+    load("new", "set", rows, "--time=time", "--undo", "--hub", hub).exitedWith(0);
 
-    assertThat(values()).containsExactly("a=7");
+    assertThat(values()).containsExactly("a=7", "b=8");
   }
 
   @Test
@@ -74,6 +73,27 @@ class CarriedImportsTest {
     assertThat(values()).containsExactly("a=1", "b=2", "c=4");
   }
 
+  @Test
+  void aNewNameChangesNothingAndTheOldOneGetsNoSecondCarry() throws IOException {
+    load("u0", "add", "a,1\nb,2").exitedWith(0);
+    carryPast(1);
+    site.sign("set", "u0", "--name", "north").exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("third")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("third", 0).exitedWith(0);
+
+    assertThat(muster("carry", site.dir("u0"), site.dir("third")).exitedWith(2).err())
+        .contains("not taken");
+    load("new", "add", "a,1\nb,2", "--undo", "--hub", hub, "--dry-run").exitedWith(0);
+    load("new", "add", "a,1\nb,2", "--undo", "--hub", hub).exitedWith(0);
+    assertThat(values()).containsExactly("a=0", "b=0");
+  }
+
+  private static String report(String key, int value) {
+    return "{'kind':'k','key':'%s','op':'set','value':%d,'time':'2020-01-01'}"
+        .formatted(key, value);
+  }
+
   private void carryPast(int keep) {
     values();
     site.sign("revoke", "u0", "--keep", keep, "--hub", hub).exitedWith(0);
@@ -84,7 +104,8 @@ class CarriedImportsTest {
   }
 
   private Ran load(String unit, String op, String rows, Object... more) throws IOException {
-    Path file = Files.writeString(root.resolve("sheet.csv"), "key,value\n" + rows + "\n");
+    String heading = op.equals("set") ? "key,value,time\n" : "key,value\n";
+    Path file = Files.writeString(root.resolve("sheet.csv"), heading + rows + "\n");
     List<Object> arguments = new ArrayList<>(List.of("import", site.dir(unit), file, "--op", op));
     arguments.addAll(List.of("--kind=k", "--key=key", "--value=value", "--wait=60s", "--json"));
     arguments.addAll(List.of(more));

@@ -3,7 +3,6 @@ package muster.hub.index;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -29,15 +28,17 @@ record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, I
     return carrier(unit, strand).read(position, position + 1, 1).getFirst();
   }
 
-  /** The carry that starts all the standing branches of a unit, or null. */
+  /** The longest carry that starts a standing branch of a unit, or null. */
   @Nullable Carry carryTo(long unit) {
     UnitScope held = scope.unit(unit);
     return held == null
         ? null
-        : Carry.common(
-            held.branches().stream()
-                .map(
-                    path -> Optional.ofNullable(Carry.of(read(unit, path.getLast().strand(), 0)))));
+        : Carry.longest(held.branches().stream().map(path -> carryOn(path.getLast().strand())));
+  }
+
+  /** The carry with which the branch of a strand starts, or null. */
+  @Nullable Carry carryOn(int strand) {
+    return Carry.of(read(scope.unitOf(strand), strand, 0));
   }
 
   /** The id of a record of a strand that has records in the frontier. */

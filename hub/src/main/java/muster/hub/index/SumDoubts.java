@@ -73,6 +73,9 @@ final class SumDoubts {
     return DoubleCounts.among(
             starts.keySet(),
             start -> source.marks().superseded(source.idAt(spotOf(start))),
+            start ->
+                source.scope().isAlone(spotOf(start).strand())
+                    || source.carryOn(spotOf(start).strand()) != null,
             start -> ends.computeIfAbsent(start, this::readEnd),
             this::pieces,
             succession)

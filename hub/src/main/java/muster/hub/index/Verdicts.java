@@ -49,7 +49,11 @@ final class Verdicts implements AutoCloseable {
     }
     BiPredicate<Long, byte[]> settles =
         (unit, series) ->
-            Fate.under(unit == id.unit(), key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
+            Fate.under(
+                    scope.roster(),
+                    id.unit(),
+                    unit,
+                    key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
                 == Fate.SETTLED;
     return superseded(id, settles) ? Fate.SETTLED : Fate.WITHDRAWN;
   }

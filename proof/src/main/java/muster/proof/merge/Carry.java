@@ -2,8 +2,9 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -54,10 +55,14 @@ public record Carry(List<Step> steps) {
     }
   }
 
-  /** Of what each standing branch of a log starts with, the carry that all share, or null. */
-  public static @Nullable Carry common(Stream<Optional<Carry>> starts) {
-    List<Optional<Carry>> distinct = starts.distinct().toList();
-    return distinct.size() == 1 ? distinct.getFirst().orElse(null) : null;
+  /** Of those that start the standing branches of a log, the one that holds, or null. */
+  public static @Nullable Carry longest(Stream<@Nullable Carry> starts) {
+    return starts
+        .filter(Objects::nonNull)
+        .max(
+            Comparator.comparingLong((Carry carry) -> carry.steps.getFirst().copies)
+                .thenComparing(carry -> carry.toRecord(0).leafHash()))
+        .orElse(null);
   }
 
   public FieldRecord toRecord(long timeMillis) {

@@ -23,6 +23,7 @@ public final class DoubleCounts {
   private record Spot(long unit, long position) {}
 
   private final Predicate<BatchStart> superseded;
+  private final Predicate<BatchStart> afterCarry;
   private final Function<BatchStart, BatchEnd> ends;
   private final Succession succession;
   private final Map<Role, List<BatchStart>> byRole;
@@ -39,10 +40,12 @@ public final class DoubleCounts {
   private DoubleCounts(
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
+      Predicate<BatchStart> afterCarry,
       Function<BatchStart, BatchEnd> ends,
       Supplier<SumPieces> pieces,
       Succession succession) {
     this.superseded = superseded;
+    this.afterCarry = afterCarry;
     this.ends = ends;
     this.succession = succession;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
@@ -63,16 +66,20 @@ public final class DoubleCounts {
   /**
    * The doubted ones among the counted starts of one sum. Some may be superseded.
    *
+   * @param afterCarry whether a start's own branch begins with a carry; asked only if some branch
+   *     does
    * @param ends asked only about imports and undos
    * @param pieces asked for only if the sum has corrections, and once for each
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
+      Predicate<BatchStart> afterCarry,
       Function<BatchStart, BatchEnd> ends,
       Supplier<SumPieces> pieces,
       Succession succession) {
-    DoubleCounts counts = new DoubleCounts(starts, superseded, ends, pieces, succession);
+    DoubleCounts counts =
+        new DoubleCounts(starts, superseded, afterCarry, ends, pieces, succession);
     if (counts.hasTwoUnits(counts.all(Role.IMPORT))) {
       List<BatchStart> imports = counts.sheets.live();
       counts.findSameSheets(imports);
@@ -232,7 +239,7 @@ public final class DoubleCounts {
   }
 
   private boolean isCopy(BatchStart start) {
-    return succession.isCopy(start.unit(), start.position());
+    return succession.isCopy(start.unit(), start.position()) && afterCarry.test(start);
   }
 
   /** A correction supersedes the doubts that it ends, but cannot name their later copies. */

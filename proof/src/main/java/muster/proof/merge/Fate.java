@@ -1,5 +1,7 @@
 package muster.proof.merge;
 
+import muster.proof.roster.Roster;
+
 /** Whether counted records supersede a record, and what their writers meant by that. */
 public enum Fate {
   STANDS,
@@ -8,7 +10,9 @@ public enum Fate {
   /** Another unit does, or a record of its own key or of one that looks like it. */
   SETTLED;
 
-  public static Fate under(boolean ownUnit, boolean likeKey) {
+  /** A unit's successor speaks for it, since a carry may have moved its withdrawal there. */
+  public static Fate under(Roster roster, long writer, long superseder, boolean likeKey) {
+    boolean ownUnit = superseder == writer || roster.predecessors(superseder).contains(writer);
     return ownUnit && !likeKey ? WITHDRAWN : SETTLED;
   }
 

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /** The first rows of an answer, as {@link Merge} gathers them: one more than the page can hold. */
@@ -29,6 +30,7 @@ final class Rows {
   private record BranchOf(long unit, int index) {}
 
   private final Query query;
+  private final Roster roster;
   private final PageBuilder page;
   private final TreeMap<Place, Row> rows = new TreeMap<>();
   private final Supersessions superseded;
@@ -58,6 +60,7 @@ final class Rows {
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
+    this.roster = succession.roster();
     this.doubted =
         query instanceof Query.Doubts doubts ? DoubtedRecords.of(doubts, succession) : null;
     this.page = new PageBuilder(query);
@@ -120,7 +123,7 @@ final class Rows {
       ids.forEach(superseded::addSuspect);
       return;
     }
-    ids.forEach(id -> superseded.add(id, Fate.under(id.unit() == byUnit, selected)));
+    ids.forEach(id -> superseded.add(id, Fate.under(roster, id.unit(), byUnit, selected)));
     if (query instanceof Query.Overruled) {
       ids.stream().filter(id -> id.unit() != byUnit).forEach(overruled::add);
     }

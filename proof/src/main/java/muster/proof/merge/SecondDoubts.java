@@ -111,6 +111,11 @@ final class SecondDoubts implements DoubtedRecords {
               start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
               start ->
                   Objects.requireNonNull(
+                          Objects.requireNonNull(firstOfBatch.get(series))
+                              .get(new UnitBatch(start.unit(), start.batch())))
+                      .afterCarry(),
+              start ->
+                  Objects.requireNonNull(
                       ends.get(new SumBatch(series, start.unit(), start.batch()))),
               () -> piecesOf(series),
               succession)

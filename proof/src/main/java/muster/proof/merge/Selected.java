@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param branches the indexes of the unit's entries on which it stands
  * @param forked whether the unit has several branches that stand
+ * @param afterCarry whether its branch starts with a {@link Carry}
  * @param clashes whether it loses its request id to a different record; for doubts only
  * @param outranked whether it loses its request id to another branch, and not to its own
  * @param start what it would start, if it is in a batch; for doubts only
@@ -16,6 +17,7 @@ record Selected(
     Report report,
     List<Integer> branches,
     boolean forked,
+    boolean afterCarry,
     boolean clashes,
     boolean outranked,
     @Nullable BatchStart start) {}

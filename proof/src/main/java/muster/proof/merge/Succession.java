@@ -4,10 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
-import java.util.stream.Collectors;
 import muster.proof.merge.Carry.Step;
 import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Which units have held one name in turn at a frontier, and which of their records are copies. */
@@ -15,30 +13,22 @@ public final class Succession {
   private final Roster roster;
   private final LongFunction<@Nullable Carry> carries;
   private final Map<Long, List<Step>> steps = new HashMap<>();
-  private @Nullable Map<String, List<Long>> revokedByName;
 
   /**
-   * @param carries the one that starts all the standing branches of a unit, or null. It is asked
-   *     only about units that have taken over a name
+   * @param carries the longest that starts a standing branch of a unit, or null. It is asked only
+   *     about units that have taken over a name
    */
   public Succession(Roster roster, LongFunction<@Nullable Carry> carries) {
     this.roster = roster;
     this.carries = carries;
   }
 
-  /** The earlier holders of a unit's name, oldest first. */
+  Roster roster() {
+    return roster;
+  }
+
   List<Long> predecessors(long unit) {
-    if (revokedByName == null) {
-      revokedByName =
-          roster.units().stream()
-              .filter(UnitInfo::revoked)
-              .collect(
-                  Collectors.groupingBy(
-                      UnitInfo::name, Collectors.mapping(UnitInfo::id, Collectors.toList())));
-    }
-    UnitInfo info = roster.unit(unit);
-    List<Long> revoked = info == null ? null : revokedByName.get(info.name());
-    return revoked == null ? List.of() : revoked.stream().takeWhile(id -> id != unit).toList();
+    return roster.predecessors(unit);
   }
 
   long firstHolder(long unit) {

@@ -7,7 +7,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -164,6 +163,8 @@ final class UnitMerge {
                 seen.selected().marked(status, false),
                 seen.branches(),
                 forked,
+                !carries.isEmpty()
+                    && seen.branches().stream().map(entries::get).anyMatch(carries::containsKey),
                 repeat && rows.listsClashes() && clashes(seen, standing),
                 repeat && firstOwnUse(seen, standing).position() == seen.id().position(),
                 seen.start());
@@ -178,14 +179,13 @@ final class UnitMerge {
       return;
     }
     Carry carry =
-        Carry.common(
+        Carry.longest(
             IntStream.range(0, standing.length)
                 .filter(branch -> standing[branch] > 0)
-                .mapToObj(branch -> Optional.ofNullable(carries.get(entries.get(branch)))));
+                .mapToObj(branch -> carries.get(entries.get(branch))));
     if (carry != null) {
       carried.accept(carry);
     }
-    carries.clear();
   }
 
   private Status statusOf(Seen seen, long[] standing) {

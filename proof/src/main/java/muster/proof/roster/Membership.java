@@ -3,6 +3,7 @@ package muster.proof.roster;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,7 @@ final class Membership {
   final List<HubInfo> hubs = new ArrayList<>();
   final List<Quorum> quorums = new ArrayList<>();
   final Map<String, Long> unitsByName = new HashMap<>();
+  final Map<Long, List<Long>> predecessors = new HashMap<>();
   final Map<VerifyingKey, Long> unitsByKey = new HashMap<>();
   final Map<VerifyingKey, Integer> hubsByKey = new HashMap<>();
   final Set<Entry> abandoned = new HashSet<>();
@@ -56,6 +58,7 @@ final class Membership {
     hubs.addAll(other.hubs);
     quorums.addAll(other.quorums);
     unitsByName.putAll(other.unitsByName);
+    predecessors.putAll(other.predecessors);
     unitsByKey.putAll(other.unitsByKey);
     hubsByKey.putAll(other.hubsByKey);
     abandoned.addAll(other.abandoned);
@@ -98,7 +101,7 @@ final class Membership {
     for (NewUnit unit : added) {
       long id = UnitId.of(units.size() + 1, unit.key());
       units.add(new UnitInfo(id, unit.name(), unit.region(), unit.key(), unit.homes(), null));
-      unitsByName.put(unit.name(), id);
+      takeName(unit.name(), id);
       unitsByKey.put(unit.key(), id);
     }
   }
@@ -140,11 +143,22 @@ final class Membership {
     requireHubs(change.homes());
     if (renamed) {
       unitsByName.remove(old.name(), old.id());
-      unitsByName.put(change.name(), old.id());
+      takeName(change.name(), old.id());
     }
     replace(
         new UnitInfo(
             old.id(), change.name(), change.region(), old.key(), change.homes(), old.cutOff()));
+  }
+
+  private void takeName(String name, long unit) {
+    Long holder = unitsByName.put(name, unit);
+    if (holder != null) {
+      Set<Long> earlier = new LinkedHashSet<>(predecessors.getOrDefault(unit, List.of()));
+      earlier.addAll(predecessors.getOrDefault(holder, List.of()));
+      earlier.add(holder);
+      earlier.remove(unit);
+      predecessors.put(unit, List.copyOf(earlier));
+    }
   }
 
   private void setHub(SetHub change) {

@@ -249,6 +249,11 @@ public final class Roster {
     return unit(members.unitsByName.getOrDefault(name, UnitId.ROSTER));
   }
 
+  /** The revoked units whose name has passed to this one, oldest first. Renaming it keeps them. */
+  public List<Long> predecessors(long unit) {
+    return members.predecessors.getOrDefault(unit, List.of());
+  }
+
   public @Nullable UnitInfo unitWithKey(VerifyingKey key) {
     return unit(members.unitsByKey.getOrDefault(key, UnitId.ROSTER));
   }

@@ -366,11 +366,7 @@ class DoubtRulesTest {
 
   @Test
   void aCarryMayContinueAnImportButNotRepeatIt() {
-    revoke(first);
-    var heir = new RosterChange.NewUnit("u0", "", TestCluster.key("u3").verifyingKey(), List.of(0));
-    roster = roster.apply(new RosterChange.EnrolUnits(List.of(heir)).toRecord(0));
-    TestLog carried =
-        log(CLUSTER.log(3), new Carry(List.of(new Carry.Step(U0.unit(), 1, 1))).toRecord(7));
+    TestLog carried = carriedPast(first);
 
     expect(
         "100 5", NONE, first, log(carried, record("a", Op.ADD, "5", 7, "import:" + SHEET + ":1")));
@@ -390,6 +386,37 @@ class DoubtRulesTest {
     TestLog restored = log(U1, record("a", Op.ADD, "1", 7, ""), record("a", Op.ADD, "2", 7, ""));
 
     expect(NONE, "-100", first, restored, log(U2, seeing(1, -100, first, second)));
+  }
+
+  @Test
+  void aCopyStaysOneWhenItsUnitIsRenamedOrForksAtItsStart() {
+    revoke(U0);
+    TestLog desk = log(U1, seeing(1, 100, seen(roster, first)));
+    TestLog carried = log(carriedPast(U0), rows(SHEET, 100));
+
+    expect(NONE, "100", first, desk, carried);
+    expect(NONE, "100", first, desk, carried, log(CLUSTER.log(3), set("open", 7)));
+    roster =
+        roster.apply(new RosterChange.SetUnit(carried.unit(), "north", "", List.of(0)).toRecord(0));
+    expect(NONE, "100", first, desk, carried);
+  }
+
+  @Test
+  void aWithdrawalThatWasCarriedDoesNotBuryTheReportBeforeIt() {
+    TestLog mistaken = log(U0, set("closed", 5), set("open", 6));
+    TestLog carried =
+        log(carriedPast(mistaken), record("b", Op.SET, "open", 7, "", lastId(mistaken)));
+
+    expect(NONE, "closed", mistaken, log(U1, set("open", 2)), carried);
+  }
+
+  /** Revokes u0 there, and starts the log of its successor, which is to get one copy. */
+  private TestLog carriedPast(TestLog cutOff) {
+    revoke(cutOff);
+    var heir = new RosterChange.NewUnit("u0", "", TestCluster.key("u3").verifyingKey(), List.of(0));
+    roster = roster.apply(new RosterChange.EnrolUnits(List.of(heir)).toRecord(0));
+    Carry carry = new Carry(List.of(new Carry.Step(U0.unit(), cutOff.size(), 1)));
+    return log(CLUSTER.log(3), carry.toRecord(7));
   }
 
   private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {
