@@ -13,26 +13,10 @@ import java.util.List;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Hubs and commands say "safe" and "done" only when it is so. */
-class OperatorTrustTest {
-  @TempDir private Path root;
-  private AdministeredCluster site;
-
-  @BeforeEach
-  void install() throws IOException {
-    site = new AdministeredCluster(root);
-  }
-
-  @AfterEach
-  void stop() {
-    site.close();
-  }
-
+class OperatorTrustTest extends OnAFreshCluster {
   @Test
   void aForcedChangeEndsTheWaitOfHubsThatAreLost() throws Exception {
     site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
