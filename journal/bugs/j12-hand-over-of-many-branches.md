@@ -2,6 +2,8 @@
 
 Status: open
 
+A fix was built and failed. A complete one would undo what revocation is for.
+
 **Found by** the notes on [the hand-over](../hand-over.md), as an inference.
 
 **How it shows.** Three hubs hold twelve branches of a revoked log, and are all replaced. The new ones hold eight. What
@@ -9,13 +11,28 @@ only the other four have is past the cut-off, so no answer changes unless that i
 
 **Cause.** Hubs fetch what inventories list, and those list eight branches of a revoked log.
 
-**Why it stays.** This is reasoned, and was not built. A hand-over could be made to list and wait for every branch. But
-no hub can tell which of them were saved, and a thief with a lying hub can leave more than the quotas let others fetch
-([j42](j42-liar-uses-up-fork-quotas.md)). Revocation is the one cure for that, and it works by making those branches
-unneeded. To need them again would let a thief block every later change of hubs. Waiting only for those that `b + 1` hubs
-list would avoid that, but inventories would have to list branches that their frontiers do not: a new signed format, for
-records that do not count.
+**The attempt.** A hub listed every branch for as long as it did not count in the newest epoch, when no proof uses its inventory. That needs no new format.
+One seed of the simulator, with four new hubs or three, and the time until all had settled:
 
-**The way around.** `export` writes every branch that a hub holds, and `ingest` takes any number.
+| Branches, and the change | Today | With the attempt |
+|---|---|---|
+| 12, all three hubs replaced | 8 held, 2.2 s | 12 held, 1.6 s |
+| 120, all four replaced | 8 held, 1.1 s | 120 held, 10.4 s |
+| 30 others at each hub, all four replaced | 8 held, 4.1 s | 120 held, 7.6 s |
+| 120, one of four retired and four added | Not run | 36 to 56 held, 5.4 s |
+| 12, all replaced, and then a new hub loses its disk | Not run | 8 held there |
+
+It passes the test below, and still does not carry the branches in the usual change, where some hubs stay. Those settle at once, list eight again, and are followed. A hub
+that recovers gets eight too. So it lengthens the pause in saving by the thief's choice, and promises nothing. It was not kept.
+
+A wrong guess on the way: the first version listed all until the hub had settled, and carried 53 of 120. Retired hubs settle too.
+
+**Why listing more does not help.** A branch is safe only if every hub that recovers or settles must fetch it, at any time, from hubs that count. Those inventories are the witnesses of
+proofs. So all branches would be in every proof for ever, as before [the limit](../forked-logs.md), and a revocation would no longer end a thief's harm. A second, signed list beside the inventory would
+keep proofs small. But no hub can tell which branches were saved, so it would have to wait for all, and a liar with the revoked key could
+[keep every later hand-over waiting](j42-liar-uses-up-fork-quotas.md) with no cure left.
+
+**What holds.** If a cut-off does move to a branch that no hub has, that unit's values are [in doubt](thief-counts-under-lost-cut-off.md).
+`export` writes every branch that a hub holds, and `ingest` takes any number.
 
 **Test.** `KnownLimitsTest.aHandOverCarriesEveryBranchOfARevokedLog`, expected to fail.
