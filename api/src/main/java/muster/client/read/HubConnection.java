@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -110,6 +111,14 @@ final class HubConnection {
           "No answer from the hub at %s (%s). Check that it is running, or ask another hub."
               .formatted(access.url(), e.getMessage()),
           e);
+    } catch (Exception e) {
+      // OkHttp is written in Kotlin, and lets this checked exception through while it connects.
+      if (e instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException(
+            "Interrupted while asking the hub at " + access.url() + ".");
+      }
+      throw e;
     }
     if (reply.code() != HttpURLConnection.HTTP_OK) {
       throw refusal(reply);

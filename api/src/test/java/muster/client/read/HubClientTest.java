@@ -59,6 +59,17 @@ class HubClientTest {
   }
 
   @Test
+  void anInterruptIsAnIoExceptionAndIsNotForgotten() throws IOException {
+    HubClient client = clientOf(exchange -> exchange.sendResponseHeaders(503, -1));
+    Thread.currentThread().interrupt();
+    try {
+      assertThatIOException().isThrownBy(client::status);
+    } finally {
+      assertThat(Thread.interrupted()).isTrue();
+    }
+  }
+
+  @Test
   void aReplyThatBreaksOffNamesTheHubAndAWayOut() throws IOException {
     HubClient client =
         clientOf(exchange -> {

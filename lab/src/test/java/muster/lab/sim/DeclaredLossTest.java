@@ -3,7 +3,11 @@ package muster.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.tree.Peaks;
+import muster.protocol.node.Event;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -36,12 +40,30 @@ class DeclaredLossTest {
     assertThat(unit.unsaved()).isZero();
   }
 
-  private void writeAfterTheLoss(long keptBytes) {
+  @Test
+  void writingItsRecordAgainFromTheGapSavesButCountsTwiceOnceTheGapIsFilled() {
+    SimUnit fromTheGap = unit.cloned(List.of(2, 3, 4));
+    List<FieldRecord> lost = writeAfterTheLoss(0);
+    unit.cutPower();
+    fromTheGap.start();
+    stage.add(fromTheGap, 4);
+    stage.awaitSaved(fromTheGap);
+    stage.run(5_000);
+    assertThat(stage.total(2)).isEqualTo(4);
+
+    Run backup = new StolenUnit(stage.world, unit).run(Peaks.EMPTY, lost);
+    stage.hub(2).handle(new Event.Ingest(stage.world.nextNumber(), backup));
+    stage.run(30_000);
+    assertThat(stage.total(2)).isEqualTo(1 + 2 + 3 + 4 + 4);
+  }
+
+  /** Returns the records that were left behind. */
+  private List<FieldRecord> writeAfterTheLoss(long keptBytes) {
     unit.cutPower();
     unit.setKeptBytes(keptBytes);
     unit.start();
     stage.isolate(unit, 0, 1);
-    stage.add(unit, 1, 2, 3);
+    List<FieldRecord> lost = stage.add(unit, 1, 2, 3);
     stage.awaitSaved(unit);
     List.of(stage.hub(0), stage.hub(1)).forEach(stage.world::switchOff);
     stage.isolate(unit, 2, 3, 4);
@@ -51,5 +73,6 @@ class DeclaredLossTest {
     authority.submit(authority.roster(), stage.hub(2));
     stage.add(unit, 4);
     stage.run(30_000);
+    return lost;
   }
 }

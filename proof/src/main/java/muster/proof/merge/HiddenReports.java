@@ -29,14 +29,17 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
   /** An undo with no hub says a report again, and cannot know that another unit has settled it. */
   private boolean endsInRevival(List<Mention> branch) {
     Mention last = branch.getLast();
-    Mention first =
-        branch.stream()
-            .filter(one -> one.timeMillis() == last.timeMillis())
-            .findFirst()
-            .orElse(last);
-    return fate(first) == Fate.SETTLED
-        && reportOf.apply(last).supersedes().isEmpty()
-        && sayTheSame(first, last);
+    List<Mention> since =
+        branch.stream().dropWhile(one -> one.timeMillis() != last.timeMillis()).toList();
+    if (fate(since.getFirst()) != Fate.SETTLED) {
+      return false;
+    }
+    Report again = reportOf.apply(last);
+    return again.requestId().isEmpty()
+        && again.supersedes().isEmpty()
+        && sayTheSame(since.getFirst(), last)
+        && since.stream()
+            .noneMatch(one -> one.timeMillis() > last.timeMillis() && fate(one) == Fate.STANDS);
   }
 
   /** Whoever settled a record has spoken for all that came before it on its branch. */

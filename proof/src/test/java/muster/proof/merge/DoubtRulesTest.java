@@ -287,6 +287,18 @@ class DoubtRulesTest {
   }
 
   @Test
+  void butNotARowThatIsImportedAgainNorAReportThatItsUnitHasConfirmed() {
+    TestLog said = log(U1, set("open", 5));
+    TestLog withdrawing = log(U0, record("b", Op.SET, "open", 7, "", lastId(said)));
+    TestLog confirmed = log(said, set("open", 8, lastId(said)));
+    FieldRecord row = record("a", Op.SET, "open", 5, "import:" + EDITED + ":0");
+
+    expect(NONE, NONE, log(confirmed, row));
+    expect(NONE, NONE, log(confirmed, set("open", 5)));
+    expect(NONE, NONE, log(said, row), withdrawing);
+  }
+
+  @Test
   void supersededEntriesOfALookAlikeLogTakeNoRoom() {
     TestLog entry = log(U0, record("A", Op.LOG, "1", 7, ""));
 
