@@ -30,7 +30,7 @@ now only a suspect. The file is added up both ways in one pass, and the suspects
 3. Otherwise they are totals if one is the sum of several rows, and stands under them or at the foot.
 
 Under `--totals skip`, a file that no sure total settles is refused if a like row does not add up, or a suspect is out of place.
-`--totals-at` names the totals outright.
+So is one that [may have subtotals, but has no row to leave out](bugs/stale-subtotal-makes-all-count.md), a rule that came after the runs below. `--totals-at` names the totals outright.
 
 ## Measured
 
@@ -52,6 +52,6 @@ samples, as people and spreadsheets save them, gave the same exit code and resul
 
 ## What is still wrong
 
-- An unclosed quote and a later inch mark make one cell if there are two columns, or if every delimiter between them could be prose.
+- [An unclosed quote and a later inch mark](bugs/inch-mark-closes-stray-quote.md) make one cell if there are two columns, or if every delimiter between them could be prose.
   The command names the line.
-- Subtotals that are labelled outside the key count if none of them adds up, as in 0.2.
+- With no option, [subtotals that are labelled outside the key](bugs/stale-subtotals-count-with-no-option.md) count if none of them adds up, as in 0.2.

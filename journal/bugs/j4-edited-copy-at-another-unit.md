@@ -35,10 +35,10 @@ The first two rules also miss each edited row.
 its repeat would have been a `reused_id`. The digest leaves samples out.
 
 **Cost.** Up to 65 bytes for each row under `add`, in the log and in the index, which is rebuilt. The console shows them as an attachment.
-Very short sheets with no cell but key and amount are doubted by chance, as one unit already refuses them. That includes those of a unit
+Very short sheets with no cell but key and amount are [doubted by chance](short-sheets-doubted-by-chance.md), as one unit already refuses them. That includes those of a unit
 before and after a `carry`. Sheets that share a mark are compared in pairs.
 
-**What is left.** [A copy in which most rows have changed](respelt-copy-at-another-unit.md).
+**What is left.** [A copy in which most rows have changed](reworked-copy-at-another-unit.md).
 
 **Test.** `ImportHistoryTest.anEditedCopyAtAnotherUnitIsInDoubt`, which failed before, and the two tests of sheets after it.
 `DoubtRulesTest` has the rule, and `AlikeSheetsTest` compares the index with the merge.

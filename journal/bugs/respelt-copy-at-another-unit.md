@@ -1,15 +1,24 @@
-# A copy of a sheet in which most rows have changed doubles a sum at a second unit, with no doubt
+# A copy of a sheet with its dates respelt doubles a sum at a second unit, with no doubt
 
-Status: open
+Status: fixed
 
-Kind: Wrong. It is what the fix of [j4-edited-copy-at-another-unit](j4-edited-copy-at-another-unit.md) leaves.
+Kind: Wrong. **Found by** the fix of [j4-edited-copy-at-another-unit](j4-edited-copy-at-another-unit.md), which left it.
 
-**How it shows.** A spreadsheet saves `2027-01-05` as `1/5/2027` in every row, and a second unit imports that file. So too with a new column,
-or with an edited copy of a sheet that 0.1 or 0.2 imported, whose rows have no sample.
+**How it showed.** A spreadsheet saves `2027-01-05` as `1/5/2027` in every row, and a second unit imports that file.
 
-**Cause.** Rows are compared in all their cells.
+**Cause.** Rows were compared in the text of all their cells.
 
-**Tried,** in the model of that fix. Comparing only key and amount finds such copies. It also doubted 277 of 13,908 pairs of real separate sheets,
-where whole rows doubted none. No column could then keep two depots' fixed rations out of doubt, and every go on them would stop each day.
+**Fix.** `RowMark` brings each cell that is a date or a number to one form first. It goes by the text alone, since the two units may give different options.
 
-**Test.** `ImportHistoryTest.aCopyWithItsDatesRespeltAtAnotherUnitIsInDoubt`, expected to fail.
+**Options.**
+
+- Only key and amount. That doubted 277 of 13,908 pairs of real separate sheets, where whole rows doubted none.
+- All but the dates. A fixed ration on two different days would be in doubt.
+- The parsed time. It [depends on the options](same-file-other-zone-doubles.md), and there may be none.
+
+**Cost.** `1/5/2027` does not say which is the month, so 5 January and 1 May have one form. Two units' sheets that differ in nothing else are doubted.
+Only English names of months are known.
+
+**What is left.** [A copy that has changed in more than spelling](reworked-copy-at-another-unit.md).
+
+**Test.** `ImportHistoryTest.aCopyWithItsDatesRespeltAtAnotherUnitIsInDoubt`, which was expected to fail, and `RowMarkTest`.

@@ -174,11 +174,10 @@ final class CheckedRows {
         return;
       }
       case ROW -> {
-        Fingerprint own = Fingerprint.of(record, row.json());
-        fingerprint = fingerprint.with(own);
+        fingerprint = fingerprint.with(Fingerprint.of(record, row.json()));
         // Sheets of one template share their zeros.
         if (record.op() == Op.ADD && !record.valueText().equals("0")) {
-          sample.add(own.rows());
+          sample.add(RowMark.of(record, row.json()), isPlain(row, record));
         }
       }
       case SUSPECT -> {
@@ -191,6 +190,13 @@ final class CheckedRows {
     if (record.op() == Op.SET) {
       setRows.add(new SetRow(keyHash(record), record.timeMillis(), offset, row.number()));
     }
+  }
+
+  /** Whether it has nothing but its key and a round amount. */
+  private boolean isPlain(Row row, FieldRecord record) {
+    long cells = row.texts().stream().filter(cell -> !cell.isEmpty()).count();
+    return cells <= mapping.keyParts(row).size() + 1
+        && (record.valueText().endsWith("0") || record.valueText().endsWith("5"));
   }
 
   private void checkTotals() {

@@ -153,6 +153,10 @@ final class RowSums {
     return lastAdded != null && lastAdded.label().equals(entry.label());
   }
 
+  boolean isBelowLastRow(Entry entry) {
+    return lastAdded != null && entry.amount().compareTo(lastAdded.amount()) < 0;
+  }
+
   /** At the end: the first total that is the sum of no rows, or null. */
   @Nullable Entry falseTotal() {
     return unexplained.isEmpty() ? null : unexplained.getFirst().entry();

@@ -58,6 +58,12 @@ final class Totals {
   /** The first row that is labelled as a suspect would be, but is the sum of nothing. */
   private @Nullable Entry misfit;
 
+  /** The first row that says "total" outside its key. */
+  private @Nullable Entry firstLabelled;
+
+  /** The number of the first row that repeats the label above it with a lower amount. */
+  private long firstFall = Long.MAX_VALUE;
+
   /** The sum of the suspects and the misfits. */
   private BigInteger labelledSum = BigInteger.ZERO;
 
@@ -85,6 +91,12 @@ final class Totals {
       return Role.TOTAL;
     }
 
+    if (!entry.label().isEmpty()) {
+      firstLabelled = firstLabelled == null ? entry : firstLabelled;
+      if (asRows.repeatsLabel(entry) && asRows.isBelowLastRow(entry)) {
+        firstFall = Math.min(firstFall, row.number());
+      }
+    }
     Match match = matchIn(asTotals, entry);
     if (match != null) {
       suspects.add(new Suspect(row.number(), key, match, matchIn(asRows, entry)));
@@ -116,14 +128,22 @@ final class Totals {
                     : suspects.stream().anyMatch(this::looksLikeTotal)));
     RowSums sums = areTotals ? asTotals : asRows;
     String problem = areTotals && !settled ? doubtOfSuspects() : null;
-    return new Verdict(
-        areTotals,
-        sums.sum(),
+    List<Long> skipped =
         Stream.concat(
                 totals.stream(), suspects.stream().filter(_ -> areTotals).map(Suspect::number))
             .sorted()
-            .toList(),
-        problem == null ? problemIn(sums) : problem);
+            .toList();
+    if (treatment == Treatment.SKIP
+        && skipped.isEmpty()
+        && firstLabelled != null
+        && mayHaveTotals()) {
+      problem =
+          describe(
+              firstLabelled,
+              "says \"%s\", but the amounts show no total to skip; correct them, or %s"
+                  .formatted(firstLabelled.label(), WAY_OUT));
+    }
+    return new Verdict(areTotals, sums.sum(), skipped, problem == null ? problemIn(sums) : problem);
   }
 
   private static @Nullable Match matchIn(RowSums sums, Entry entry) {
@@ -134,6 +154,11 @@ final class Totals {
   private boolean coverAllRows() {
     BigInteger others = asRows.sum().subtract(labelledSum);
     return labelledSum.equals(others) || labelledSum.equals(others.shiftLeft(1));
+  }
+
+  /** Totals need plain rows. Above the foot, one that follows another includes it. */
+  private boolean mayHaveTotals() {
+    return lastPlainRow > 0 && firstFall > lastPlainRow;
   }
 
   private boolean looksLikeTotal(Suspect suspect) {

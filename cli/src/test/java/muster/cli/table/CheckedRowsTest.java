@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A file gives the right records, or is refused with its row. In these, ~ ends a line. */
@@ -62,6 +63,11 @@ class CheckedRowsTest {
           k,i,n~N,x,1~N,y,2~N,Total,3~S,x,5~S,y,7~S,Total,13 | add --totals skip | line 7: "S" says "Total" but is no sum
           k,i,n~N,x,1~N,y,2~N,Total,3~Grand total,,6 | add --totals skip | line 5: "Grand total" is labelled
           r,k,n~N,b,2~N,a,4~S,a,1~Total,b,2~Total,a,5 | add | looks like a total
+          k,i,n~N,x,10~N,Total,10~S,x,5~S,y,6~S,Total,12 | add --totals skip | line 3: "N" says "Total", but
+          k,i,n~N,x,1~N,y,2~N,Total,4      | add --totals skip | line 4: "N" says "Total", but
+          k,i,n~N,x,1~S,x,2~N,y,4~S,y,7~All,Total x,3~All,Total y,11 | add --totals skip | line 6: "All" says
+          k,i,n~N,x,5~N,Total,5~West,Total,5~S,x,10~S,Total,10~East,Total,10~All,Total,15 | add --totals skip | "Total"
+          k,i,n~All,Total,36~N,x,30~S,x,6  | add --totals skip | line 2: "All" says
           k,n~A,1~B,2                      | add --totals-at 1 | names line 1, where no row starts
           """)
   void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
@@ -109,6 +115,8 @@ class CheckedRowsTest {
           k,i,n~A,,60~A,,40~B,total loss,100~C,,5~Total,,205 | add --totals skip | A=60 A=40 B=100 C=5
           r,k,n~N,b,2~N,a,4~S,a,1~Total,b,2~Total,a,5 | add --totals skip | b=2 a=4 a=1
           k,i,n~N,x,1~N,total loss,2~N,Total,3 | add --totals skip | N=1 N=2
+          k,n,q~A,9,total~B,4,total~C,2,about | add --totals skip | A=9 B=4 C=2
+          k,n,q~A,4,total~B,9,total        | add --totals skip | A=4 B=9
           k,n~A,100~Total fuel station,900~,1000 | add --totals-at 4 | A=100 Total fuel station=900
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {
@@ -151,6 +159,19 @@ class CheckedRowsTest {
   void aNoteWhoseLinesEndInThousandsIsRead() throws IOException {
     assertThat(csv("k,note,n~A,\"Dead: 1,200~Injured: 3,400\",5~B,x,2", "add"))
         .isEqualTo("A=5 B=2");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/stale-subtotals-count-with-no-option.md")
+  void aSubtotalThatIsOutOfDateIsNotAdded() throws IOException {
+    assertThat(csv("k,i,n~N,x,1~N,y,2~N,Total,4", "add")).doesNotContain("N=4");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/inch-mark-closes-stray-quote.md")
+  void anInchMarkDoesNotCloseAStrayQuote() throws IOException {
+    assertThat(csv("k, n, note~A, 1, \"wet~B, 2, pipe 2\"~C, 3, dry", "add"))
+        .isNotEqualTo("A=1 C=3");
   }
 
   private static String map(String key, String json) {

@@ -387,7 +387,6 @@ class ImportHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/respelt-copy-at-another-unit.md")
   void aCopyWithItsDatesRespeltAtAnotherUnitIsInDoubt() throws IOException {
     add(Files.writeString(sheet(""), "k,v,day\nwater,500,2027-01-05\nrice,70,2027-01-05"))
         .exitedWith(0);
@@ -395,6 +394,32 @@ class ImportHistoryTest {
     add(Files.writeString(sheet(""), "k,v,day\nwater,500,1/5/2027\nrice,70,1/5/2027"))
         .exitedWith(0);
     assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  void theSameFileReadInAnotherZoneAtAnotherUnitIsInDoubt() throws IOException {
+    Path file = Files.writeString(sheet(""), "k,v,day\nwater,500,2027-01-05");
+    add(file, "--time", "day").exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(file, "--time", "day", "--zone", "Asia/Kathmandu").exitedWith(0);
+    assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/reworked-copy-at-another-unit.md")
+  void aCopyWithANewColumnAtAnotherUnitIsInDoubt() throws IOException {
+    add(sheet("water,500~rice,71")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(Files.writeString(sheet(""), "k,v,checked\nwater,500,yes\nrice,71,yes")).exitedWith(0);
+    assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
+  void twoSheetsOfRoundAmountsThatAgreeInOneAreInNoDoubt() throws IOException {
+    add(sheet("water,500~rice,25")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(sheet("water,500~rice,200")).exitedWith(0);
+    assertThat(read().has("doubts")).isFalse();
   }
 
   @Test

@@ -43,7 +43,8 @@ class AlikeSheetsTest {
     List<FieldRecord> rows = new ArrayList<>();
     for (int sheet = 0; sheet < 2; sheet++) {
       String id = "import:%016x:".formatted(random.nextLong());
-      byte[] blob = new SheetSample(Set.of(random.nextInt(12), 12 + random.nextInt(12))).encode();
+      byte[] blob =
+          new SheetSample(Set.of(random.nextInt(12), 12 + random.nextInt(12)), false).encode();
       for (int row = 0; row < 3; row++) {
         String key = "item-" + random.nextInt(10);
         rows.add(

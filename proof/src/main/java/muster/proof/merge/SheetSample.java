@@ -17,16 +17,21 @@ import org.jspecify.annotations.Nullable;
  * Marks of the rows of an imported sheet that have the lowest hashes (a bottom-k MinHash). An edit
  * leaves most of them, so each row has the sample as its blob, and any one sum shows that two
  * sheets are alike.
+ *
+ * @param plain whether it has nothing but keys and round amounts, which often agree by chance
  */
-public record SheetSample(Set<Integer> marks) {
-  private static final byte VERSION = 1;
+public record SheetSample(Set<Integer> marks, boolean plain) {
+  private static final byte DETAILED = 1;
+  private static final byte PLAIN = 2;
   private static final int MAX_MARKS = 16;
 
   /** Takes a sheet's rows in any order. */
   public static final class Builder {
     private final TreeSet<Long> lowest = new TreeSet<>();
+    private boolean plain = true;
 
-    public void add(Hash row) {
+    public void add(Hash row, boolean isPlain) {
+      plain &= isPlain;
       lowest.add(row.w0());
       if (lowest.size() > MAX_MARKS) {
         lowest.removeLast();
@@ -34,7 +39,7 @@ public record SheetSample(Set<Integer> marks) {
     }
 
     public SheetSample build() {
-      return new SheetSample(Set.copyOf(lowest.stream().map(Long::intValue).toList()));
+      return new SheetSample(Set.copyOf(lowest.stream().map(Long::intValue).toList()), plain);
     }
   }
 
@@ -48,18 +53,19 @@ public record SheetSample(Set<Integer> marks) {
   public static @Nullable SheetSample decode(byte[] blob) {
     if (blob.length % Integer.BYTES != 1
         || blob.length / Integer.BYTES > MAX_MARKS
-        || blob[0] != VERSION) {
+        || (blob[0] != DETAILED && blob[0] != PLAIN)) {
       return null;
     }
     Set<Integer> marks = new HashSet<>();
     for (ByteBuffer in = ByteBuffer.wrap(blob).position(1); in.hasRemaining(); ) {
       marks.add(in.getInt());
     }
-    return new SheetSample(Set.copyOf(marks));
+    return new SheetSample(Set.copyOf(marks), blob[0] == PLAIN);
   }
 
   public byte[] encode() {
-    ByteBuffer out = ByteBuffer.allocate(1 + Integer.BYTES * marks.size()).put(VERSION);
+    ByteBuffer out =
+        ByteBuffer.allocate(1 + Integer.BYTES * marks.size()).put(plain ? PLAIN : DETAILED);
     marks.stream().sorted().forEach(out::putInt);
     return out.array();
   }
@@ -90,9 +96,10 @@ public record SheetSample(Set<Integer> marks) {
     return alike;
   }
 
-  /** Whether at least half of the marks of each are in the other. */
+  /** Whether at least half of the marks of each are in the other, and more if both are plain. */
   private boolean isLike(SheetSample other) {
     long shared = marks.stream().filter(other.marks::contains).count();
-    return 2 * shared >= Math.max(marks.size(), other.marks.size());
+    return 2 * shared
+        >= Math.max(marks.size(), other.marks.size()) + (plain && other.plain ? 1 : 0);
   }
 }

@@ -494,7 +494,7 @@ class DoubtRulesTest {
 
   private static FieldRecord sampled(String id, int amount, Integer... marks) {
     FieldRecord row = rows(id, amount);
-    byte[] blob = new SheetSample(Set.of(marks)).encode();
+    byte[] blob = new SheetSample(Set.of(marks), false).encode();
     return FieldRecord.of("k", "a", Op.ADD, 7, row.requestId(), List.of(), row.value(), blob);
   }
 

@@ -1,0 +1,73 @@
+package muster.cli.table;
+
+import static java.lang.Integer.parseInt;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+
+/**
+ * Stands for a row in its sheet's sample. It covers what is added and every cell, but neither how
+ * the time was read nor how a spreadsheet spells dates and numbers.
+ */
+final class RowMark {
+  private static final List<String> MONTHS =
+      List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
+
+  /** A whole cell of the row's JSON, in lower case, with or without a time of day. */
+  private static final Pattern DATE =
+      Pattern.compile(
+          ("\"(?<a>%1$s)[-/. ](?<b>%1$s)(?:[-/. ]|, )(?<c>\\d{1,4})"
+                  + "(?:[t ](?<hour>\\d\\d?):(?<minute>\\d\\d)(?::[\\d.]++)?"
+                  + " ?(?<half>[ap]m)?(?:z|[-+][\\d:]++)?)?\"")
+              .formatted("\\d{1,4}|(?:" + String.join("|", MONTHS) + ")[a-z]{0,6}"));
+
+  private static final Pattern NUMBER = Pattern.compile("\"-?\\d[\\d,.' ]*+\"");
+
+  /** Zeros at the start, marks between thousands, and a fraction of nothing. */
+  private static final Pattern PADDING =
+      Pattern.compile("(?<=[\"-])0+(?=\\d)|[,.' ](?=\\d{3}\\b)|[,.]0+(?=\")");
+
+  private RowMark() {}
+
+  static Hash of(FieldRecord record, String rowJson) {
+    String cells = DATE.matcher(rowJson.toLowerCase(Locale.ROOT)).replaceAll(RowMark::date);
+    return Hash.of(
+        new Encoder()
+            .text(record.kind())
+            .text(record.key())
+            .text(record.valueText())
+            .text(
+                NUMBER
+                    .matcher(cells)
+                    .replaceAll(it -> PADDING.matcher(it.group()).replaceAll(""))));
+  }
+
+  /** No cell says whether its day or its month comes first, and a spreadsheet drops the seconds. */
+  private static String date(MatchResult date) {
+    boolean yearFirst = number(date.group("a")) > 31;
+    int year = number(date.group(yearFirst ? "a" : "c"));
+    int one = number(date.group(yearFirst ? "c" : "a"));
+    int other = number(date.group("b"));
+    if (Math.min(one, other) > 12 || Math.max(one, other) > 31 || (year > 99 && year < 1900)) {
+      return date.group();
+    }
+    int hour = parseInt(Objects.requireNonNullElse(date.group("hour"), "0"));
+    if (date.group("half") != null) {
+      hour = hour % 12 + (date.group("half").equals("pm") ? 12 : 0);
+    }
+    int minute = parseInt(Objects.requireNonNullElse(date.group("minute"), "0"));
+    return List.of(year % 100, Math.min(one, other), Math.max(one, other), hour, minute).toString();
+  }
+
+  private static int number(String part) {
+    return Character.isDigit(part.charAt(0))
+        ? parseInt(part)
+        : MONTHS.indexOf(part.substring(0, 3)) + 1;
+  }
+}
