@@ -15,6 +15,18 @@ class SilenceTest {
   private final ScriptedCluster stage = new ScriptedCluster(5, 1, 0);
 
   @Test
+  void anIdleUnitWhoseClockIsResetAgainAndAgainIsNotSilent() {
+    stage.run(40_000);
+    for (int reset = 1; reset <= 8; reset++) {
+      stage.unit(2).setClockOff(reset * -1_000_003L);
+      for (int round = 0; round < 12; round++) {
+        stage.run(10_000);
+        assertThat(silentAt(0)).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void aHubThatCannotTakeWhatItIsPushed() {
     stage.hub(0).disk().setFull(true);
 
