@@ -75,6 +75,14 @@ final class Compaction implements Replay.Skips {
     skippedBytesInFile = 0;
   }
 
+  /** Gives back the space that an interrupted start has left. The folder must be synced first. */
+  void finishEarlier() throws IOException {
+    segments.cutOverlaps();
+    if (parts.disk.list().contains(TEMPORARY)) {
+      parts.disk.delete(TEMPORARY);
+    }
+  }
+
   private void count(long address, long bytes) {
     if (bytes > 0) {
       firstSkipped = Math.min(firstSkipped, address);

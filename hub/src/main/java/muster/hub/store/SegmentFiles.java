@@ -228,6 +228,20 @@ final class SegmentFiles implements Closeable {
     }
   }
 
+  /** Frees what lies past the start of the next file, as after a kill in {@link #replaceFrom}. */
+  void cutOverlaps() {
+    for (Map.Entry<Long, String> segment : names.entrySet()) {
+      long next = nextStart(segment.getKey(), Long.MAX_VALUE);
+      try {
+        if (fileEnd(segment) > next) {
+          cut(segment, next);
+        }
+      } catch (IOException _) {
+        // A file that ends in a bad sector overlaps too, and costs only its space.
+      }
+    }
+  }
+
   /** Durably removes the end of the last file. */
   void cutAt(long address) throws IOException {
     cut(names.lastEntry(), address);

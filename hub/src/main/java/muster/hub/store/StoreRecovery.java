@@ -59,6 +59,7 @@ final class StoreRecovery {
     DiskWork owed =
         () -> {
           parts.disk.syncFolder();
+          compaction.finishEarlier();
           finishTail.run();
         };
     Durable.Point point =

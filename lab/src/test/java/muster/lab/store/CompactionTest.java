@@ -1,5 +1,6 @@
 package muster.lab.store;
 
+import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -81,8 +82,20 @@ class CompactionTest {
       } catch (IOException _) {
         // As is likely, with no power.
       }
-      assertKept(Stores.open(dying.afterPowerCut()));
+      MemoryDisk after = dying.afterPowerCut();
+      assertKept(Stores.open(after));
+      assertNothingIsOutOfReach(after);
     }
+  }
+
+  private static void assertNothingIsOutOfReach(MemoryDisk disk) throws IOException {
+    long end = 0;
+    for (String name : Stores.segments(disk)) {
+      long start = HexFormat.fromHexDigitsToLong(name, 0, 16);
+      assertThat(start).isGreaterThanOrEqualTo(end);
+      end = start + disk.readAll(name).length;
+    }
+    assertThat(disk.list()).doesNotContain("compaction.tmp");
   }
 
   private void assertKept(Store store) {
