@@ -2,13 +2,11 @@ package muster.hub;
 
 import java.io.IOException;
 import java.lang.System.Logger;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +34,6 @@ import muster.io.address.AddressBook;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.NativeTls;
 import muster.proof.log.Run;
-import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
@@ -143,11 +140,7 @@ public final class Hub implements AutoCloseable {
       commitLostMark();
     }
     prepareKeys(roster);
-    HubInfo self =
-        Objects.requireNonNullElse(roster.hubWithKey(node.key().verifyingKey()), folder.enrolled());
-    InetSocketAddress address =
-        Objects.requireNonNullElseGet(options.listen(), () -> addressOf(self));
-    network.listen(address);
+    RosterPort listener = own(new RosterPort(network, options.listen(), folder.enrolled(), roster, () -> view));
     sampler.start(
         node.key(),
         new ColumnFiles(folder.columns(), parts.disk()),
@@ -170,7 +163,7 @@ public final class Hub implements AutoCloseable {
     firstView.completeOnTimeout(null, FIRST_VIEW_SECONDS, TimeUnit.SECONDS).join();
     LOG.log(
         Logger.Level.INFO,
-        "Listening on port " + address.getPort() + "; the API is at " + access.url());
+        "Listening on port " + listener.port() + "; the API is at " + access.url());
   }
 
   /** The next start will not be told, so the hub must not seem to have started without this. */
@@ -268,14 +261,6 @@ public final class Hub implements AutoCloseable {
     sampler.publish(next);
     rosterPush.follow(next, nowMillis);
     firstView.complete(null);
-  }
-
-  /** A public address may belong to a router, so only a loopback one is bound as it stands. */
-  private static InetSocketAddress addressOf(HubInfo self) {
-    boolean local = self.host().matches("localhost|127\\.[0-9.]+|::1");
-    return local
-        ? new InetSocketAddress(self.host(), self.port())
-        : new InetSocketAddress(self.port());
   }
 
   private HubGauges gauges() {

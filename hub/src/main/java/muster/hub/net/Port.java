@@ -1,5 +1,6 @@
 package muster.hub.net;
 
+import java.nio.channels.ClosedChannelException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -77,7 +78,6 @@ public final class Port implements AutoCloseable {
 
   private record Waiting(BooleanSupplier ready, Runnable task) {}
 
-  private final DatagramChannel socket;
   private final Selector selector;
   private final DatagramHooks hooks;
   private final Thread thread;
@@ -98,18 +98,15 @@ public final class Port implements AutoCloseable {
   private final AtomicLong leastWaitMicros = new AtomicLong(Long.MAX_VALUE);
   private volatile BroadcastListener broadcasts = (_, _, _) -> {};
   private volatile LinkState state = LinkState.UNMEASURED;
+  private volatile DatagramChannel socket;
   private volatile boolean closed;
   private long cpuDueAtMicros = Long.MIN_VALUE;
 
   /** Opens the socket. Nothing can be sent or received before {@link #bind}. */
   public Port(DatagramHooks hooks, Thread.UncaughtExceptionHandler failed) throws IOException {
     this.hooks = hooks;
-    this.socket = DatagramChannel.open();
     this.selector = Selector.open();
-    socket.setOption(StandardSocketOptions.SO_RCVBUF, WANTED_BUFFER_BYTES);
-    socket.setOption(StandardSocketOptions.SO_SNDBUF, WANTED_BUFFER_BYTES);
-    // A probe must not pass as fragments (RFC 8899, 4.5).
-    socket.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
+    this.socket = openSocket();
     Mesh.Listener listener =
         new Mesh.Listener() {
           @Override
@@ -125,7 +122,6 @@ public final class Port implements AutoCloseable {
           }
         };
     this.mesh = new Mesh(Wire.MAX_FRAME_BYTES, tally, new SecureRandom(), listener, nowMicros());
-    socket.configureBlocking(false).register(selector, SelectionKey.OP_READ);
     this.thread =
         Thread.ofPlatform()
             .name("datagrams")
@@ -134,7 +130,22 @@ public final class Port implements AutoCloseable {
             .unstarted(this::work);
   }
 
+  private DatagramChannel openSocket() throws IOException {
+    DatagramChannel opened = DatagramChannel.open();
+    opened.setOption(StandardSocketOptions.SO_RCVBUF, WANTED_BUFFER_BYTES);
+    opened.setOption(StandardSocketOptions.SO_SNDBUF, WANTED_BUFFER_BYTES);
+    // A probe must not pass as fragments (RFC 8899, 4.5).
+    opened.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
+    opened.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    return opened;
+  }
+
+  /** A second call moves the port. Circuits go on, as they do when a router gives another. */
   public void bind(InetSocketAddress address) throws IOException {
+    if (socket.getLocalAddress() != null) {
+      moveTo(address);
+      return;
+    }
     socket.bind(address);
     if (socket.getOption(StandardSocketOptions.SO_RCVBUF) < WANTED_BUFFER_BYTES) {
       LOG.log(
@@ -144,6 +155,18 @@ public final class Port implements AutoCloseable {
               + WANTED_BUFFER_BYTES);
     }
     thread.start();
+  }
+
+  private void moveTo(InetSocketAddress address) throws IOException {
+    DatagramChannel spare = openSocket();
+    try {
+      DatagramChannel bound = spare.bind(address);
+      spare = socket;
+      socket = bound;
+    } finally {
+      spare.close();
+      selector.wakeup();
+    }
   }
 
   /** Counts a message that has been received and waits. While too many do, no packet is taken. */
@@ -326,7 +349,13 @@ public final class Port implements AutoCloseable {
   }
 
   private boolean read() throws IOException {
-    SocketAddress source = socket.receive(in.clear());
+    SocketAddress source;
+    try {
+      source = socket.receive(in.clear());
+    } catch (ClosedChannelException _) {
+      // The port has just moved.
+      return false;
+    }
     if (source == null) {
       return false;
     }
