@@ -69,6 +69,7 @@ public final class ExportCommand implements Callable<Integer> {
           "Give -o another name.");
     }
     Frontier known = since == null ? null : frontierOf(since);
+    boolean chained = since != null && TransferFiles.isOne(since);
     Exported done;
     try (NewFile target = new NewFile(file)) {
       done =
@@ -76,7 +77,11 @@ public final class ExportCommand implements Callable<Integer> {
               hub,
               client -> {
                 Frontier proved = Hubs.currentFrontier(client);
-                return copy(client.export(known), target.out(), replaced, proved);
+                Frontier from = known;
+                if (known != null && chained) {
+                  from = comparable(known, proved == null ? client.frontier() : proved);
+                }
+                return copy(client.export(from), target.out(), replaced, proved);
               });
       target.commit();
     }
@@ -117,6 +122,17 @@ public final class ExportCommand implements Callable<Integer> {
     try (TransferReader reader = TransferFiles.open(earlier)) {
       return reader.frontier();
     }
+  }
+
+  /**
+   * A hub takes an entry that is longer than its log to continue it. A site can refuse what follows
+   * from a wrong guess and ask again, but a backup is first read when the hub is gone.
+   */
+  private static Frontier comparable(Frontier earlier, Frontier held) {
+    return Frontier.of(
+        earlier.entries().stream()
+            .filter(old -> held.entriesOf(old.unit()).stream().anyMatch(now -> now.size() >= old.size()))
+            .toList());
   }
 
   /** A hub's logs only grow, unless it loses its disk. */

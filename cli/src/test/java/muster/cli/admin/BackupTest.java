@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import java.io.RandomAccessFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -28,6 +29,49 @@ class BackupTest extends OnAFreshCluster {
   @BeforeEach
   void nameTheBackup() {
     backup = root.resolve("backup");
+  }
+
+  @Test
+  void aChainRestoresABranchThatIsShorterThanTheOneInTheExportBefore() throws IOException {
+    site.copy("u0", "clone");
+    site.add("u0", "0s", 1, 2, 3).exitedWith(3);
+    site.add("clone", "0s", 10, 20).exitedWith(3);
+    muster("export", site.dir("u0"), "-o", backup).exitedWith(0);
+    site.start("h0", "h1");
+    muster("flush", site.dir("clone"), "--wait", "60s").exitedWith(0);
+    Path next = root.resolve("next");
+    muster("export", site.dir("h0"), "-o", next, "--since", backup).exitedWith(0);
+    site.stop("h0", "h1");
+    site.start("h2");
+
+    muster("ingest", site.dir("h2"), backup).exitedWith(0);
+    Ran ran = muster("ingest", site.dir("h2"), next, "--json");
+
+    assertThat(ran.exitedWith(0).json().path("fresh").intValue()).isEqualTo(2);
+  }
+
+  @Test
+  void anExportThatComesUponRotWaitsForGoodCopies() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 1, 987_654, 2, 876_543, 3).exitedWith(0);
+    site.stop("h0");
+    site.start("h0").total("h0");
+    Route route =
+        asked -> {
+          if (asked.getPath().equals("/v1/export")) {
+            rot("987654");
+            rot("876543");
+          }
+          return site.dir("h0");
+        };
+
+    try (var proxy = new ApiProxy(root, route)) {
+      muster("export", proxy.access, "-o", backup).exitedWith(0);
+    }
+
+    site.stop("h0", "h1");
+    site.start("h2");
+    Ran ran = muster("ingest", site.dir("h2"), backup, "--json");
+    assertThat(ran.exitedWith(0).json().path("fresh").intValue()).isEqualTo(5);
   }
 
   @Test
@@ -142,6 +186,14 @@ class BackupTest extends OnAFreshCluster {
     assertThat(muster("ingest", site.dir("h0"), rival).exitedWith(1).err())
         .contains("resolve-fork");
     assertThat(HubClient.open(site.dir("h0")).roster()).hasSize(1);
+  }
+
+  private void rot(String value) throws IOException {
+    Path segment = site.dir("h0").resolve("data/0000000000000000.seg");
+    try (RandomAccessFile file = new RandomAccessFile(segment.toFile(), "rw")) {
+      file.seek(Files.readString(segment, ISO_8859_1).indexOf(value));
+      file.write('0');
+    }
   }
 
   /** Where each frame after the header begins. */

@@ -95,7 +95,10 @@ class ExportIngestTest extends OnAFreshCluster {
   void aForkBehindALongerEntryIsReportedAndAWholeExportCarriesIt() throws Exception {
     site.copy("u0", "clone");
     write("u0", 3, 1, 2, 3);
-    Path longer = export("h0", "longer");
+    Path longer = root.resolve("longer");
+    RunningCluster.eventually(
+        () -> muster("prove", site.dir("h0"), "-o", longer, "--json").json().path("root").asText(),
+        stateRoot("h0")::equals);
     switchTo("h1");
     write("clone", 2, 8, 9);
     Path probe = export("h1", "probe", "--since", longer);

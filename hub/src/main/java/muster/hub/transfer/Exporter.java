@@ -11,7 +11,6 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.Branch;
-import muster.protocol.replica.Donor;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
@@ -44,14 +43,19 @@ public final class Exporter {
       List<Entry> theirs = since == null ? List.of() : since.entriesOf(held.unitAt(ordinal));
       List<Branch> branches = held.branchesAt(ordinal);
       for (Branch branch : branches) {
-        for (long from = start(branch, theirs, branches.size() > 1); from < branch.size(); ) {
-          Run run = Donor.run(branch, from, branch.size(), RUN_BYTES);
-          file.add(run);
-          from = run.end();
-        }
+        add(branch, start(branch, theirs, branches.size() > 1));
       }
     }
     return this;
+  }
+
+  private void add(Branch branch, long start) throws IOException {
+    PatientReader reader = new PatientReader(branch, RUN_BYTES);
+    for (long from = start; from < branch.size(); ) {
+      Run run = reader.runAt(from);
+      file.add(run);
+      from = run.end();
+    }
   }
 
   void finish() throws IOException {
