@@ -140,7 +140,8 @@ public final class Hub implements AutoCloseable {
       commitLostMark();
     }
     prepareKeys(roster);
-    RosterPort listener = own(new RosterPort(network, options.listen(), folder.enrolled(), roster, () -> view));
+    RosterPort listener =
+        own(new RosterPort(network, options.listen(), folder.enrolled(), roster, () -> view));
     sampler.start(
         node.key(),
         new ColumnFiles(folder.columns(), parts.disk()),

@@ -23,7 +23,8 @@ final class RosterPort implements AutoCloseable {
   private final Network network;
   private final HubInfo enrolled;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("port").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("port").daemon().factory());
   private Channel listening;
   private volatile int port;
   private int refusedPort;

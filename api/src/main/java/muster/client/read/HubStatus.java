@@ -103,15 +103,19 @@ public record HubStatus(
     return 1 + peers.stream().filter(Peer::inReach).count();
   }
 
-  /** Those of them whose disks take writes. */
-  public long hubsWritable() {
-    return (disk.writable() ? 1 : 0) + writablePeers().count();
+  /** The names of those of them whose disks take writes. */
+  public List<String> writableHubs() {
+    return names(disk.writable(), writablePeers());
   }
 
-  /** Those of the writable ones that are not lost, and so can hand records over. */
-  public long hubsSound() {
-    return (disk.writable() && !lost ? 1 : 0)
-        + writablePeers().filter(peer -> !peer.lost()).count();
+  /** The names of the hubs that were lost when last heard, this one included. */
+  public List<String> lostHubs() {
+    return names(lost, peers.stream().filter(Peer::lost));
+  }
+
+  private List<String> names(boolean withThis, Stream<Peer> others) {
+    return Stream.concat(withThis ? Stream.of(hub) : Stream.empty(), others.map(Peer::name))
+        .toList();
   }
 
   private Stream<Peer> writablePeers() {

@@ -131,7 +131,8 @@ public final class ExportCommand implements Callable<Integer> {
   private static Frontier comparable(Frontier earlier, Frontier held) {
     return Frontier.of(
         earlier.entries().stream()
-            .filter(old -> held.entriesOf(old.unit()).stream().anyMatch(now -> now.size() >= old.size()))
+            .filter(old ->
+                held.entriesOf(old.unit()).stream().anyMatch(now -> now.size() >= old.size()))
             .toList());
   }
 

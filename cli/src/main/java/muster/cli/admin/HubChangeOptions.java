@@ -10,7 +10,6 @@ import muster.cli.CommandFailure;
 import muster.cli.cluster.BudgetOptions;
 import muster.cli.read.Hubs;
 import muster.client.read.HubClient;
-import muster.client.read.HubStatus;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Quorum;
@@ -59,21 +58,14 @@ final class HubChangeOptions {
     RosterChange change = change(roster, add, retire);
     Path hub = sources.hub();
     if (force && add.isEmpty() && hub != null) {
-      requireOneNotLost(Hubs.use(hub, HubClient::status), retire);
+      List<String> left = new ArrayList<>(SubmissionCheck.names(roster, roster.quorum().hubs()));
+      left.removeAll(retire);
+      SubmissionCheck.requireOneNotLost(
+          Hubs.use(hub, HubClient::status), left, "Nothing was signed.");
     }
     List<RosterChange> changes = force ? expectations(roster, sources) : new ArrayList<>();
     changes.add(change);
     return changes;
-  }
-
-  /** Lost hubs cannot tell a new forced change from an old one, unless another hub waits for it. */
-  private static void requireOneNotLost(HubStatus status, List<String> retire) {
-    if ((status.lost() || retire.contains(status.hub()))
-        && status.peers().stream().allMatch(peer -> peer.lost() || retire.contains(peer.name()))) {
-      throw CommandFailure.failed(
-          "Every hub that would be left has lost its disk, so the change could never take effect.",
-          "Nothing was signed. Give one of them a new key, with `muster roster replace-hub --force`.");
-    }
   }
 
   /** Without these, new hubs could vouch for each other's empty disks. */

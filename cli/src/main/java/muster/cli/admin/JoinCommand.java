@@ -110,15 +110,15 @@ public final class JoinCommand implements Callable<Integer> {
   }
 
   /** A folder's roster never moves back, or sideways. */
-  private SignedRoster newest(SignedRoster offered) throws IOException {
-    if (!NodeFolder.isEnrolled(dir)) {
+  private SignedRoster newest(SignedRoster offered) {
+    SignedRoster kept = intactRoster();
+    if (kept == null) {
       return offered;
     }
-    NodeFolder folder = NodeFolder.open(dir);
-    TransferFiles.requireCluster(dir, folder.cluster(), offered.roster().cluster());
-    Roster own = folder.roster();
+    Roster own = kept.roster();
+    TransferFiles.requireCluster(dir, own.cluster(), offered.roster().cluster());
     if (own.hasPrefix(offered.roster().entry())) {
-      return new SignedRoster(own, folder.rosterRun().seal());
+      return kept;
     }
     if (!offered.roster().equals(Roster.choose(List.of(own, offered.roster())))) {
       throw CommandFailure.failed(
@@ -126,6 +126,16 @@ public final class JoinCommand implements Callable<Integer> {
           "The authority must choose between them with `muster roster resolve-fork`.");
     }
     return offered;
+  }
+
+  /** Null if the folder has none yet, or one that is damaged or cannot be read. */
+  private @Nullable SignedRoster intactRoster() {
+    try {
+      NodeFolder folder = NodeFolder.open(dir);
+      return new SignedRoster(folder.roster(), folder.rosterRun().seal());
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   private static String servingName(HubInfo hub, Roster roster) {

@@ -3,16 +3,19 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
-import org.jspecify.annotations.Nullable;
 
 /** A change that would stop all saving never leaves this machine. */
 final class SubmissionCheck {
@@ -38,22 +41,34 @@ final class SubmissionCheck {
           file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
           "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
     }
-    requireHandOver(client, held, roster, wait);
+    int epoch = sharedEpoch(held, roster);
+    if (roster.lastForcedEpoch() <= epoch) {
+      requireHandOvers(client, roster, epoch, wait);
+    } else if (roster.quorum(epoch).hubs().containsAll(roster.quorum().hubs())) {
+      requireOneNotLost(
+          client.status(), names(roster, roster.quorum().hubs()), "It was not submitted.");
+    }
   }
 
-  /** Refuses an unforced change of hubs unless enough present hubs come into reach in time. */
-  private static void requireHandOver(
-      HubClient client, List<Roster> held, Roster change, Duration wait) throws IOException {
-    Quorum old = handingOver(held, change);
-    if (old == null) {
-      return;
+  /** Lost hubs cannot tell a new forced change from an old one, unless another hub waits for it. */
+  static void requireOneNotLost(HubStatus status, List<String> left, String outcome) {
+    if (status.lostHubs().containsAll(left)) {
+      throw CommandFailure.failed(
+          "Every hub that would be left has lost its disk, so the change could never take effect.",
+          outcome + " Give one of them a new key, with `muster roster replace-hub --force`.");
     }
+  }
+
+  /** Refuses unforced changes of hubs unless enough hubs come into reach in time. */
+  private static void requireHandOvers(HubClient client, Roster change, int epoch, Duration wait)
+      throws IOException {
     long startNanos = System.nanoTime();
-    for (HubStatus status = client.status(); !canHandOver(status, old); status = client.status()) {
+    for (var lack = shortfall(client, change, epoch);
+        lack.isPresent();
+        lack = shortfall(client, change, epoch)) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
-            shortfall(status, old)
-                + " It would stop both saving and proving, so it was not submitted.",
+            lack.get() + " It would stop both saving and proving, so it was not submitted.",
             "Bring hubs back, make room on full ones, or submit at a hub that reaches more. If they"
                 + " are gone for good, add `muster roster set AUTHDIR --force --hub HUB -o CHANGE`,"
                 + " and submit that.");
@@ -64,38 +79,62 @@ final class SubmissionCheck {
 
   /** What {@link #require} would say of the hand-over now. */
   static Optional<String> objection(HubClient client, Roster change) throws IOException {
-    Quorum old = handingOver(client.roster().stream().map(SignedRoster::roster).toList(), change);
-    if (old == null) {
+    int epoch = sharedEpoch(client.roster().stream().map(SignedRoster::roster).toList(), change);
+    return change.lastForcedEpoch() > epoch
+        ? Optional.empty()
+        : shortfall(client, change, epoch)
+            .map(lack ->
+                lack
+                    + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+  }
+
+  /** The last epoch of the change that the hub has already. */
+  private static int sharedEpoch(List<Roster> held, Roster change) {
+    return held.stream()
+        .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))
+        .max()
+        .orElseThrow();
+  }
+
+  /**
+   * Each epoch from the present one on must hand over to the next. A hub hands nothing over until
+   * it has stored the change. A new hub can be started later, unless the same file retires it.
+   */
+  private static Optional<String> shortfall(HubClient client, Roster change, int present)
+      throws IOException {
+    if (present == change.quorum().epoch()) {
       return Optional.empty();
     }
     HubStatus status = client.status();
-    return canHandOver(status, old)
-        ? Optional.empty()
-        : Optional.of(
-            shortfall(status, old)
-                + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+    for (int epoch = present; epoch < change.quorum().epoch(); epoch++) {
+      Quorum old = change.quorum(epoch);
+      Map<Boolean, List<Integer>> serving =
+          old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
+      List<String> working = new ArrayList<>(names(change, serving.getOrDefault(true, List.of())));
+      working.retainAll(status.writableHubs());
+      long coming =
+          serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();
+      long writable = coming + working.size();
+      working.removeAll(status.lostHubs());
+      long sound = coming + working.size();
+      if (writable < old.receipts() || sound < old.witnesses()) {
+        return Optional.of(
+            ("%s needs a hand-over by %d hubs whose disks take writes, and by %d such that are not"
+                    + " lost. Only %d and %d are in reach.")
+                .formatted(
+                    epoch == present
+                        ? "This change of hubs"
+                        : "Of these changes of hubs, a later one",
+                    old.receipts(),
+                    old.witnesses(),
+                    writable,
+                    sound));
+      }
+    }
+    return Optional.empty();
   }
 
-  /** Null if the change needs no hand-over. */
-  private static @Nullable Quorum handingOver(List<Roster> held, Roster change) {
-    int epoch =
-        held.stream()
-            .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))
-            .max()
-            .orElseThrow();
-    return change.quorum().epoch() <= epoch || change.lastForcedEpoch() > epoch
-        ? null
-        : change.quorum(epoch);
-  }
-
-  private static String shortfall(HubStatus status, Quorum old) {
-    return ("This change of hubs needs a hand-over by %d present hubs whose disks take writes, and"
-            + " by %d such that are not lost. Only %d and %d are in reach.")
-        .formatted(old.receipts(), old.witnesses(), status.hubsWritable(), status.hubsSound());
-  }
-
-  /** A hub hands nothing over until it has stored the change. */
-  private static boolean canHandOver(HubStatus status, Quorum old) {
-    return status.hubsWritable() >= old.receipts() && status.hubsSound() >= old.witnesses();
+  static List<String> names(Roster roster, List<Integer> hubs) {
+    return hubs.stream().map(id -> Objects.requireNonNull(roster.hub(id)).name()).toList();
   }
 }

@@ -1,12 +1,12 @@
 package muster.cli.admin;
 
-import java.io.RandomAccessFile;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

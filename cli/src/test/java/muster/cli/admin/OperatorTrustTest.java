@@ -10,13 +10,113 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import muster.hub.HubOptions;
+import muster.hub.HubParts;
+import muster.proof.claim.Standing;
+import muster.protocol.view.WitnessLog;
 import org.junit.jupiter.api.Test;
 
 /** Hubs and commands say "safe" and "done" only when it is so. */
 class OperatorTrustTest extends OnAFreshCluster {
+  @Test
+  void aHubThatCanNeverCountAgainIsNotAmongThoseThatHaveTakenOver() throws Exception {
+    site.start("h0", "h1");
+    HubOptions restored = new HubOptions(true, null, HubOptions.DEFAULT.api());
+    for (int loss = 0; loss < Standing.MAX_NOTICES_PER_HUB; loss++) {
+      Hub.start(
+              HubFolder.open(site.dir("h2")),
+              restored,
+              HubParts.real(HubFolder.open(site.dir("h2"))))
+          .close();
+    }
+    site.start("h2");
+    eventually(() -> status("h2"), now -> !now.lost());
+    eventually(() -> status("h0"), now -> now.writableHubs().size() == 3);
+    site.sign("add", site.csv(List.of("h3"))).exitedWith(0);
+    muster("ingest", site.dir("h0"), site.change).exitedWith(0);
+    eventually(
+        () ->
+            site.view("h0").witnesses().stream()
+                .map(WitnessLog::newest)
+                .filter(Objects::nonNull)
+                .filter(newest -> newest.standing().settledEpoch() == 1)
+                .count(),
+        settled -> settled == 3);
+
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+
+    assertThat(ran.exitedWith(0).out()).contains("NOT done", "h2");
+  }
+
+  @Test
+  void aForcedChangeThatLeavesOnlyLostHubsIsNotSubmittedUntilOneHasANewKey() throws Exception {
+    for (String hub : List.of("h0", "h1", "h2")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
+    }
+    site.start("h0", "h1", "h2");
+    eventually(() -> status("h0"), now -> now.peers().stream().allMatch(HubStatus.Peer::lost));
+    site.sign("set", "--force", "--give-up").exitedWith(0);
+
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+    assertThat(ran.exitedWith(1).err()).contains("replace-hub");
+
+    site.stop("h2");
+    site.sign("replace-hub", "h2", "--request", site.keygen("new"), "--force", "--give-up")
+        .exitedWith(0);
+    joinAndStart("new");
+    site.submit("h0").exitedWith(0);
+  }
+
+  @Test
+  void everyHandOverInAFileMustBeAbleToFinish() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 2);
+    site.sign("set", "--crashes=0").exitedWith(0);
+    site.sign("retire-hub", "h2").exitedWith(0);
+
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+    assertThat(ran.exitedWith(1).err()).contains("by 3 such");
+
+    site.start("h2");
+    handOver();
+    assertThat(site.total("h0")).isEqualTo(1);
+  }
+
+  @Test
+  void joinReplacesARosterFileThatHasRotted() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.stop("h0");
+    Path file = site.dir("h0").resolve("roster");
+    byte[] whole = Files.readAllBytes(file);
+    for (int at : new int[] {0, whole.length / 2, whole.length - 2}) {
+      byte[] rotten = whole.clone();
+      rotten[at] ^= 0x10;
+      Files.write(file, rotten);
+      assertThatThrownBy(() -> site.start("h0")).isInstanceOf(IOException.class);
+
+      assertThat(site.join("h0", 1).exitedWith(0).out()).contains("from-disk");
+    }
+    assertThat(site.start("h0").total("h0")).isEqualTo(1);
+  }
+
+  @Test
+  void aWipedHubMovesToThePortThatTheRosterNowGivesIt() throws Exception {
+    site.start("h0", "h1", "h2").sign("set", "h0", "--address", site.address(5)).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    site.stop("h0");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
+
+    site.start("h0").total("h0");
+
+    eventually(() -> site.join("u0", 5).err(), String::isEmpty);
+  }
+
   @Test
   void aForcedChangeEndsTheWaitOfHubsThatAreLost() throws Exception {
     site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
@@ -84,7 +184,7 @@ class OperatorTrustTest extends OnAFreshCluster {
       Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
     }
     site.start("h1", "h2");
-    eventually(() -> status("h0"), now -> now.hubsInReach() == 3 && now.hubsSound() == 1);
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 3 && now.lostHubs().size() == 2);
 
     site.sign("add", site.csv(List.of("h3", "h4")), "--retire", "h1,h2").exitedWith(0);
     Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");

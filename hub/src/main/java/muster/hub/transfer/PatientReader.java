@@ -31,7 +31,8 @@ final class PatientReader {
       try {
         return Donor.run(branch, from, branch.size(), runBytes);
       } catch (DamagedException rot) {
-        if (System.nanoTime() - startNanos > PATIENCE.toNanos() || Thread.currentThread().isInterrupted()) {
+        if (System.nanoTime() - startNanos > PATIENCE.toNanos()
+            || Thread.currentThread().isInterrupted()) {
           throw rot;
         }
         searchOn();

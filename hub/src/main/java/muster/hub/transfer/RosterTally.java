@@ -71,6 +71,7 @@ final class RosterTally {
     boolean fromLostDisk =
         own.notices().stream().anyMatch(n -> n.hub() == received.hub() && !standing.lists(n));
     return !standing.lost()
+        && !standing.exhausts(received.hub())
         && !fromLostDisk
         && standing.roster().size() >= size
         && roster.hasPrefix(standing.roster())

@@ -74,7 +74,9 @@ public final class TransferRoutes {
   private Reply export(@Nullable Frontier since) throws ApiException {
     HubView view = view();
     if (view.damaged()) {
-      throw new ApiException(503, "This hub has damaged records. Try again once it has mended them, or export from another hub.");
+      throw new ApiException(
+          503,
+          "This hub has damaged records. Try again once it has mended them, or export from another hub.");
     }
     return new Reply.Streamed(
         out -> new Exporter(view.holdings(), out).addRecordsBeyond(since).finish());

@@ -151,7 +151,11 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
   }
 
   private static BadFolderException damaged(Path file, String problem) {
-    return new BadFolderException(file + " " + problem + ".", "Restore that file from a backup.");
+    return new BadFolderException(
+        file + " " + problem + ".",
+        file.endsWith(KEY)
+            ? "Restore that file from a backup."
+            : "At a hub or a unit, run `muster join` again, which keeps its data. Or restore that file from a backup.");
   }
 
   @Override

@@ -1,9 +1,9 @@
 package muster.lab.store;
 
-import java.util.HexFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import muster.hub.store.Store;
 import muster.lab.disk.MemoryDisk;
