@@ -8,9 +8,20 @@ Found by the repo's own journal.
 
 **Cause.** A log has no holes: a receipt covers every earlier record, and a proof covers a whole prefix.
 
-**Why it stays.** A hub that signed across the gap would vouch for records that it lacks. A unit that forked at the gap and wrote
-its later records again would count them twice if the gap were ever filled. Only the authority can say that it never will be, and
-a revocation says that: see [forced changes](../forced-changes.md). No queued record is lost: `carry` moves them to a new key, and
-`flush` says when that is needed.
+**The attempt.** In the simulator, the unit went back to the start of the gap and wrote its record of 4 again. It was saved at once, and
+the sum was 4. Then a backup with the lost 1, 2 and 3 was ingested. The hubs joined it to the first copy of the record, which they had
+kept beyond the gap, and the sum was 14 in place of 10.
 
-**Test.** `DeclaredLossTest.andStillSavesUnderItsKey`, expected to fail. The other two tests there are its controls.
+**Why no fix is possible.** Take a record that the unit has signed beyond the gap, and sent. To be saved, it must either be vouched for
+where it is, or be written again elsewhere.
+
+- A hub that vouched for it where it is would claim a prefix that it lacks, against claim 1.
+- If it is written again, the first copy counts too as soon as the gap is filled. Nobody can take that copy back, since a hub that is out
+  of reach may hold it. And a gap that will never be filled looks, to the unit and to every hub, like one whose backup comes tomorrow.
+
+So someone must rule that the first copy never counts. Only the authority may, a revocation is that ruling, and a revoked key writes no
+more: see [forced changes](../forced-changes.md). No queued record is lost: `carry` moves them to a new key, and `flush` says when that
+is needed.
+
+**Test.** `DeclaredLossTest.andStillSavesUnderItsKey`, expected to fail. Two tests there are its controls, and
+`writingItsRecordAgainFromTheGapSavesButCountsTwiceOnceTheGapIsFilled` is the attempt.

@@ -8,10 +8,22 @@ Found by the repo's own journal.
 
 **Cause.** The limit keeps a stolen key from growing every inventory and proof without bound.
 
-**Where it stands.** The limit stays, and no other was tried. Its records reach the hubs by `export` and
-`ingest`, which [now works after a change of roster](unit-export-breaks-after-roster-change.md). Forks should be
-rarer, since [`flush` no longer ends early](../settling-a-unit.md).
+**The attempt.** Other limits were tried in the simulator, with five hubs that a stolen key each tells other branches:
 
-A hub cannot tell a ninth honest copy from a thief's, since both hold the key. Any bound has a first copy that it refuses.
+| Limit | Branches that the thief got | Bytes of a proof | The first honest copy that cannot save |
+|---|---|---|---|
+| 8 | 40 | 5,790 | The 9th |
+| 16 | 80 | 10,110 | The 17th |
+| 64 | 95 of 320 when that test ended, which we did not look into | Not measured | The 65th |
+
+**Why no fix is possible.** A complete proof must list every branch that may have been saved, at about 108 bytes each, and a decision must
+hold its proof in 1 MiB. So with no limit, one stolen key stops every decision, [as it did in 0.1](../forked-logs.md). A hub cannot tell an
+honest copy from a thief's, since both hold the key. So some honest copy is refused under any limit, and a higher one only costs more.
+
+The copy could move its records to the end of a branch that hubs have. But a hub with fewer branches may have taken them already, and they
+would then count twice, [as at a gap](j24-gap-that-nobody-fills.md).
+
+**Where it stands.** The limit stays. Nothing is lost: the copy's records reach the hubs by `export` and `ingest`, which
+[now works after a change of roster](unit-export-breaks-after-roster-change.md).
 
 **Test.** `ForkLimitTest.aNinthCloneSavesToo`, expected to fail.

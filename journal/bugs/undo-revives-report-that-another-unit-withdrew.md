@@ -21,7 +21,7 @@ length a unit chooses.
 
 **What was built.** Readers are now told. If the other unit superseded the report with a value of the same key, as `resolve` does, the
 key was already contested, or both agreed. Otherwise the old value came back unmarked, and a go could rest on it. A value whose
-candidates all repeat a settled report now has the doubt `hidden_report`, so `decide` refuses it until someone runs `resolve`. The rule
+newest candidate only repeats a settled report now has the doubt `hidden_report`, so `decide` refuses it until someone runs `resolve`. The rule
 goes by time and content, so it covers undos of 0.2 too. The index keeps the first record with a unit's highest time in place of the
 last, which costs one more lookup where times tie.
 

@@ -54,6 +54,7 @@ final class DispatchRoutes {
   }
 
   JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
+    unit.requireNotRevoked();
     var fields = new RequestFields(body, "ref", "require", "read", "take", "override");
     Terms terms =
         Terms.parse(
@@ -76,6 +77,7 @@ final class DispatchRoutes {
   }
 
   JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
+    unit.requireNotRevoked();
     var fields = new RequestFields(body, "kind", "key", "value", "seen");
     Resolver.Resolution resolution =
         new Resolver(

@@ -211,6 +211,10 @@ class DispatchApiTest {
 
     assertThat(take("T", 100).status()).isEqualTo(403);
     assertThat(post("/v1/append", ROAD.formatted("open", "")).status()).isEqualTo(403);
+    String settle = "{'kind':'road','key':'R12','value':1}";
+    assertThat(post("/v1/resolve?fresh=60s", settle).status()).isEqualTo(403);
+    cluster.hub(0).close();
+    assertThat(post("/v1/resolve", settle).status()).isEqualTo(403);
   }
 
   @Test

@@ -154,10 +154,15 @@ public final class Unit implements Closeable {
       @Nullable Entry after, Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
     awaitHubsOnce();
+    requireNotRevoked();
+    return queued(outbox.append(after, records, ids));
+  }
+
+  /** Throws if the unit has heard that it is revoked. */
+  public void requireNotRevoked() throws UnitRevokedException {
     if (driver.ask(this::isRevoked)) {
       throw new UnitRevokedException(name());
     }
-    return queued(outbox.append(after, records, ids));
   }
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */

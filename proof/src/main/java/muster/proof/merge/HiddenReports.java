@@ -21,9 +21,14 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
         branches.stream()
             .filter(branch -> branch.size() > 1)
             .flatMap(branch -> hiddenOn(branch, candidates).stream());
-    // Beside any other candidate, a revived report either agrees or makes the key contested.
-    boolean revived = standing.stream().allMatch(this::endsInRevival);
-    return Stream.concat(hidden, revived ? candidates.stream() : Stream.empty()).toList();
+    List<Mention> revived =
+        standing.stream().filter(this::endsInRevival).map(List::getLast).toList();
+    // One that is no later than a true candidate neither wins nor makes the value look recent.
+    List<Mention> sound = candidates.stream().filter(one -> !revived.contains(one)).toList();
+    Stream<Mention> misleading =
+        revived.stream()
+            .filter(one -> sound.stream().allMatch(other -> other.timeMillis() < one.timeMillis()));
+    return Stream.concat(hidden, misleading).toList();
   }
 
   /** An undo with no hub says a report again, and cannot know that another unit has settled it. */

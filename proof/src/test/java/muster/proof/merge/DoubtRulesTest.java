@@ -284,6 +284,7 @@ class DoubtRulesTest {
     expect(NONE, NONE, again, log(withdrawing, set("open", 8, lastId(again))));
     expect(NONE, NONE, again, log(U0, set("open", 7, lastId(said))));
     expect(NONE, NONE, log(said, set("open", 5, lastId(said))));
+    expect(NONE, "open", again, withdrawing, log(U2, set("open", 1)));
   }
 
   @Test
