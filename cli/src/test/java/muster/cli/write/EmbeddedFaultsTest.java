@@ -59,9 +59,11 @@ class EmbeddedFaultsTest {
     }
   }
 
-  private static void failWhileSyncing() {
+  /** The exception is a checked one, as Kotlin may throw anywhere. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Exception> void failWhileSyncing() throws E {
     if (Thread.currentThread().getName().equals("unit-sync")) {
-      throw new IllegalStateException("a fault in the app");
+      throw (E) new IOException("a fault in the app");
     }
   }
 }

@@ -162,7 +162,7 @@ final class Driver {
   private void tellListener(Progress news) {
     try {
       options.listener().accept(news);
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       Thread thread = Thread.currentThread();
       thread.getUncaughtExceptionHandler().uncaughtException(thread, e);
     }
@@ -172,7 +172,7 @@ final class Driver {
   private void runUntilStopped(Runnable loop) {
     try {
       loop.run();
-    } catch (RuntimeException | Error e) {
+    } catch (Throwable e) {
       stop();
       handle(TICK);
       throw e;
