@@ -1,20 +1,13 @@
 package muster.protocol.unit;
 
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.SplittableRandom;
 import muster.proof.claim.Copies;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
-import muster.proof.log.Seal;
-import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -45,6 +38,7 @@ public final class UnitNode {
 
   private final UnitLog log;
   private final Signer signer;
+  private final ShownTips shown;
   private final SharedChecks checks;
   private final RosterFollower rosters;
   private final ReceiptBook book;
@@ -87,6 +81,7 @@ public final class UnitNode {
     this.log = log;
     this.checks = checks;
     this.signer = new Signer(roster.cluster(), self.id(), key);
+    this.shown = new ShownTips(log, signer);
     this.rosters = new RosterFollower(roster, checks);
     this.book = new ReceiptBook(checks);
     this.writing = new WriteRate(log.queued().size());
@@ -192,7 +187,7 @@ public final class UnitNode {
 
   private void advance(Moment now) {
     if (hubsStale) {
-      failover.use(hubsInOrder(), now);
+      failover.use(HubOrder.of(roster(), signer.unit(), chosenHubs), now);
       hubsStale = false;
     }
     if (ahead != null && ahead.fromSize != log.queued().size()) {
@@ -226,34 +221,6 @@ public final class UnitNode {
       return SendWindow.NEVER;
     }
     return settling.pump(active, ahead != null, now);
-  }
-
-  private List<HubInfo> hubsInOrder() {
-    Roster roster = roster();
-    Set<Integer> ids = new LinkedHashSet<>();
-    if (chosenHubs != null) {
-      ids.addAll(inTurn(chosenHubs));
-    } else {
-      List<Integer> current = roster.quorum().hubs();
-      UnitInfo self = roster.unit(signer.unit());
-      if (self != null) {
-        ids.addAll(inTurn(self.homes().stream().filter(current::contains).toList()));
-      }
-      // Neighbours fail together, and the units of a lost region should spread out.
-      List<Integer> others = new ArrayList<>(current);
-      Collections.shuffle(others, new SplittableRandom(signer.unit()));
-      ids.addAll(others);
-    }
-    return ids.stream().map(roster::hub).filter(Objects::nonNull).toList();
-  }
-
-  /** Home first. Units take the rest in different turns, so that no one hub inherits them all. */
-  private List<Integer> inTurn(List<Integer> homes) {
-    List<Integer> turned = new ArrayList<>(homes);
-    if (!turned.isEmpty()) {
-      Collections.rotate(turned.subList(1, turned.size()), UnitId.ordinal(signer.unit()) - 1);
-    }
-    return turned;
   }
 
   private HubSession dial(HubInfo hub, Moment now) {
@@ -344,12 +311,12 @@ public final class UnitNode {
       return;
     }
     everWelcomed = true;
-    noteOtherCopies(welcome.tips());
+    shown.noteOtherCopies(welcome.tips());
     Peaks queued = log.queued();
-    Peaks tip = tipAhead(welcome.ahead(), queued);
-    Peaks held = tip != null ? queued : longestPrefix(welcome.tips());
+    Peaks tip = shown.tipAhead(welcome.ahead(), queued);
+    Peaks held = tip != null ? queued : shown.longestPrefix(welcome.tips());
     accepted = Math.max(accepted, held == null ? 0 : held.size());
-    Peaks resumed = withKept(held, welcome.kept());
+    Peaks resumed = shown.withKept(held, welcome.kept());
     if (resumed != null) {
       session.begin(resumed, now);
     }
@@ -362,24 +329,12 @@ public final class UnitNode {
     }
   }
 
-  /** A lone tip among the saved records is taken for a hub that is behind, which spares a read. */
-  private void noteOtherCopies(List<Entry> tips) {
-    for (Entry tip : tips.subList(0, Math.min(tips.size(), Roster.MAX_BRANCHES))) {
-      if (tips.size() > 1 || tip.size() >= log.saved()) {
-        Peaks own = log.peaksAt(tip.size());
-        if (own == null || !own.root().equals(tip.root())) {
-          log.noteOtherCopy(tip.size());
-        }
-      }
-    }
-  }
-
   /** A tip that a current hub lacks was never saved, so there is no need to go on from it. */
   private void find(HubSession session, HubMessage.Finding finding, Moment now) {
     if (settling == null || !settling.awaits(finding)) {
       return;
     }
-    Peaks tip = tipAhead(finding.ahead(), log.queued());
+    Peaks tip = shown.tipAhead(finding.ahead(), log.queued());
     if (tip == null) {
       ahead = null;
       settling.foundEnd();
@@ -393,44 +348,6 @@ public final class UnitNode {
       ahead = new Ahead(log.queued().size(), tip, new ReceiptBook(checks));
     }
     session.sendHead(tip, true, now);
-  }
-
-  /** Of several branches, the one that was written last. A longer one may be long dead. */
-  private @Nullable Peaks tipAhead(List<Seal> seals, Peaks own) {
-    return seals.stream()
-        .filter(seal -> seal.head().size() > own.size())
-        .filter(seal -> seal.seals(own) && signer.signed(seal.head()))
-        .max(
-            Comparator.comparingLong((Seal seal) -> seal.head().timeMillis())
-                .thenComparingLong(seal -> seal.head().size()))
-        .map(seal -> own.extend(seal.head().size(), seal.tail()))
-        .orElse(null);
-  }
-
-  /** The most of this log's unsaved records that the hub shows, so that none is sent twice. */
-  private @Nullable Peaks longestPrefix(List<Entry> tips) {
-    Peaks longest = null;
-    for (Entry tip : tips.subList(0, Math.min(tips.size(), Roster.MAX_BRANCHES))) {
-      if (tip.size() > (longest == null ? log.saved() : longest.size())) {
-        Peaks own = log.peaksAt(tip.size());
-        longest = own != null && own.root().equals(tip.root()) ? own : longest;
-      }
-    }
-    return longest;
-  }
-
-  /** The same, with what the hub keeps beyond a gap if that leaves no unsaved record out. */
-  private @Nullable Peaks withKept(@Nullable Peaks held, List<HubMessage.Kept> kept) {
-    Peaks longest = held;
-    for (HubMessage.Kept each : kept.subList(0, Math.min(kept.size(), Roster.MAX_BRANCHES))) {
-      long size = longest == null ? log.saved() : longest.size();
-      Peaks own =
-          each.from() <= size && each.tip().size() > size
-              ? longestPrefix(List.of(each.tip()))
-              : null;
-      longest = own == null ? longest : own;
-    }
-    return longest;
   }
 
   private void accept(HubSession session, long size, Moment now) {
