@@ -12,7 +12,7 @@ put back from before, with no `--restored`, and h2 starts. On processes, h2 was 
 **The part that is fixed.** `data/` is what is big, has a volume of its own, and is put back alone. So a hub now keeps the number of its last durable write
 beside it, in `last-write`, and is lost if it opens a store that ends sooner. The same run on processes now gives no answer until h1 returns, and then 11.
 The file is written after each commit, before anything is signed, and is never synced. So it is never too high, and a power cut can leave it
-as much too low as the kernel had yet to write.
+as much too low as the kernel had yet to write. The first version [let the number fall](empty-start-erases-last-write.md).
 
 | Option | Why not |
 |---|---|

@@ -60,6 +60,7 @@ public final class Hub implements AutoCloseable {
       new CatchUpPriority(Runtime.getRuntime().availableProcessors());
   private final HubParts parts;
   private final Store store;
+  private final LastWrite lastWrite;
   private final QueryIndex index;
   private final ReadService reads;
   private final Sampler sampler;
@@ -77,7 +78,7 @@ public final class Hub implements AutoCloseable {
     own(HubLock.take(folder.path()));
     FirstStart firstStart = new FirstStart(parts.disk());
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
-    LastWrite lastWrite = own(new LastWrite(folder.path(), store.mark()));
+    lastWrite = own(new LastWrite(folder.path(), store));
     HubSetup setup =
         new HubSetup(
             node.cluster(),
@@ -131,6 +132,7 @@ public final class Hub implements AutoCloseable {
         loop.start(
             () -> {
               HubNode real = new HubNode(setup, store, parts.clock().get());
+              lastWrite.numberOn();
               donor.complete(real.donor());
               return parts.node().apply(real);
             },
@@ -252,6 +254,7 @@ public final class Hub implements AutoCloseable {
   }
 
   private void publish(HubView next) {
+    lastWrite.follow(next);
     view = next;
     long nowMillis = parts.clock().get().millis();
     boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);

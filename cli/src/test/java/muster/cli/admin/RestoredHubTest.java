@@ -33,9 +33,14 @@ class RestoredHubTest extends OnAFreshCluster {
     assertThat(site.start("h0").view("h0").standing().lost()).isTrue();
   }
 
-  @Test
-  void oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt(boolean emptyStartBetween) throws Exception {
     site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    // More writes than an empty store makes.
+    for (int i = 0; i < 10; i++) {
+      site.add("u0", "60s", 0).exitedWith(0);
+    }
     site.total("h0");
     site.total("h2");
     site.stop("h0", "h2");
@@ -44,6 +49,9 @@ class RestoredHubTest extends OnAFreshCluster {
     assertThat(site.view("h0").standing().notices()).isEmpty();
     site.stop("h0", "h1");
     Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
+    if (emptyStartBetween) {
+      startEmptyAndStop();
+    }
     Files.move(old, site.dir("h0").resolve("data"));
 
     site.start("h0", "h2");
@@ -70,5 +78,26 @@ class RestoredHubTest extends OnAFreshCluster {
     site.add("u0", "1s", 7).exitedWith(3);
     Path backup = root.resolve("backup");
     assertThat(muster("export", site.dir("h0"), "-o", backup).out()).contains("1 record");
+  }
+
+  @Test
+  void theNewestDataStillCountsAfterAStartWithoutIt() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.stop("h0", "h1");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("unmounted"));
+    startEmptyAndStop();
+    Files.move(root.resolve("unmounted"), site.dir("h0").resolve("data"));
+
+    assertThat(site.start("h0").view("h0").standing().lost()).isFalse();
+  }
+
+  /** Later starts on the same empty disk must cost no more loss notices. */
+  private void startEmptyAndStop() throws Exception {
+    site.start("h0").stop("h0");
+    assertThat(site.start("h0").view("h0").standing().lost()).isTrue();
+    site.stop("h0");
+    assertThat(site.start("h0").view("h0").standing().notices()).hasSize(1);
+    site.stop("h0");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("empty"));
   }
 }
