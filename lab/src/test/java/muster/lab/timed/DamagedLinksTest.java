@@ -91,6 +91,24 @@ class DamagedLinksTest {
     assertSavesEveryFewSeconds(run, 30);
   }
 
+  /** Its bundles are first spaced as for a queue. */
+  @Test
+  void aRouteThatHasGrownLongerIsNotTakenForFullForLong() throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"duration_s": 150, "links": [{"on": "h*", "delay_ms": 5}],
+             "events": [{"at_s": 0, "do": "destroy", "on": "h3-4"},
+                        {"at_s": 0, "do": "partition", "sides": ["h0", "h2"]},
+                        {"at_s": 20, "do": "link", "on": "h2", "delay_ms": 300}]}
+            """);
+
+    assertThat(run.series().subList(120, 150))
+        .extracting(RunReport.Second::ackP99Ms)
+        .allMatch(millis -> millis == null || millis < 2_000);
+  }
+
   @Test
   void aSteadyWriterIsSavedByHubsThatLagBehindIt() throws IOException {
     RunReport run =

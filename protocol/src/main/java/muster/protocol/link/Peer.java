@@ -13,8 +13,8 @@ public final class Peer {
   private static final long NEVER = Long.MIN_VALUE / 2;
   private static final long MAX_ROUND_TRIP_MILLIS = 30_000;
 
-  /** For each sample. The least round trip is slowly forgotten, since paths change. */
-  private static final double LENGTHENING = 1.002;
+  /** The least round trip is forgotten at 10 ms a second, since paths change. */
+  private static final double LENGTHENING_PER_MILLI = 0.01;
 
   private static final int REFUSALS_TO_WITHHOLD = 2;
   private static final long WITHHOLDS_FOR_MILLIS = 60_000;
@@ -147,12 +147,13 @@ public final class Peer {
 
   /** Takes the timings from a report that echoes our inventory made at {@code sentMillis}. */
   public void measure(Echo echo, long sentMillis, long nowMillis) {
+    leastRoundTripMillis += LENGTHENING_PER_MILLI * Math.max(0, sentMillis - echoedAtMillis);
     echoedAtMillis = sentMillis;
     long sample = Math.clamp(nowMillis - sentMillis - echo.heldMillis(), 0, MAX_ROUND_TRIP_MILLIS);
     // Falling fast and rising slowly keeps a retransmission from passing for distance.
     double gain = roundTripMillis < 0 ? 1 : sample < roundTripMillis ? 0.5 : 0.05;
     roundTripMillis += gain * (sample - roundTripMillis);
-    leastRoundTripMillis = Math.min((double) sample, leastRoundTripMillis * LENGTHENING + 0.1);
+    leastRoundTripMillis = Math.min((double) sample, leastRoundTripMillis);
     queueMillis += (sample - leastRoundTripMillis - queueMillis) / 3;
   }
 

@@ -71,7 +71,7 @@ public final class Bundler {
     return peers.all().stream().noneMatch(Peer::reachable);
   }
 
-  void push(@Nullable UnitSession session, Run run) {
+  void push(UnitSession session, Run run) {
     pushes.add(new Push(session, run));
   }
 

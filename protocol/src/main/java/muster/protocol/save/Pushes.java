@@ -5,11 +5,9 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedMap;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that wait for a bundle. A unit's runs leave in as few bundles as they can, since a hub
@@ -17,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Pushes {
   /** A run on its way out, and the session that wants receipts for it. */
-  record Push(@Nullable UnitSession session, Run run) {}
+  record Push(UnitSession session, Run run) {}
 
   private static final class Lane {
     final Deque<Push> pushes = new ArrayDeque<>(2);
@@ -86,8 +84,7 @@ final class Pushes {
   private static void join(Push next, List<Push> taken) {
     Push last = taken.isEmpty() ? null : taken.getLast();
     if (last == null
-        || last.session() == null
-        || !Objects.equals(last.session(), next.session())
+        || !last.session().equals(next.session())
         || last.run().end() != next.run().start()) {
       taken.add(next);
       return;

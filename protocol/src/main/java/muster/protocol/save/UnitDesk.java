@@ -358,25 +358,22 @@ public final class UnitDesk {
   private void spread(UnitSession session, Run run, Outcome outcome, boolean wantsReceipts) {
     Entry entry = run.head().entry();
     acknowledge(session, entry);
+    // A fill wants no receipts, and is not pushed. If the peers lack it too, it goes as a backlog.
     if (wantsReceipts) {
-      await(session, entry);
+      requestReceipts(session, run, outcome);
     }
     if (outcome == Outcome.GAP) {
       admission.metGap(session);
-    }
-    if (outcome != Outcome.HELD && session.pushesNext) {
-      push(session, run, outcome, wantsReceipts);
-    } else if (outcome == Outcome.HELD && wantsReceipts) {
-      bundler.ask(session, entry);
-    }
-    if (outcome == Outcome.GAP) {
       askToFill(session, entry);
     }
   }
 
-  private void push(UnitSession session, Run run, Outcome outcome, boolean wantsReceipts) {
-    if (outcome != Outcome.GAP || intake.mayPushKept(run)) {
-      bundler.push(wantsReceipts ? session : null, run.withBefore(null));
+  private void requestReceipts(UnitSession session, Run run, Outcome outcome) {
+    await(session, run.head().entry());
+    if (outcome == Outcome.HELD) {
+      bundler.ask(session, run.head().entry());
+    } else if (session.pushesNext && (outcome != Outcome.GAP || intake.mayPushKept(run))) {
+      bundler.push(session, run.withBefore(null));
     }
   }
 
