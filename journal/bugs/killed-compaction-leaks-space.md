@@ -10,4 +10,5 @@ Status: fixed
 
 **Fix.** Every start cuts a segment that overlaps the next, once the folder is synced, and deletes a copy that was left half made. Cutting first would lose records in a crash.
 
-**Test.** `CompactionTest.thePowerMayGoAtAnyCall` now also looks for both.
+**Test.** `CompactionTest.aFileThatWasNotCutBeforeThePowerWentIsCutByTheNextStart`, which failed without the fix.
+A first try passed without it: its damage was in a file's first batch, so the rename replaced the whole file.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import muster.hub.store.Store;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.codec.Bytes;
@@ -70,8 +71,34 @@ class CompactionTest {
   }
 
   @Test
+  void aFileThatWasNotCutBeforeThePowerWentIsCutByTheNextStart() throws IOException {
+    MemoryDisk tight = new MemoryDisk(7);
+    StoreWorkload writes = new StoreWorkload(7);
+    Store store = Stores.open(tight);
+    writes.grow(store, 2, 1);
+    store.commit();
+    writes.grow(store, 1, 1);
+    store.commit();
+    String first = Stores.segments(tight).getFirst();
+    int inSecondTable = tight.readAll(first).length - 2;
+    for (int round = 0; round < 10; round++) {
+      writes.grow(store, 1, 16);
+      Stores.commitAll(store);
+    }
+    tight.rot(first, inSecondTable);
+    tight.setFreeBytes(FREE_BYTES / 4);
+
+    afterAPowerCutAtEachCall(tight, reopened -> assertThat(reopened.units()).containsExactly(2L));
+  }
+
+  @Test
   void thePowerMayGoAtAnyCall() throws IOException {
     disk.setFreeBytes(FREE_BYTES);
+    afterAPowerCutAtEachCall(disk, this::assertKept);
+  }
+
+  private static void afterAPowerCutAtEachCall(MemoryDisk disk, Consumer<Store> check)
+      throws IOException {
     MemoryDisk counted = disk.afterPowerCut();
     Stores.open(counted);
     for (long call = 0; call < counted.calls(); call++) {
@@ -83,7 +110,7 @@ class CompactionTest {
         // As is likely, with no power.
       }
       MemoryDisk after = dying.afterPowerCut();
-      assertKept(Stores.open(after));
+      check.accept(Stores.open(after));
       assertNothingIsOutOfReach(after);
     }
   }
