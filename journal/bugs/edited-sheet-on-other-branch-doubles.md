@@ -1,6 +1,6 @@
 # A corrected sheet that a restored unit imports with no link doubles every row, with no doubt
 
-Status: open
+Status: fixed
 
 Kind: wrong. Found by an independent test of sums, at 5864025a.
 
@@ -14,3 +14,10 @@ amount corrected: exit 3, no warning. After `flush`, 500 is 1,000, `complete`, n
 branches of one unit pass for a unit that has said `--separate`.
 
 **Control.** A second unit imports the corrected sheet: `imported_twice`, no go.
+
+**Fix.** The rule is now about knowledge, not ids: two starts were written apart unless one branch of one log has both. `BatchWriter` has it, for same
+contents, alike ones and corrections. The index notes the first strand that had a content or a mark, where it noted the first unit, and is rebuilt.
+
+**Cost.** A restored unit that says `--separate` of a sheet like one on its other branch is doubted, as a second unit would be.
+
+**Test.** `AlikeSheetsTest.twoBranchesOfOneUnitAreInDoubtAsTwoUnitsAre` compares random forks with the same sheets at two units, and the index with the merge.

@@ -36,7 +36,7 @@ its repeat would have been a `reused_id`. The digest leaves samples out.
 
 **Cost.** Up to 65 bytes for each row under `add`, in the log and in the index, which is rebuilt. The console shows them as an attachment.
 Very short sheets with no cell but key and amount are [doubted by chance](short-sheets-doubted-by-chance.md), as one unit already refuses them. That includes those of a unit
-before and after a `carry`. Sheets that share a mark are compared in pairs.
+before and after a `carry`. Sheets that share a mark were [compared in pairs](alike-sheets-compared-in-pairs.md).
 
 **What is left.** [A copy in which most rows have changed](reworked-copy-at-another-unit.md).
 

@@ -56,7 +56,7 @@ final class SharedBatches {
     entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, row, repeat).encode()));
     boolean doubtful =
         switch (batch.role()) {
-          case IMPORT -> hasOtherUnit(start, series, unit) || mayBeCarriedReplacement(batch);
+          case IMPORT -> hasOtherStrand(start, series) || mayBeCarriedReplacement(batch);
           case UNDO -> start.isBareUndo() || !followsItsRows(start, series);
           case CORRECTION, TAKE -> true;
         };
@@ -67,19 +67,20 @@ final class SharedBatches {
   }
 
   /** The marks of a sample are noted for all series at once, so a sheet has only a few entries. */
-  private boolean hasOtherUnit(BatchStart rows, byte[] series, byte[] unit) {
-    boolean found = isOthers(IndexKeys.batch(rows.batch().content(), series), unit);
+  private boolean hasOtherStrand(BatchStart rows, byte[] series) {
+    boolean found = isOthers(IndexKeys.batch(rows.batch().content(), series));
     SheetSample sample = rows.sample();
     for (int mark : sample == null ? Set.<Integer>of() : sample.marks()) {
-      found |= isOthers(IndexKeys.batch("row " + mark, new byte[0]), unit);
+      found |= isOthers(IndexKeys.batch("row " + mark, new byte[0]));
     }
     return found;
   }
 
-  /** Notes the key for this unit, unless one has come first. */
-  private boolean isOthers(byte[] key, byte[] unit) {
-    byte[] first = putIfAbsent(key, unit);
-    return first != null && !Arrays.equals(first, unit);
+  /** Notes the key for this strand, unless one has come first. */
+  private boolean isOthers(byte[] key) {
+    byte[] own = new Encoder().varint(strand.id()).toByteArray();
+    byte[] first = putIfAbsent(key, own);
+    return first != null && !Arrays.equals(first, own);
   }
 
   private boolean mayBeCarriedReplacement(BatchName batch) {

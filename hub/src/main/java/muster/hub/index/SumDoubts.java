@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 import muster.proof.codec.Decoder;
 import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
@@ -76,11 +77,21 @@ final class SumDoubts {
             start ->
                 source.scope().isAlone(spotOf(start).strand())
                     || source.carryOn(spotOf(start).strand()) != null,
+            this::branchesOf,
             start -> ends.computeIfAbsent(start, this::readEnd),
             this::pieces,
             succession)
         .stream()
         .map(this::spotOf)
+        .toList();
+  }
+
+  private List<Integer> branchesOf(BatchStart start) {
+    int strand = spotOf(start).strand();
+    List<List<Span>> branches = source.scope().ownerOf(strand).branches();
+    return IntStream.range(0, branches.size())
+        .filter(branch -> Span.include(branches.get(branch), strand, start.position()))
+        .boxed()
         .toList();
   }
 

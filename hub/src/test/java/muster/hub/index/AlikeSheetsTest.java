@@ -10,6 +10,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -37,6 +38,35 @@ class AlikeSheetsTest {
       doubted += all.merge(DOUBTS).results().isEmpty() ? 0 : 1;
     }
     assertThat(doubted).isBetween(20, 90);
+  }
+
+  @Test
+  void twoBranchesOfOneUnitAreInDoubtAsTwoUnitsAre() {
+    int doubted = 0;
+    for (int seed = 0; seed < 100; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      List<FieldRecord> trunk = sheets(logs.random);
+      List<List<FieldRecord>> tips = List.of(sheets(logs.random), sheets(logs.random));
+      Cut whole =
+          logs.of(
+              tips.stream()
+                  .map(tip -> Stream.concat(trunk.stream(), tip.stream()).toList())
+                  .toList());
+      long unit = whole.logs().getFirst().unit();
+      Cut forked =
+          RandomLogs.cut(
+              whole.logs().stream().map(log -> new Log(unit, log.records(), log.roots())).toList(),
+              whole.roster());
+      Index index = logs.index(new MemoryHome());
+      catchUp(index, logs.holdings(logs.below(forked)));
+      catchUp(index, logs.holdings(forked));
+
+      IndexTest.assertPagesMatch(index, DOUBTS, forked, "seed " + seed);
+      int doubts = logs.of(tips).merge(DOUBTS).results().size();
+      assertThat(forked.merge(DOUBTS).results()).as("seed " + seed).hasSize(doubts);
+      doubted += doubts == 0 ? 0 : 1;
+    }
+    assertThat(doubted).isBetween(10, 90);
   }
 
   private static List<FieldRecord> sheets(Random random) {

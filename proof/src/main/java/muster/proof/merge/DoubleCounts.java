@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import muster.proof.log.RecordId;
+import muster.proof.merge.AlikeImports.Sampled;
 import muster.proof.merge.BatchName.Role;
 
 /** Finds the batches of one sum that may add, or take back, the same thing as another. */
@@ -24,6 +25,7 @@ public final class DoubleCounts {
 
   private final Predicate<BatchStart> superseded;
   private final Predicate<BatchStart> afterCarry;
+  private final Function<BatchStart, List<Integer>> branches;
   private final Function<BatchStart, BatchEnd> ends;
   private final Succession succession;
   private final Map<Role, List<BatchStart>> byRole;
@@ -41,11 +43,13 @@ public final class DoubleCounts {
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
       Predicate<BatchStart> afterCarry,
+      Function<BatchStart, List<Integer>> branches,
       Function<BatchStart, BatchEnd> ends,
       Supplier<SumPieces> pieces,
       Succession succession) {
     this.superseded = superseded;
     this.afterCarry = afterCarry;
+    this.branches = branches;
     this.ends = ends;
     this.succession = succession;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
@@ -68,6 +72,7 @@ public final class DoubleCounts {
    *
    * @param afterCarry whether a start's own branch begins with a carry; asked only if some branch
    *     does
+   * @param branches the indexes of its unit's standing branches that have a start
    * @param ends asked only about imports and undos
    * @param pieces asked for only if the sum has corrections, and once for each
    */
@@ -75,12 +80,13 @@ public final class DoubleCounts {
       Collection<BatchStart> starts,
       Predicate<BatchStart> superseded,
       Predicate<BatchStart> afterCarry,
+      Function<BatchStart, List<Integer>> branches,
       Function<BatchStart, BatchEnd> ends,
       Supplier<SumPieces> pieces,
       Succession succession) {
     DoubleCounts counts =
-        new DoubleCounts(starts, superseded, afterCarry, ends, pieces, succession);
-    if (counts.hasTwoUnits(counts.all(Role.IMPORT))) {
+        new DoubleCounts(starts, superseded, afterCarry, branches, ends, pieces, succession);
+    if (counts.areApart(counts.all(Role.IMPORT))) {
       List<BatchStart> imports = counts.sheets.live();
       counts.findSameSheets(imports);
       counts.findUnnamedSheets(imports);
@@ -97,32 +103,39 @@ public final class DoubleCounts {
     return ("for import " + successorId).getBytes(UTF_8);
   }
 
+  private void findSameSheets(List<BatchStart> imports) {
+    Map<String, Set<SheetSample>> samples = new HashMap<>();
+    for (BatchStart rows : all(Role.IMPORT)) {
+      if (rows.sample() != null) {
+        samples.computeIfAbsent(rows.batch().content(), _ -> new HashSet<>()).add(rows.sample());
+      }
+    }
+    Map<String, List<BatchStart>> byContent = new HashMap<>();
+    List<Sampled> sampled = new ArrayList<>();
+    for (BatchStart rows : imports) {
+      for (String content : sheets.versionsOf(rows)) {
+        byContent.computeIfAbsent(content, _ -> new ArrayList<>()).add(rows);
+        samples
+            .getOrDefault(content, Set.of())
+            .forEach(sample -> sampled.add(new Sampled(rows, writerOf(rows), sample)));
+      }
+    }
+    byContent.values().forEach(same -> doubtIfApart(same, this::stillCounts));
+    // As in doubtIfApart, only those that could be in doubt are tested.
+    List<Sampled> counting =
+        AlikeImports.among(sampled).stream().filter(sheet -> stillCounts(sheet.rows())).toList();
+    AlikeImports.among(counting).forEach(sheet -> doubted.add(sheet.rows()));
+    imports.stream().filter(doubted::contains).map(sheets::undosOf).forEach(doubted::addAll);
+  }
+
   /**
    * Rows still count if a correction or an unfinished undo supersedes their start. Whoever else
    * does that takes them back.
    */
-  private void findSameSheets(List<BatchStart> imports) {
-    Map<String, Set<String>> alike = SheetSample.alikeAmong(all(Role.IMPORT));
-    Map<String, List<BatchStart>> byContent = new HashMap<>();
-    for (BatchStart rows : imports) {
-      Set<String> contents = new HashSet<>();
-      for (String version : sheets.versionsOf(rows)) {
-        contents.add(version);
-        contents.addAll(alike.getOrDefault(version, Set.of()));
-      }
-      for (String content : contents) {
-        byContent.computeIfAbsent(content, _ -> new ArrayList<>()).add(rows);
-      }
-    }
-    for (List<BatchStart> same : byContent.values()) {
-      doubtIfTwoUnits(
-          same,
-          rows ->
-              corrected.containsKey(spot(rows))
-                  || !sheets.undosOf(rows).isEmpty()
-                  || !superseded.test(rows));
-    }
-    imports.stream().filter(doubted::contains).map(sheets::undosOf).forEach(doubted::addAll);
+  private boolean stillCounts(BatchStart rows) {
+    return corrected.containsKey(spot(rows))
+        || !sheets.undosOf(rows).isEmpty()
+        || !superseded.test(rows);
   }
 
   /**
@@ -136,7 +149,7 @@ public final class DoubleCounts {
           .max(Comparator.comparingLong(BatchStart::position).thenComparing(r -> r.batch().name()))
           .filter(rows -> imports.contains(rows) && !superseded.test(rows))
           .ifPresent(rows ->
-              doubtIfTwoUnits(
+              doubtIfApart(
                   imports.stream()
                       .filter(other -> other.unit() != rows.unit() || other.equals(rows))
                       .filter(other -> other.amount().equals(rows.amount()))
@@ -161,7 +174,7 @@ public final class DoubleCounts {
     all(Role.CORRECTION).stream()
         .collect(Collectors.groupingBy(correction -> correction.batch().content()))
         .values()
-        .forEach(same -> doubtIfTwoUnits(same, _ -> true));
+        .forEach(same -> doubtIfApart(same, _ -> true));
     for (BatchStart undo : all(Role.UNDO)) {
       BatchStart rows = sheets.rowsOf(undo);
       if (rows != null) {
@@ -262,19 +275,21 @@ public final class DoubleCounts {
   }
 
   /** The test is the dearer step, so it is made only if it can matter. */
-  private void doubtIfTwoUnits(List<BatchStart> starts, Predicate<BatchStart> counts) {
+  private void doubtIfApart(List<BatchStart> starts, Predicate<BatchStart> counts) {
     List<BatchStart> counting =
-        hasTwoUnits(starts) ? starts.stream().filter(counts).toList() : List.of();
-    if (hasTwoUnits(counting)) {
+        areApart(starts) ? starts.stream().filter(counts).toList() : List.of();
+    if (areApart(counting)) {
       doubted.addAll(counting);
     }
   }
 
-  /** A unit does not know what a replacement that was carried to it has replaced. */
-  private boolean hasTwoUnits(List<BatchStart> starts) {
-    return starts.stream().anyMatch(start -> start.unit() != starts.getFirst().unit())
-        || (starts.stream().anyMatch(this::isCarriedReplacement)
-            && !starts.stream().allMatch(this::isCopy));
+  private boolean areApart(List<BatchStart> starts) {
+    return starts.size() > 1 && BatchWriter.areApart(starts.stream().map(this::writerOf).toList());
+  }
+
+  private BatchWriter writerOf(BatchStart start) {
+    return new BatchWriter(
+        start.unit(), branches.apply(start), isCopy(start), isCarriedReplacement(start));
   }
 
   private List<BatchStart> all(Role role) {

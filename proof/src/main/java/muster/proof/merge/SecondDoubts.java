@@ -109,11 +109,8 @@ final class SecondDoubts implements DoubtedRecords {
       DoubleCounts.among(
               starts.keySet(),
               start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
-              start ->
-                  Objects.requireNonNull(
-                          Objects.requireNonNull(firstOfBatch.get(series))
-                              .get(new UnitBatch(start.unit(), start.batch())))
-                      .afterCarry(),
+              start -> selected(series, start).afterCarry(),
+              start -> selected(series, start).branches(),
               start ->
                   Objects.requireNonNull(
                       ends.get(new SumBatch(series, start.unit(), start.batch()))),
@@ -167,6 +164,13 @@ final class SecondDoubts implements DoubtedRecords {
           }
         });
     return starts;
+  }
+
+  private Selected selected(Series series, BatchStart start) {
+    return Objects.requireNonNull(
+        firstOfBatch
+            .getOrDefault(series, Map.of())
+            .get(new UnitBatch(start.unit(), start.batch())));
   }
 
   private SumPieces piecesOf(Series series) {

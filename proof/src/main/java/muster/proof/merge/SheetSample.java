@@ -1,12 +1,7 @@
 package muster.proof.merge;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import muster.proof.crypto.Hash;
@@ -70,35 +65,13 @@ public record SheetSample(Set<Integer> marks, boolean plain) {
     return out.array();
   }
 
-  /** For the content of each of these imports, those of the sheets that are like it. */
-  static Map<String, Set<String>> alikeAmong(Collection<BatchStart> imports) {
-    record Sheet(String content, SheetSample sample) {}
-    Set<Sheet> sheets = new HashSet<>();
-    Map<Integer, List<Sheet>> byMark = new HashMap<>();
-    Map<String, Set<String>> alike = new HashMap<>();
-    for (BatchStart rows : imports) {
-      SheetSample sample = rows.sample();
-      Sheet sheet = sample == null ? null : new Sheet(rows.batch().content(), sample);
-      if (sheet == null || !sheets.add(sheet)) {
-        continue;
-      }
-      for (int mark : sheet.sample.marks) {
-        List<Sheet> sharing = byMark.computeIfAbsent(mark, _ -> new ArrayList<>());
-        for (Sheet other : sharing) {
-          if (sheet.sample.isLike(other.sample)) {
-            alike.computeIfAbsent(sheet.content, _ -> new HashSet<>()).add(other.content);
-            alike.computeIfAbsent(other.content, _ -> new HashSet<>()).add(sheet.content);
-          }
-        }
-        sharing.add(sheet);
-      }
-    }
-    return alike;
+  /** No sample that shares fewer marks is like this one. */
+  int fewestShared() {
+    return Math.ceilDiv(marks.size(), 2);
   }
 
-  /** Whether at least half of the marks of each are in the other, and more if both are plain. */
-  private boolean isLike(SheetSample other) {
-    long shared = marks.stream().filter(other.marks::contains).count();
+  /** Whether so many shared marks are at least half of each, and more if both are plain. */
+  boolean isLike(SheetSample other, int shared) {
     return 2 * shared
         >= Math.max(marks.size(), other.marks.size()) + (plain && other.plain ? 1 : 0);
   }
