@@ -41,7 +41,7 @@ final class FollowOptions {
           "Print the records since the last run with this file, at any hub, and update it.")
   private @Nullable Path cursorFile;
 
-  /** The hash of the proof that the cursor has gone on from, if any: its file's second line. */
+  /** Which proof the cursor has gone on from, and when it was saved: its file's second line. */
   private String origin = "";
 
   boolean wanted() {
@@ -54,7 +54,7 @@ final class FollowOptions {
 
   /**
    * Null on a first run with no proof named. A proof says where to start, unless the cursor file
-   * has already gone on from that very proof.
+   * has already gone on from it, and it has not been saved anew since.
    */
   @Nullable FeedCursor start() throws IOException {
     FeedCursor kept = cursorFile != null && Files.exists(cursorFile) ? read(cursorFile) : null;
@@ -64,7 +64,8 @@ final class FollowOptions {
     try {
       ProofFile proof = ProofFiles.read(since);
       String earlier = origin;
-      origin = proof.proof().hash().hex();
+      // A hub that hears nothing makes the very same proof for a new read.
+      origin = proof.proof().hash().hex() + " " + Files.getLastModifiedTime(since);
       return origin.equals(earlier) ? kept : cursorAt(proof);
     } catch (MalformedException e) {
       throw unusable(since, e, "Name a file that `muster prove` or `muster query -o` wrote.");

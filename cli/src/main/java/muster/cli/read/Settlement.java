@@ -50,16 +50,21 @@ final class Settlement {
    */
   @Nullable Op op() {
     List<Result> open = openRows().toList();
-    boolean isSum = values.results().stream().anyMatch(Result.Sum.class::isInstance);
-    if (isWhole()
-        && open.stream()
-            .anyMatch(row -> isSum ? row.series().op() == Op.ADD : isOwn(row, Op.ADD))) {
-      return Op.ADD;
+    boolean isSum = hasValue(Op.ADD);
+    if (hasValue(Op.SET)) {
+      boolean sumFirst =
+          isSum && isWhole() && open.stream().anyMatch(row -> row.series().op() == Op.ADD);
+      return sumFirst ? Op.ADD : Op.SET;
     }
-    if (values.results().stream().anyMatch(Result.Latest.class::isInstance)) {
-      return Op.SET;
+    if (open.isEmpty()) {
+      return null;
     }
-    return open.isEmpty() ? null : isSum ? Op.ADD : open.getFirst().series().op();
+    boolean wasSum = isWhole() && open.stream().anyMatch(row -> isOwn(row, Op.ADD));
+    return isSum || wasSum ? Op.ADD : open.getFirst().series().op();
+  }
+
+  private boolean hasValue(Op op) {
+    return values.results().stream().anyMatch(row -> isOwn(row, op));
   }
 
   /** The candidates, and the records in doubt. */
@@ -151,7 +156,7 @@ final class Settlement {
    */
   private Predicate<Result> isSettled() {
     Op other = op() == Op.ADD ? Op.SET : Op.ADD;
-    return row -> !isOwn(row, other);
+    return hasValue(other) ? row -> !isOwn(row, other) : _ -> true;
   }
 
   private boolean isOwn(Result row, Op op) {

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -173,6 +174,23 @@ class DashboardTest {
         assertThat(muster(goOn).exitedWith(0).json().path("results").findValuesAsText("value"))
             .containsExactly(String.valueOf(value));
       }
+    }
+  }
+
+  @Test
+  void aNewReadThatGaveTheSameProofMovesACursorFileToo() throws IOException {
+    Path cursor = temp.resolve("same.cursor");
+    Path proof = temp.resolve("same.proof");
+    Object[] goOn = {
+      "query", hub, "--kind=same", "--fresh=60s", "--json", "--cursor", cursor, "--since", proof
+    };
+    muster("query", hub, "--kind=same", "--fresh=60s", "-o", proof).exitedWith(0);
+    log(2, "same", 0, 1);
+
+    for (int read = 1; read <= 2; read++) {
+      Files.setLastModifiedTime(proof, FileTime.fromMillis(60_000L * read));
+      assertThat(muster(goOn).exitedWith(0).json().path("results").findValuesAsText("value"))
+          .containsExactly("0");
     }
   }
 
