@@ -33,9 +33,37 @@ from reading the changes and the journal. No test was run against an undone fix.
 | The checker's tests, `DecisionAuditTest`, `DispatchApiTest`, `AuditTest`, `RocksIndexTest`, `ForkLimitTest`, `PeerVersionsTest`, `ApiServerTest` | New arguments, shared set-up or more cases | As strict |
 | `RequirementTest` | Judges by the latest rules, not version 2 | The same assertions. Whether version 2 keeps as much cover was not checked |
 | J69, limits in the manual | Sizing now says that both runs missed, and the README lists it | The wording is mended. The limit of eight branches [stays open](bugs/j30-ninth-branch.md), with a test that is expected to fail |
-| J70, `PortTest` | Still between 32 and 36 MiB | Not restored |
+| J68, the judge | A proof whose evidence is from before hubs met after a forced change owes only the records that were safe | Justified. At 16052c4 without the excuse, seed 83927 fails on a record saved at 6 s, whose loss was declared at 21 s. C14 exempts that. At 1da3a062 that seed and 1 to 200 pass without the excuse, so they no longer test it. The 100,000 seeds were not run again |
+| J70, `PortTest` | Still between 32 and 36 MiB | Justified: the port drops these packets past 32 MiB, so a lower bound of 36 was wrong. Both limits are the port's own. Without the check at 32 the test fails. **Without the check at 36 it passes** |
 | J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Still weakened** |
+| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Open.** Only the cases named below were run on two cores, and none on 0.1 |
 
-**Not reached.** The commits behind J70 and J71, and the retired keys of J69. `launch/build`, and the helpers that moved to
+**Not reached.** The commits behind J71, and the retired keys of J69. `launch/build`, and the helpers that moved to
 `launch/upgrade/steps.mjs`. Added lines, which can soften a test's set-up too. Tests that were both added and changed since
 0.2, other than the three named above.
+
+## From f6152732 to f52000f9
+
+A second independent review read every changed or deleted test, with its added lines. None is weaker.
+
+| Test | What changed | Verdict and why |
+|---|---|---|
+| `FloodedHubsTest` | A burst ends by closing the link as well as the socket | As strict: [the hang was the test's](bugs/flood-test-hangs.md). Messages, seed, rounds and assertions are the same |
+| Every Java test | A limit of 15 minutes | Stricter. The slowest case took 107 s. The limit interrupts the test's thread, so it ends no wait that ignores interrupts |
+| `ListingCheck` | An inventory may shrink after a hub's own new loss notice, until it settles after a forced change | Justified: [the notice voids its receipts](bugs/give-up-waits-for-rotten-record.md), as when it is lost. Seeds 1 to 200 pass without the excuse. `Judge` and `Faults` are unchanged |
+| `IndexTest`, undone import | Asks for the doubts of three pages of ten rows, not of the whole kind | Justified: [that is what a read now asks](bugs/undone-import-slows-kind.md). The data and the bound are the same. The doubts of a whole kind still visit each key |
+| `ExportIngestTest`, fork behind a longer entry | `--since` is given a proof, not an export | Justified: [after an export the log comes whole](bugs/export-chain-drops-shorter-branch.md), which `BackupTest` checks. The same refusal is demanded |
+| `ExportIngestTest`, later holder; `OutboxModelTest` | One more record is kept, or expected | As strict: a carry now begins with a mark, and the model compares it exactly |
+| `DoubtRulesTest` | Four marks are gone. One correction is worked out under the revocation | Justified: [that is what `resolve` writes](bugs/raised-cut-off-doubles-resolved-sum.md). It must also be in no doubt before the cut-off moves |
+| `DoubtsTest`, late waybill | The mark is gone, and the -80 has a take's id | As strict: it passes without the id too |
+| `CheckedRowsTest` | Three marks are gone. Rows are read from `CheckedRows`, not from its spool | Stricter: no case is gone |
+| `KnownLimitsTest`, `ForkLimitTest` | The liar's case moved, and lost its mark | Stricter: the same 16 branches and 30 s. A liar that goes on is [expected to fail](bugs/j42-liar-uses-up-fork-quotas.md) |
+| `OwnBranchTest` | Deleted with its class | Justified: `UndoOnBranchesTest` checks the winners of random forks against a model |
+| `OperatorTrustTest`, lost hubs | Waits for two lost hubs, not for one sound one | As strict: the same state and the same refusal |
+| `OnAFreshCluster` | One set-up for the administrator's tests | As strict: each starts the same hubs as before |
+| `RandomLogs` | Some queries ask for a take's id, or for the newest record of any sort | As strict: the draws are the same in number and order |
+| `CompactionTest`, `OutboxTest`, `ImportHistoryTest` | More is asserted, or a mark is gone | Stricter |
+| `DamagedLinksTest`, `DeclaredLossTest`, `ChangeScanTest`, `FollowerModelTest`, `StockModelTest`, `PartOfTheLogTest` and the rest | New arguments, shared steps or more cases | As strict |
+
+Thirteen new or changed classes of `cli`, with 102 cases, were run once on two cores, and none failed. No new wait is without an end.
+No fix in this range was undone to see its test fail.
