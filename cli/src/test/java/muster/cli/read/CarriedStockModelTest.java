@@ -43,6 +43,7 @@ import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeded days at a depot whose units are revoked, have their cut-offs moved, lose saved records and
@@ -170,6 +171,43 @@ class CarriedStockModelTest {
         }
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/sheet-doubles-after-its-undo-is-excluded.md")
+  void aReplacedSheetCountsOnceOrIsInDoubtThoughItsUndoIsExcluded() throws IOException {
+    begin(0);
+    Log old = holder(0);
+    importSheet(old, 0);
+    undo(old, true);
+    save(old);
+    revoke(old, 2 * ROWS);
+    Log heir = succeed(old, true);
+    revoke(old, 0);
+    resolve(heir);
+
+    appendRows(heir, "%016x".formatted(0), 0, 100);
+    save(heir);
+
+    requireTrueOrInDoubt();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/given-back-records-count-after-resolve.md")
+  void recordsThatAreGivenBackAfterAResolutionCountOnceOrAreInDoubt() {
+    begin(0);
+    Log depot = holder(0);
+    Log desk = holder(1);
+    deliver(depot, 100);
+    save(depot);
+    append(desk, -30, "take:1", List.of(), "", new Moved(facts.size(), -30));
+    save(desk);
+    depot.saved = 0;
+    resolve(desk, Stream.of(depot));
+
+    save(depot);
+
+    requireTrueOrInDoubt();
   }
 
   private void begin(int seed) {
@@ -322,13 +360,14 @@ class CarriedStockModelTest {
   }
 
   private void resolve(Log log) {
+    resolve(log, logs.values().stream().filter(other -> info(other).revoked()));
+  }
+
+  /** The count also finds what {@code onTheShelf} delivered and took, whatever the hubs have. */
+  private void resolve(Log log, Stream<Log> onTheShelf) {
     save(log);
     Set<Moved> shelf = moves(counted());
-    for (Log other : logs.values()) {
-      if (info(other).revoked()) {
-        shelf.addAll(moves(factsIn(other.records).toList()));
-      }
-    }
+    onTheShelf.forEach(other -> shelf.addAll(moves(factsIn(other.records).toList())));
     long stock = sheetsIn(counted()) + shelf.stream().mapToLong(Moved::amount).sum();
     Settlement settlement =
         new Settlement(
