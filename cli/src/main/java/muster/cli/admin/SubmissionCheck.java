@@ -46,7 +46,7 @@ final class SubmissionCheck {
       requireHandOvers(client, roster, epoch, wait);
     } else if (roster.quorum(epoch).hubs().containsAll(roster.quorum().hubs())) {
       requireOneNotLost(
-          client.status(), names(roster, roster.quorum().hubs()), "It was not submitted.");
+          client.status(), namesAt(held, roster, roster.quorum().hubs()), "It was not submitted.");
     }
   }
 
@@ -79,7 +79,7 @@ final class SubmissionCheck {
 
   /** What {@link #require} would say of the hand-over now. */
   static Optional<String> objection(HubClient client, Roster change) throws IOException {
-    int epoch = sharedEpoch(client.roster().stream().map(SignedRoster::roster).toList(), change);
+    int epoch = sharedEpoch(branchesAt(client), change);
     return change.lastForcedEpoch() > epoch
         ? Optional.empty()
         : shortfall(client, change, epoch)
@@ -106,11 +106,12 @@ final class SubmissionCheck {
       return Optional.empty();
     }
     HubStatus status = client.status();
+    List<Roster> held = branchesAt(client);
     for (int epoch = present; epoch < change.quorum().epoch(); epoch++) {
       Quorum old = change.quorum(epoch);
       Map<Boolean, List<Integer>> serving =
           old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
-      List<String> working = new ArrayList<>(names(change, serving.getOrDefault(true, List.of())));
+      List<String> working = new ArrayList<>(namesAt(held, change, serving.getOrDefault(true, List.of())));
       working.retainAll(status.writableHubs());
       long coming =
           serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();
@@ -132,6 +133,16 @@ final class SubmissionCheck {
       }
     }
     return Optional.empty();
+  }
+
+  private static List<Roster> branchesAt(HubClient client) throws IOException {
+    return client.roster().stream().map(SignedRoster::roster).toList();
+  }
+
+  /** A hub's status has the names that it knows, which the change may replace. */
+  private static List<String> namesAt(List<Roster> held, Roster change, List<Integer> hubs) {
+    Roster chosen = Roster.choose(held);
+    return names(chosen != null && change.hasPrefix(chosen.entry()) ? chosen : change, hubs);
   }
 
   static List<String> names(Roster roster, List<Integer> hubs) {

@@ -89,6 +89,29 @@ class OperatorTrustTest extends OnAFreshCluster {
   }
 
   @Test
+  void aHubThatTheSameFileRenamesCountsTowardTheHandOver() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 2);
+    site.sign("set", "h1", "--name=north").exitedWith(0);
+    site.sign("set", "--crashes=0").exitedWith(0);
+
+    Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
+
+    assertThat(ran.err()).doesNotContain("needs a hand-over");
+  }
+
+  @Test
+  void aChangeOfEveryPortSpreads() throws Exception {
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 3);
+    for (int hub = 0; hub < 3; hub++) {
+      site.sign("set", "h" + hub, "--address", site.address(3 + hub)).exitedWith(0);
+    }
+
+    site.submit("h0").exitedWith(0);
+  }
+
+  @Test
   void joinReplacesARosterFileThatHasRotted() throws IOException {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     site.stop("h0");

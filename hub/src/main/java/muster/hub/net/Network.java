@@ -109,7 +109,10 @@ public final class Network {
     HubInfo self = current.hubWithKey(ownKey);
     for (PeerLink link : List.copyOf(peers.values())) {
       int id = link.hub().id();
-      if (!peerIds.contains(id) || !link.hub().equals(current.hub(id))) {
+      HubInfo now = current.hub(id);
+      if (peerIds.contains(id) && now != null && now.key().equals(link.hub().key())) {
+        link.follow(now);
+      } else {
         peers.remove(id);
         link.close("the roster has changed");
       }

@@ -31,9 +31,9 @@ final class PeerLink implements TlsConnection.Owner {
       PullQueue catchUps) {}
 
   private final Links links;
-  private final HubInfo hub;
   private final Remote remote;
   private final boolean lowerId;
+  private HubInfo hub;
   private @Nullable Open open;
   private @Nullable Dialler dialler;
   private boolean closed;
@@ -48,6 +48,16 @@ final class PeerLink implements TlsConnection.Owner {
 
   HubInfo hub() {
     return hub;
+  }
+
+  /** An open connection lasts until a new one is made, since the hub may learn of its move by it. */
+  void follow(HubInfo now) {
+    boolean moved = !now.host().equals(hub.host()) || now.port() != hub.port();
+    hub = now;
+    if (moved) {
+      stopDialling();
+      dial(0);
+    }
   }
 
   Remote remote() {
