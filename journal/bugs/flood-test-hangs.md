@@ -16,6 +16,6 @@ always reads, and ends a link by closing the link, which wakes the sender.
 A dump of the threads showed the flood in `CircuitLink.send`.
 
 **Fix.** The test closes the link as well as the socket. Its messages, seed, rounds and assertions are as they were. Every
-test now also fails after 15 minutes, with a dump of the threads, so that a hang has a name.
+test is now also interrupted after 15 minutes, with a dump of the threads. A wait that ignores interrupts would still hang.
 
 **Test.** With only units' messages and 60 rounds, the old test hung in its second round, and the new one passed all 60.

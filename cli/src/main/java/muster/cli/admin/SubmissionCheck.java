@@ -111,7 +111,8 @@ final class SubmissionCheck {
       Quorum old = change.quorum(epoch);
       Map<Boolean, List<Integer>> serving =
           old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
-      List<String> working = new ArrayList<>(namesAt(held, change, serving.getOrDefault(true, List.of())));
+      List<String> working =
+          new ArrayList<>(namesAt(held, change, serving.getOrDefault(true, List.of())));
       working.retainAll(status.writableHubs());
       long coming =
           serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();

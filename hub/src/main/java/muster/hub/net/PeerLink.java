@@ -50,7 +50,9 @@ final class PeerLink implements TlsConnection.Owner {
     return hub;
   }
 
-  /** An open connection lasts until a new one is made, since the hub may learn of its move by it. */
+  /**
+   * An open connection lasts until a new one is made, since the hub may learn of its move by it.
+   */
   void follow(HubInfo now) {
     boolean moved = !now.host().equals(hub.host()) || now.port() != hub.port();
     hub = now;
