@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one hub runs at a time, so whatever the next one holds came by file. */
 class ExportIngestTest extends OnAFreshCluster {
@@ -306,6 +307,18 @@ class ExportIngestTest extends OnAFreshCluster {
 
     assertThat(muster("carry", site.dir("u0"), successor("third", 2)).exitedWith(2).err())
         .contains("may have carried its records");
+    assertThat(site.total("h0")).isEqualTo(11);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/carry-record-shifts-keep.md")
+  void keepingAsManyRecordsAsWereCarriedKeepsThemAll() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1, 10).exitedWith(0);
+    muster("carry", site.dir("u0"), successor("second", 1), "--wait", "60s").exitedWith(0);
+
+    successor("third", 1);
+
     assertThat(site.total("h0")).isEqualTo(11);
   }
 

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.ConnectException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +23,7 @@ import muster.hub.HubParts;
 import muster.proof.claim.Standing;
 import muster.protocol.view.WitnessLog;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs and commands say "safe" and "done" only when it is so. */
 class OperatorTrustTest extends OnAFreshCluster {
@@ -109,6 +112,39 @@ class OperatorTrustTest extends OnAFreshCluster {
     }
 
     site.submit("h0").exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/wiped-hub-stays-on-loopback.md",
+      withExceptions = ConnectException.class)
+  void aWipedHubMovesToTheHostThatTheRosterNowGivesIt() throws Exception {
+    int port = Integer.parseInt(site.address(0).replace("127.0.0.1:", ""));
+    site.start("h0", "h1", "h2").sign("set", "h0", "--address", "127.0.0.2:" + port).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    site.stop("h0");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
+
+    site.start("h0").total("h0");
+
+    try (Socket unit = new Socket("127.0.0.2", port)) {
+      assertThat(unit.isConnected()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/new-hub-publishes-unchecked-change.md")
+  void startingANewHubDoesNotPublishAChangeThatSubmitRefuses() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.sign("set", "--crashes=0").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.sign("replace-hub", "h2", "--request", site.keygen("new")).exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(1);
+
+    joinAndStart("new");
+    eventually(() -> status("new"), now -> now.hubsInReach() == 3);
+
+    site.add("u0", "5s", 1).exitedWith(0);
   }
 
   @Test
