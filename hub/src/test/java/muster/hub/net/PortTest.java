@@ -2,6 +2,7 @@ package muster.hub.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
@@ -19,6 +20,7 @@ class PortTest {
   private static final long MOST_HELD_BYTES = 36 << 20;
 
   private final byte[] material = new byte[GcmProtection.MATERIAL_BYTES];
+  private final HandMadePackets packets = new HandMadePackets(new GcmProtection(material, true));
   private final AtomicInteger taken = new AtomicInteger();
 
   @ParameterizedTest
@@ -26,11 +28,7 @@ class PortTest {
   void packetsInsideTheConnectionAreNotTakenWhileTheNodeIsBehind(int messageBytes, int count)
       throws Exception {
     try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
-      port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-      CircuitHandle line =
-          port.open(
-              new Remote.Hub(1), null, new GcmProtection(material, false), _ -> {}, keeper(port));
-      HandMadePackets packets = new HandMadePackets(new GcmProtection(material, true));
+      CircuitHandle line = openLine(port);
 
       // Each round goes on from the first message that was dropped.
       for (int round = 0; round < ROUNDS; round++) {
@@ -54,6 +52,32 @@ class PortTest {
       awaitTasks(port);
       assertThat(taken.get()).isGreaterThan(kept);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"35, 1", "36, 0"})
+  void aPacketThatWasLetInIsDroppedIfThePortIsFullByItsTurn(int heldMebibytes, int expected)
+      throws Exception {
+    try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
+      CircuitHandle line = openLine(port);
+      Semaphore letIn = new Semaphore(0);
+      port.run(() -> {
+        letIn.acquireUninterruptibly();
+        port.hold(heldMebibytes << 20);
+      });
+
+      line.tunnelled(packets.with(0, new byte[1]));
+      letIn.release();
+      awaitTasks(port);
+
+      assertThat(taken).hasValue(expected);
+    }
+  }
+
+  private CircuitHandle openLine(Port port) throws IOException {
+    port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return port.open(
+        new Remote.Hub(1), null, new GcmProtection(material, false), _ -> {}, keeper(port));
   }
 
   /** Stands for a node that gets round to nothing. */
