@@ -15,7 +15,8 @@ A carry moves records to another log, where they looked like new ones. The optio
 | Have each copy supersede its original | Changes its digest, so the new unit would refuse an app's retry |
 | A mark in each sum | A record for each key of a large import |
 | Doubt every correction in a sum that gets copies | Every sum that was ever resolved would be a no-go after a carry |
-| One record at the start of the log: so many copies follow, of that unit | Chosen. A hub reads it only for units that took over a name |
+| One record at the start of the log: so many copies follow, of that unit | Built first. It [moved every copy along by one](bugs/carry-record-shifts-keep.md) |
+| The same facts as marks on the first copy | Chosen. A hub reads them only for units that took over a name |
 
 A copy then passes for its original, so a whole carry raises no doubt. It also shows that a record is older than a correction that
 was made while its unit was revoked.

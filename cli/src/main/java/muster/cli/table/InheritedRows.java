@@ -61,7 +61,9 @@ final class InheritedRows {
     history.visit((record, _, superseded) -> {
       if (RowId.importOf(record).equals(entry.id())) {
         carriedRows.add(Restatements.hashOf(record));
-      } else if (!superseded && isReport(record) && !carriedRows.contains(record.leafHash().w0())) {
+      } else if (!superseded
+          && isReport(record)
+          && !carriedRows.contains(record.withoutMarks().leafHash().w0())) {
         orphans.remove(CheckedRows.keyHash(record));
       }
     });

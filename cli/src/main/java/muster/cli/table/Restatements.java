@@ -67,7 +67,7 @@ final class Restatements {
       }
       return shown;
     }
-    long hash = record.leafHash().w0();
+    long hash = record.withoutMarks().leafHash().w0();
     if (rows.contains(hash)) {
       return List.of(id);
     }

@@ -63,8 +63,7 @@ public final class CarryCommand implements Callable<Integer> {
       Unit unit = requireUnused(submitter);
       read(old, cutOff(old, submitter.folder(), unit.roster()), spool, unit.id());
       Span span = submitter.appendCarried(spool);
-      long firstCopy = Math.min(span.from() + 1, span.to());
-      return delivery.await(submitter, firstCopy, span.to()).print(output);
+      return delivery.await(submitter, span.from(), span.to()).print(output);
     }
   }
 
@@ -131,26 +130,23 @@ public final class CarryCommand implements Callable<Integer> {
               "The log in " + oldFolder + " does not go on from the cut-off.",
               "Nothing was written. Name the copy of the folder that wrote the records which stand.");
         }
-        new CarriedLog(old.disk(), outbox, cutOff, output::progress)
-            .copyTo(
-                spool::add,
-                newUnit,
-                System.currentTimeMillis(),
-                firstUses -> readStanding(old, cutOff, firstUses));
+        CarriedLog log = new CarriedLog(old.disk(), outbox, cutOff, output::progress);
+        if (outbox.keptFrom(0) > 0 && !old.roster().predecessors(cutOff.unit()).isEmpty()) {
+          atHub(old, "whether it began with a carry")
+              .visit(report -> {
+                if (report.id().position() == 0) {
+                  log.noteStart(report.toRecord());
+                }
+              });
+        }
+        log.copyTo(spool::add, newUnit, firstUses -> readStanding(old, cutOff, firstUses));
       }
     }
   }
 
   private void readStanding(UnitFolder old, Entry cutOff, Consumer<FieldRecord> firstUses)
       throws IOException {
-    if (hub == null) {
-      throw CommandFailure.badInput(
-          "The unit in "
-              + old
-              + " keeps only a part of its log, and cannot tell which of its records are retries of ones that stand.",
-          "Nothing was written. Give --hub, so that those are read there.");
-    }
-    new LogAtHub(hub, old)
+    atHub(old, "which of its records are retries of ones that stand")
         .visit(report -> {
           if (report.status() == Report.Status.COUNTED
               && report.id().position() < cutOff.size()
@@ -158,5 +154,15 @@ public final class CarryCommand implements Callable<Integer> {
             firstUses.accept(report.toRecord());
           }
         });
+  }
+
+  private LogAtHub atHub(UnitFolder old, String unknown) {
+    if (hub == null) {
+      throw CommandFailure.badInput(
+          "The unit in %s keeps only a part of its log, and cannot tell %s."
+              .formatted(old, unknown),
+          "Nothing was written. Give --hub, so that the rest is read there.");
+    }
+    return new LogAtHub(hub, old);
   }
 }

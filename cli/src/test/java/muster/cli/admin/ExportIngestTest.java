@@ -28,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only one hub runs at a time, so whatever the next one holds came by file. */
 class ExportIngestTest extends OnAFreshCluster {
@@ -305,13 +304,12 @@ class ExportIngestTest extends OnAFreshCluster {
     successor("unused", 1);
     muster("carry", site.dir("u0"), successor("second", 0), "--wait", "60s").exitedWith(0);
 
-    assertThat(muster("carry", site.dir("u0"), successor("third", 2)).exitedWith(2).err())
+    assertThat(muster("carry", site.dir("u0"), successor("third", 1)).exitedWith(2).err())
         .contains("may have carried its records");
     assertThat(site.total("h0")).isEqualTo(11);
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/carry-record-shifts-keep.md")
   void keepingAsManyRecordsAsWereCarriedKeepsThemAll() throws Exception {
     site.start("h1");
     site.add("u0", "60s", 1, 10).exitedWith(0);
@@ -320,6 +318,22 @@ class ExportIngestTest extends OnAFreshCluster {
     successor("third", 1);
 
     assertThat(site.total("h0")).isEqualTo(11);
+  }
+
+  @Test
+  void theFirstCopyShowsNoMarksAndCanStillBeRetried() throws Exception {
+    site.start("h1");
+    site.append("u0", "60s", waybill(500)).exitedWith(0);
+    muster("carry", site.dir("u0"), successor("new", 0), "--wait", "60s").exitedWith(0);
+
+    site.append("new", "60s", waybill(500)).exitedWith(0);
+
+    assertThat(site.total("h0")).isEqualTo(500);
+    assertThat(muster("query", site.dir("h0"), "--kind=supply", "--json").out())
+        .doesNotContain("reused_id");
+    assertThat(muster("query", site.dir("h0"), "--unit=u0", "--json").out())
+        .contains("w-1")
+        .doesNotContain("supersedes");
   }
 
   @Test

@@ -280,7 +280,7 @@ class CarriedStockModelTest {
         outbox.appendCarried(old.records.iterator());
         outbox.sync();
         new CarriedLog(disk, outbox, info(old).cutOff(), story::add)
-            .copyTo(copy -> write(heir, copy), heir.unit, -1, _ -> {});
+            .copyTo(copy -> write(heir, copy), heir.unit, _ -> {});
       }
       save(heir);
       reach("carry");

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import muster.io.disk.Disk;
 import muster.io.json.CanonicalJson;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -21,6 +22,7 @@ import muster.proof.merge.BatchName;
 import muster.proof.merge.Carry;
 import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
 /** The end of one unit's log, rewritten as the start of another's. */
 public final class CarriedLog {
@@ -43,8 +45,8 @@ public final class CarriedLog {
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
 
-  /** How the old log began, if with a carry. */
-  private final List<Carry.Step> steps = new ArrayList<>();
+  /** The carries with which the old log's branches began. */
+  private final List<@Nullable Carry> starts = new ArrayList<>();
 
   private boolean hasUnplacedId;
   private boolean hasUnplacedAppsId;
@@ -74,13 +76,17 @@ public final class CarriedLog {
     this.notes = notes;
   }
 
+  /** Takes a first record of the old log, which says whether that began with a carry too. */
+  public void noteStart(FieldRecord first) {
+    starts.add(Carry.of(first));
+  }
+
   /**
-   * A {@link Carry} comes first, unless there are no copies. A record that supersedes another of
-   * these is made to name the other's copy. A retry is left out, since a request id is known only
-   * within its own log.
+   * The first copy has the marks of a {@link Carry}. A record that supersedes another of these is
+   * made to name the other's copy. A retry is left out, since a request id is known only within its
+   * own log.
    */
-  public void copyTo(Sink sink, long newUnit, long nowMillis, Standing standing)
-      throws IOException {
+  public void copyTo(Sink sink, long newUnit, Standing standing) throws IOException {
     walk(this::survey);
     if (hasUnplacedId && lacksStandingIds()) {
       standing.visit(record -> noteStanding(record.requestId(), Retries.digest(record)));
@@ -91,13 +97,13 @@ public final class CarriedLog {
         carried.set(offsetOf(id));
       }
     });
-    if (!carried.isEmpty()) {
-      steps.addFirst(new Carry.Step(cutOff.unit(), cutOff.size(), carried.cardinality()));
-      write(new Carry(steps).toRecord(nowMillis), sink);
-    }
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && carried.get(offsetOf(id))) {
-        write(copyOf(record), sink);
+        if (copied.size() == 0) {
+          writeFirst(copyOf(record), carried.cardinality(), sink);
+        } else {
+          write(copyOf(record), sink);
+        }
         if (superseded.containsKey(id)) {
           superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
         }
@@ -110,15 +116,41 @@ public final class CarriedLog {
     return Math.toIntExact(id.position() - cutOff.size());
   }
 
+  /** If a record at the limit of its size has no room for the marks, an empty one bears them. */
+  private void writeFirst(FieldRecord copy, int copies, Sink sink) throws IOException {
+    FieldRecord marked;
+    try {
+      marked = carryOf(copies).mark(copy);
+    } catch (MalformedException noRoom) {
+      byte[] nothing = "null".getBytes(UTF_8);
+      FieldRecord bearer =
+          FieldRecord.of(
+              "carry", "start", Op.LOG, copy.timeMillis(), "", List.of(), nothing, new byte[0]);
+      write(carryOf(copies + 1).mark(bearer), sink);
+      write(copy, sink);
+      return;
+    }
+    write(marked, sink);
+  }
+
+  private Carry carryOf(int copies) {
+    List<Carry.Step> steps = new ArrayList<>();
+    steps.add(new Carry.Step(cutOff.unit(), cutOff.size(), copies));
+    Carry earlier = Carry.longest(starts.stream());
+    if (earlier != null) {
+      steps.addAll(earlier.steps());
+    }
+    return new Carry(steps);
+  }
+
   private void write(FieldRecord record, Sink sink) throws IOException {
     sink.add(record);
     copied = copied.append(record.leafHash());
   }
 
   private void survey(FieldRecord record, RecordId id) throws IOException {
-    Carry earlier = id.position() == 0 ? Carry.of(record) : null;
-    if (earlier != null) {
-      steps.addAll(earlier.steps());
+    if (id.position() == 0) {
+      noteStart(record);
     }
     boolean stands = id.position() < cutOff.size();
     if (!stands) {
@@ -174,7 +206,7 @@ public final class CarriedLog {
   private boolean isCarried(FieldRecord record, RecordId id) {
     String requestId = record.requestId();
     if (requestId.isEmpty()) {
-      return id.position() > 0 || steps.isEmpty();
+      return true;
     }
     if (!said.add(Map.entry(requestId, Retries.digest(record)))) {
       return false;

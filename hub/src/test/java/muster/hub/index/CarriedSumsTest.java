@@ -65,14 +65,16 @@ class CarriedSumsTest {
     branches.clear();
     for (int unit : new int[] {HOLDERS, 0, 1, 2, HOLDERS, random.nextInt(units.size())}) {
       Log log = somePrefix(unit);
+      Carry carry = null;
       if (unit > 0 && unit < HOLDERS && log.size() == 0 && random.nextInt(4) > 0) {
         var step =
             new Carry.Step(
                 units.get(random.nextInt(unit)).id(), random.nextInt(5), random.nextInt(4));
-        log = plus(log, new Carry(List.of(step)).toRecord(0));
+        carry = new Carry(List.of(step));
       }
       for (int left = random.nextInt(5); left > 0; left--) {
-        log = plus(log, record(log));
+        FieldRecord record = record(log);
+        log = plus(log, carry != null && log.size() == 0 ? carry.mark(record) : record);
       }
       branches.add(log);
     }

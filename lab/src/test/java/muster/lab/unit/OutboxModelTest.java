@@ -226,7 +226,7 @@ class OutboxModelTest {
     Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
     assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
     new CarriedLog(disk, outbox, cutOff, notes::add)
-        .copyTo(carried::add, UNIT + 1, 0, log.subList(0, cut)::forEach);
+        .copyTo(carried::add, UNIT + 1, log.subList(0, cut)::forEach);
 
     Set<String> counted = new HashSet<>();
     log.subList(0, cut).forEach(record -> counted.add(record.requestId()));
@@ -240,7 +240,8 @@ class OutboxModelTest {
       }
     }
     if (!expected.isEmpty()) {
-      expected.addFirst(new Carry(List.of(new Carry.Step(UNIT, cut, expected.size()))).toRecord(0));
+      Carry carry = new Carry(List.of(new Carry.Step(UNIT, cut, expected.size())));
+      expected.set(0, carry.mark(expected.getFirst()));
     }
     assertThat(carried).isEqualTo(expected);
     assertThat(notes.stream().anyMatch(note -> note.contains("no longer in"))).isEqualTo(lacksSome);

@@ -33,7 +33,7 @@ public final class FieldRecord {
   private final int keyStart;
   private final long timeMillis;
   private final int requestIdStart;
-  private final List<RecordId> supersedes;
+  private final List<RecordId> listedIds;
   private final int bodyStart;
   private volatile @Nullable Hash leafHash;
 
@@ -50,7 +50,7 @@ public final class FieldRecord {
     timeMillis = in.i64();
     requestIdStart = in.position();
     in.skipText(MAX_REQUEST_ID_BYTES);
-    supersedes = in.list(MAX_SUPERSEDES, RecordId::read);
+    listedIds = in.list(MAX_SUPERSEDES, RecordId::read);
     bodyStart = in.position();
     int valueStart = in.skip(in.count(MAX_BYTES));
     MalformedException.require(
@@ -137,7 +137,23 @@ public final class FieldRecord {
   }
 
   public List<RecordId> supersedes() {
-    return supersedes;
+    return RecordId.withoutMarks(listedIds);
+  }
+
+  /** The encoded field: what it supersedes, and any {@linkplain RecordId#mark marks}. */
+  public List<RecordId> listedIds() {
+    return listedIds;
+  }
+
+  /** The same record with other {@link #listedIds}. */
+  public FieldRecord listing(List<RecordId> ids) {
+    return ids.equals(listedIds)
+        ? this
+        : of(kind(), key(), op, timeMillis, requestId(), ids, value(), blob());
+  }
+
+  public FieldRecord withoutMarks() {
+    return listing(supersedes());
   }
 
   public byte[] value() {

@@ -1,5 +1,6 @@
 package muster.proof.log;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.codec.Decoder;
@@ -11,6 +12,17 @@ import muster.proof.crypto.Hash;
 public record RecordId(long unit, long position, Hash root) implements Comparable<RecordId> {
   private static final Pattern TEXT =
       Pattern.compile("([0-9a-f]{1,16})-([0-9]{1,18})-([0-9a-f]{64})");
+
+  /** "carried!" in ASCII. */
+  private static final long MARK_TAG = 0x6361727269656421L;
+
+  /**
+   * Three numbers in the shape of an id, for a record to list. It names no record, so to a release
+   * that knows no marks it supersedes nothing.
+   */
+  public static RecordId mark(long first, long second, long third) {
+    return new RecordId(UnitId.ROSTER, 0, new Hash(MARK_TAG, first, second, third));
+  }
 
   /** Reads the form that {@link #text} writes. */
   public static RecordId parse(String text) {
@@ -25,6 +37,15 @@ public record RecordId(long unit, long position, Hash root) implements Comparabl
 
   public static RecordId read(Decoder in) {
     return new RecordId(in.i64(), in.varint(), Hash.read(in));
+  }
+
+  public boolean isMark() {
+    return unit == UnitId.ROSTER && position == 0 && root.w0() == MARK_TAG;
+  }
+
+  /** Those of the ids that are no marks. */
+  public static List<RecordId> withoutMarks(List<RecordId> ids) {
+    return ids.isEmpty() ? ids : ids.stream().filter(id -> !id.isMark()).toList();
   }
 
   public void write(Encoder out) {

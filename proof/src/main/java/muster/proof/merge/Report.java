@@ -12,6 +12,7 @@ import muster.proof.log.RecordId;
  * One record as an answer lists it, with what the merge made of it.
  *
  * @param requestId empty if the record has none
+ * @param listedIds the record's {@link FieldRecord#listedIds}
  * @param superseded whether any counted record supersedes this one
  */
 public record Report(
@@ -19,7 +20,7 @@ public record Report(
     RecordId id,
     long timeMillis,
     String requestId,
-    List<RecordId> supersedes,
+    List<RecordId> listedIds,
     Content content,
     Status status,
     boolean superseded)
@@ -35,7 +36,7 @@ public record Report(
   }
 
   public Report {
-    supersedes = List.copyOf(supersedes);
+    listedIds = List.copyOf(listedIds);
   }
 
   public static Report of(
@@ -45,10 +46,14 @@ public record Report(
         id,
         record.timeMillis(),
         record.requestId(),
-        record.supersedes(),
+        record.listedIds(),
         Content.of(record, withBlob),
         status,
         superseded);
+  }
+
+  public List<RecordId> supersedes() {
+    return RecordId.withoutMarks(listedIds);
   }
 
   /**
@@ -67,7 +72,7 @@ public record Report(
         series.op(),
         timeMillis,
         requestId,
-        supersedes,
+        listedIds,
         content.value().toArray(),
         blob.toArray());
   }
@@ -81,12 +86,12 @@ public record Report(
 
   Report marked(Status newStatus, boolean nowSuperseded) {
     return new Report(
-        series, id, timeMillis, requestId, supersedes, content, newStatus, nowSuperseded);
+        series, id, timeMillis, requestId, listedIds, content, newStatus, nowSuperseded);
   }
 
   void writeWithoutSeries(Encoder out) {
     id.write(out);
-    content.write(out.i64(timeMillis).text(requestId).list(supersedes, RecordId::write));
+    content.write(out.i64(timeMillis).text(requestId).list(listedIds, RecordId::write));
     int code =
         switch (status) {
           case COUNTED -> 0;

@@ -47,7 +47,7 @@ public final class Succession {
 
   boolean isCopy(long unit, long position) {
     List<Step> steps = stepsTo(unit);
-    return !steps.isEmpty() && position <= steps.getFirst().copies();
+    return !steps.isEmpty() && position < steps.getFirst().copies();
   }
 
   /** The unit from which a record was carried, or else its own. */
@@ -60,7 +60,7 @@ public final class Succession {
     boolean found = units.contains(unit);
     long lowest = position;
     for (Step step : stepsTo(unit)) {
-      if (found || lowest > step.copies()) {
+      if (found || lowest >= step.copies()) {
         break;
       }
       found = units.contains(step.fromUnit());

@@ -379,11 +379,10 @@ class DoubtRulesTest {
 
   @Test
   void aCarryMayContinueAnImportButNotRepeatIt() {
-    TestLog carried = carriedPast(first);
+    FieldRecord nextRow = record("a", Op.ADD, "5", 7, "import:" + SHEET + ":1");
 
-    expect(
-        "100 5", NONE, first, log(carried, record("a", Op.ADD, "5", 7, "import:" + SHEET + ":1")));
-    expect("100 100", "100 100", first, log(carried, rows(SHEET, 100)));
+    expect("100 5", NONE, first, carriedPast(first, nextRow));
+    expect("100 100", "100 100", first, carriedPast(first, rows(SHEET, 100)));
   }
 
   @Test
@@ -405,7 +404,7 @@ class DoubtRulesTest {
   void aCopyStaysOneWhenItsUnitIsRenamedOrForksAtItsStart() {
     revoke(U0);
     TestLog desk = log(U1, seeing(1, 100, seen(roster, first)));
-    TestLog carried = log(carriedPast(U0), rows(SHEET, 100));
+    TestLog carried = carriedPast(U0, rows(SHEET, 100));
 
     expect(NONE, "100", first, desk, carried);
     expect(NONE, "100", first, desk, carried, log(CLUSTER.log(3), set("open", 7)));
@@ -417,19 +416,18 @@ class DoubtRulesTest {
   @Test
   void aWithdrawalThatWasCarriedDoesNotBuryTheReportBeforeIt() {
     TestLog mistaken = log(U0, set("closed", 5), set("open", 6));
-    TestLog carried =
-        log(carriedPast(mistaken), record("b", Op.SET, "open", 7, "", lastId(mistaken)));
+    TestLog carried = carriedPast(mistaken, record("b", Op.SET, "open", 7, "", lastId(mistaken)));
 
     expect(NONE, "closed", mistaken, log(U1, set("open", 2)), carried);
   }
 
-  /** Revokes u0 there, and starts the log of its successor, which is to get one copy. */
-  private TestLog carriedPast(TestLog cutOff) {
+  /** Revokes u0 there, and starts the log of its successor with one copy. */
+  private TestLog carriedPast(TestLog cutOff, FieldRecord copy) {
     revoke(cutOff);
     var heir = new RosterChange.NewUnit("u0", "", TestCluster.key("u3").verifyingKey(), List.of(0));
     roster = roster.apply(new RosterChange.EnrolUnits(List.of(heir)).toRecord(0));
     Carry carry = new Carry(List.of(new Carry.Step(U0.unit(), cutOff.size(), 1)));
-    return log(CLUSTER.log(3), carry.toRecord(7));
+    return log(CLUSTER.log(3), carry.mark(copy));
   }
 
   private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {

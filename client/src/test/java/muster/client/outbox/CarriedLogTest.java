@@ -1,0 +1,46 @@
+package muster.client.outbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Carry;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CarriedLogTest {
+  private static final long UNIT = 7;
+
+  @ParameterizedTest
+  @CsvSource({"4095, 0, 1", "4096, 0, 2", "0, 1048500, 1", "0, 1048550, 2"})
+  void onlyAFirstCopyWithNoRoomForTheMarksIsMovedAlong(
+      int superseded, int blobBytes, int records, @TempDir Path folder) throws IOException {
+    List<RecordId> ids = Collections.nCopies(superseded, new RecordId(9, 0, Hash.ZERO));
+    FieldRecord full =
+        FieldRecord.of("k", "k", Op.ADD, 0, "", ids, new byte[] {'1'}, new byte[blobBytes]);
+    Disk disk = FolderDisk.at(folder);
+    List<FieldRecord> copies = new ArrayList<>();
+
+    try (Outbox outbox = Outbox.open(disk, UNIT, Long.MAX_VALUE)) {
+      outbox.append(List.of(full).iterator(), null);
+      outbox.sync();
+      new CarriedLog(disk, outbox, Entry.empty(UNIT), _ -> {}).copyTo(copies::add, 8, _ -> {});
+    }
+
+    assertThat(copies).hasSize(records);
+    assertThat(copies.getLast().withoutMarks()).isEqualTo(full);
+    assertThat(Carry.of(copies.getFirst()))
+        .isEqualTo(new Carry(List.of(new Carry.Step(UNIT, 0, records))));
+  }
+}
