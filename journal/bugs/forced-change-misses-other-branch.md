@@ -11,7 +11,6 @@ Status: fixed
 
 **Fix.** It uses the comparison that a read's reasons use, which is now `ReceivedInventory.aheadAt`. A branch of the roster that the hub lacks counts too.
 
-**Limit.** Equal sizes hide a fork until the hub has checked that peer's state root, which it does every 2 s, or 9 s at 60 hubs. A change that is signed
-sooner than that after the two have met can still miss the branch. That is part of the loss that it declares, and the branch spreads once a hub has room.
+**What was left.** Equal sizes hid a fork [until the hub had checked that peer's state root](forced-change-misses-unchecked-branch.md).
 
 **Test.** `FormerHubsTest.norAtOneThatHoldsAsManyRecordsOfAnotherBranch`, which failed without the fix. The run on processes now refuses to sign.

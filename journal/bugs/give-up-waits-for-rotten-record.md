@@ -11,8 +11,8 @@ among lost hubs. Both were repeated on processes.
 others, lost hubs wait for the damaged one, and two hubs with the same rot wait for each other. That is right as far as it goes, since the record may have
 been saved. But nothing listened to the one party that may give a saved record up.
 
-**Fix.** A hub that has yet to settle after a forced change cuts the log back, if the change does not expect the record, and `R` other hubs, or all that there
-are, lack it or are damaged in that log. They need not count. It first waits `max_age` for a copy. A change signed with `--hub` expects the record, so it takes `--give-up`.
+**Fix.** A hub that has yet to settle after a forced change cuts the log back, if the change does not expect the record, and `R` hubs, [itself among
+them](give-up-waits-for-hub-that-is-down.md), lack it or are damaged in that log. They need not count. It first waits `max_age` for a copy. A change signed with `--hub` expects the record, so it takes `--give-up`.
 
 | Option | Why not |
 |---|---|

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A link lasts while its key does. The hub dials the new address meanwhile, and that connection replaces the old one. Keeping the old link without dialling would have left it inside TLS for good, since both UDP ports move.
 
-**Test.** `OperatorTrustTest.aChangeOfEveryPortSpreads`, seen to fail without the fix. Both scripts are right. A rotation of ports among the hubs was not run again, and a node that is off while all the ports move needs `join`.
+**Test.** `OperatorTrustTest.aChangeOfEveryPortSpreads`, seen to fail without the fix. Both scripts are right. [A rotation of ports](rotated-ports-never-move.md) and [a node that is off meanwhile](node-off-while-all-ports-move.md) have files of their own.

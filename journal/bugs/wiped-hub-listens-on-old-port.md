@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The port was chosen once, at the start, when an empty disk has only the roster of the enrolment.
 
-**Fix.** `RosterPort` compares the port with the roster every second, and moves both sockets. If the new port is taken, the hub warns once, stays, and keeps trying.
+**Fix.** `RosterPort` compares the port with the roster every second, and moves both sockets. If the new port is taken, the hub warns once, and [keeps trying](rotated-ports-never-move.md).
 A change of port no longer needs a restart.
 
 | Option | Why not |

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import muster.proof.codec.Bytes;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Replica;
+import muster.protocol.standing.Identity;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,19 @@ import org.jspecify.annotations.Nullable;
  * that shows. It is never synced: a number that is too low, or none, only leaves that to the peers.
  *
  * <p>It never falls. A store that is found old or empty numbers on from it, and moves it only once
- * the hub is no longer lost, so until then the newest disk may come back.
+ * the hub is no longer lost, so until then the newest disk may come back. A store that knows of
+ * more losses of this hub than the file does is a later one, made by a release that keeps no file.
  */
 final class LastWrite implements Closeable {
   private static final String FILE_NAME = "last-write";
 
-  /** The number, and its complement as a check. */
-  private static final int BYTES = 2 * Long.BYTES;
+  private record Written(long number, long losses) {
+    static final Written NONE = new Written(0, 0);
+
+    long check() {
+      return ~(number + losses);
+    }
+  }
 
   /** What the store adds to its own marks. */
   private static final String OFFSET_NOTE = "last-write-offset";
@@ -32,10 +39,13 @@ final class LastWrite implements Closeable {
   private final Path path;
   private final Replica store;
   private final long offset;
+  private final boolean renumbered;
   private final boolean pastTheStore;
+  private long offsetMark;
   private long syncedMark;
-  private long recorded;
+  private Written recorded;
   private volatile boolean lost = true;
+  private volatile long losses;
   private @Nullable RandomAccessFile file;
   private boolean warned;
 
@@ -47,8 +57,9 @@ final class LastWrite implements Closeable {
     long noted = note == null ? 0 : ByteBuffer.wrap(note.toArray()).getLong();
     syncedMark = store.mark();
     recorded = read(path);
-    pastTheStore = recorded > noted + syncedMark;
-    offset = pastTheStore ? recorded - syncedMark : noted;
+    renumbered = recorded.number() > noted + syncedMark;
+    pastTheStore = renumbered && Identity.lossesNotedIn(store) <= recorded.losses();
+    offset = renumbered ? recorded.number() - syncedMark : noted;
   }
 
   /** Whether the hub once had later writes than its store has now. */
@@ -57,9 +68,10 @@ final class LastWrite implements Closeable {
   }
 
   /** Call it on the store's writing thread, after the write that marks the hub lost. */
-  void numberOn() {
-    if (pastTheStore) {
+  synchronized void numberOn() {
+    if (renumbered) {
       store.putNote(OFFSET_NOTE, Bytes.of(ByteBuffer.allocate(Long.BYTES).putLong(offset).array()));
+      offsetMark = store.mark();
     }
   }
 
@@ -71,6 +83,7 @@ final class LastWrite implements Closeable {
   }
 
   void follow(HubView view) {
+    losses = view.standing().notices().stream().filter(each -> each.hub() == view.hub()).count();
     if (lost != view.standing().lost()) {
       lost = !lost;
       write();
@@ -78,15 +91,23 @@ final class LastWrite implements Closeable {
   }
 
   private synchronized void write() {
-    long number = offset + syncedMark;
-    if (lost || number <= recorded) {
+    Written next = new Written(offset + syncedMark, Math.max(losses, recorded.losses()));
+    if (lost
+        || syncedMark < offsetMark
+        || next.number() < recorded.number()
+        || next.equals(recorded)) {
       return;
     }
     try {
       RandomAccessFile out = opened();
       out.seek(0);
-      out.write(ByteBuffer.allocate(BYTES).putLong(number).putLong(~number).array());
-      recorded = number;
+      out.write(
+          ByteBuffer.allocate(3 * Long.BYTES)
+              .putLong(next.number())
+              .putLong(next.losses())
+              .putLong(next.check())
+              .array());
+      recorded = next;
     } catch (IOException e) {
       Hub.LOG.log(
           warned ? Level.DEBUG : Level.WARNING, "Cannot write " + path + ": " + e.getMessage());
@@ -94,12 +115,12 @@ final class LastWrite implements Closeable {
     }
   }
 
-  private static long read(Path path) {
+  private static Written read(Path path) {
     try (RandomAccessFile in = new RandomAccessFile(path.toFile(), "r")) {
-      long number = in.readLong();
-      return in.readLong() == ~number ? number : 0;
+      Written found = new Written(in.readLong(), in.readLong());
+      return in.readLong() == found.check() ? found : Written.NONE;
     } catch (IOException _) {
-      return 0;
+      return Written.NONE;
     }
   }
 

@@ -16,8 +16,8 @@ import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the hub listening at the port that its roster gives it. A hub that has lost its disk starts
- * with the roster of its enrolment, and learns of a later port only from its peers.
+ * Keeps the hub listening at the address that its roster gives it. A hub that has lost its disk
+ * starts with the roster of its enrolment, and learns of a later address only from its peers.
  */
 final class RosterPort implements AutoCloseable {
   private final Network network;
@@ -26,8 +26,8 @@ final class RosterPort implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("port").daemon().factory());
   private Channel listening;
-  private volatile int port;
-  private int refusedPort;
+  private volatile InetSocketAddress address;
+  private @Nullable InetSocketAddress refused;
 
   /** With a {@code fixed} address, the roster has no say. */
   RosterPort(
@@ -39,35 +39,42 @@ final class RosterPort implements AutoCloseable {
       throws IOException {
     this.network = network;
     this.enrolled = enrolled;
-    InetSocketAddress address = fixed == null ? addressOf(selfIn(first)) : fixed;
+    address = fixed == null ? addressOf(selfIn(first)) : fixed;
     listening = network.listen(address);
-    port = address.getPort();
     if (fixed == null) {
       var _ = timer.scheduleWithFixedDelay(() -> follow(views.get()), 1, 1, TimeUnit.SECONDS);
     }
   }
 
   int port() {
-    return port;
+    return address.getPort();
   }
 
   private void follow(@Nullable HubView view) {
-    HubInfo self = view == null ? null : selfIn(view.roster());
-    if (self == null || self.port() == port) {
+    InetSocketAddress wanted = view == null ? address : addressOf(selfIn(view.roster()));
+    if (wanted.equals(address)) {
       return;
     }
     try {
-      Channel next = network.listen(addressOf(self));
-      listening.close().awaitUninterruptibly();
-      listening = next;
-      port = self.port();
-      Hub.LOG.log(Level.INFO, "Listening on port " + port + ", as the roster now says");
+      // The old address may overlap the new one, or be the one that another hub here is to take.
+      if (address.getPort() != 0) {
+        moveTo(new InetSocketAddress(address.getAddress(), 0));
+      }
+      moveTo(wanted);
+      Hub.LOG.log(Level.INFO, "Listening on port " + port() + ", as the roster now says");
     } catch (IOException e) {
-      if (refusedPort != self.port()) {
-        refusedPort = self.port();
-        Hub.LOG.log(Level.WARNING, e.getMessage() + " It stays on port " + port + " until then.");
+      if (!wanted.equals(refused)) {
+        refused = wanted;
+        Hub.LOG.log(Level.WARNING, e.getMessage() + " Until then it can only dial others.");
       }
     }
+  }
+
+  private void moveTo(InetSocketAddress next) throws IOException {
+    Channel opened = network.listen(next);
+    listening.close().awaitUninterruptibly();
+    listening = opened;
+    address = next;
   }
 
   private HubInfo selfIn(Roster roster) {

@@ -68,6 +68,9 @@ public final class JoinCommand implements Callable<Integer> {
     Roster roster = signed.roster();
     HubInfo hub = roster.hubWithKey(key.verifyingKey());
     String name = hub != null ? servingName(hub, roster) : unitName(key, roster);
+    if (hub != null && rosterFile != null) {
+      requireSubmitted(rosterFile, hub, key, roster);
+    }
     NodeFolder folder = NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
     // The mark goes first: a crash may leave a new hub lost, but never a lost hub new.
     boolean unused = Files.deleteIfExists(dir.resolve(KeygenCommand.UNUSED));
@@ -174,18 +177,43 @@ public final class JoinCommand implements Callable<Integer> {
     return "new";
   }
 
+  /** A hub that serves already would publish a change of hubs, past the checks of submit. */
+  private static void requireSubmitted(Path file, HubInfo hub, SigningKey key, Roster roster)
+      throws InterruptedException {
+    int unchecked = Math.max(roster.firstEpochOf(hub), roster.lastForcedEpoch());
+    if (unchecked == roster.quorum().epoch()) {
+      return;
+    }
+    int published =
+        askOtherHubs(key, roster).stream()
+            .mapToInt(answer -> roster.epochAt(roster.sharedSize(answer.roster().roster())))
+            .max()
+            .orElse(roster.quorum().epoch());
+    if (unchecked <= published && published < roster.quorum().epoch()) {
+      throw CommandFailure.failed(
+          file + " has a change of hubs that no hub in reach has taken yet.",
+          "Publish it with `muster roster submit` first, or join with --via.");
+    }
+  }
+
   /** Catches a copy of the folder from before the hub first ran, which still has a mark. */
   private static boolean anyHubHasSeen(SigningKey key, Roster roster) throws InterruptedException {
-    List<Callable<Boolean>> questions = new ArrayList<>();
+    return askOtherHubs(key, roster).stream().anyMatch(Introduction::ranBefore);
+  }
+
+  private static List<Introduction> askOtherHubs(SigningKey key, Roster roster)
+      throws InterruptedException {
+    List<Callable<Introduction>> questions = new ArrayList<>();
     for (HubInfo hub : roster.hubs()) {
       if (roster.quorum().contains(hub.id()) && !hub.key().equals(key.verifyingKey())) {
-        questions.add(
-            () -> Introduction.ask(hub.host(), hub.port(), key, roster.cluster()).ranBefore());
+        questions.add(() -> Introduction.ask(hub.host(), hub.port(), key, roster.cluster()));
       }
     }
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       return threads.invokeAll(questions).stream()
-          .anyMatch(answer -> answer.state() == Future.State.SUCCESS && answer.resultNow());
+          .filter(answer -> answer.state() == Future.State.SUCCESS)
+          .map(Future::resultNow)
+          .toList();
     }
   }
 

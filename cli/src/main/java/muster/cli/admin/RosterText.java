@@ -48,7 +48,7 @@ final class RosterText {
           new Hub(
               hub.name(),
               hub.region(),
-              hub.host() + ":" + hub.port(),
+              hub.address(),
               hub.key().hex(),
               !quorum.contains(hub.id())));
     }

@@ -43,7 +43,7 @@ final class SubmissionCheck {
     }
     int epoch = sharedEpoch(held, roster);
     if (roster.lastForcedEpoch() <= epoch) {
-      requireHandOvers(client, roster, epoch, wait);
+      requireHandOvers(client, held, roster, wait);
     } else if (roster.quorum(epoch).hubs().containsAll(roster.quorum().hubs())) {
       requireOneNotLost(
           client.status(), namesAt(held, roster, roster.quorum().hubs()), "It was not submitted.");
@@ -60,12 +60,12 @@ final class SubmissionCheck {
   }
 
   /** Refuses unforced changes of hubs unless enough hubs come into reach in time. */
-  private static void requireHandOvers(HubClient client, Roster change, int epoch, Duration wait)
-      throws IOException {
+  private static void requireHandOvers(
+      HubClient client, List<Roster> held, Roster change, Duration wait) throws IOException {
     long startNanos = System.nanoTime();
-    for (var lack = shortfall(client, change, epoch);
+    for (var lack = shortfall(client, held, change);
         lack.isPresent();
-        lack = shortfall(client, change, epoch)) {
+        lack = shortfall(client, held, change)) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
             lack.get() + " It would stop both saving and proving, so it was not submitted.",
@@ -79,10 +79,10 @@ final class SubmissionCheck {
 
   /** What {@link #require} would say of the hand-over now. */
   static Optional<String> objection(HubClient client, Roster change) throws IOException {
-    int epoch = sharedEpoch(branchesAt(client), change);
-    return change.lastForcedEpoch() > epoch
+    List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();
+    return change.lastForcedEpoch() > sharedEpoch(held, change)
         ? Optional.empty()
-        : shortfall(client, change, epoch)
+        : shortfall(client, held, change)
             .map(lack ->
                 lack
                     + " Until more are, neither it nor a later change can be submitted, unless you force one.");
@@ -100,13 +100,13 @@ final class SubmissionCheck {
    * Each epoch from the present one on must hand over to the next. A hub hands nothing over until
    * it has stored the change. A new hub can be started later, unless the same file retires it.
    */
-  private static Optional<String> shortfall(HubClient client, Roster change, int present)
+  private static Optional<String> shortfall(HubClient client, List<Roster> held, Roster change)
       throws IOException {
+    int present = sharedEpoch(held, change);
     if (present == change.quorum().epoch()) {
       return Optional.empty();
     }
     HubStatus status = client.status();
-    List<Roster> held = branchesAt(client);
     for (int epoch = present; epoch < change.quorum().epoch(); epoch++) {
       Quorum old = change.quorum(epoch);
       Map<Boolean, List<Integer>> serving =
@@ -134,10 +134,6 @@ final class SubmissionCheck {
       }
     }
     return Optional.empty();
-  }
-
-  private static List<Roster> branchesAt(HubClient client) throws IOException {
-    return client.roster().stream().map(SignedRoster::roster).toList();
   }
 
   /** A hub's status has the names that it knows, which the change may replace. */

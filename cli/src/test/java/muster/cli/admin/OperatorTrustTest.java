@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,7 +21,6 @@ import muster.hub.HubParts;
 import muster.proof.claim.Standing;
 import muster.protocol.view.WitnessLog;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs and commands say "safe" and "done" only when it is so. */
 class OperatorTrustTest extends OnAFreshCluster {
@@ -115,9 +112,37 @@ class OperatorTrustTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/wiped-hub-stays-on-loopback.md",
-      withExceptions = ConnectException.class)
+  void aHubThatWasOffWhileEveryPortChangedIsToldAtItsOldOne() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    for (int hub = 0; hub < 3; hub++) {
+      site.sign("set", "h" + hub, "--address", site.address(3 + hub)).exitedWith(0);
+    }
+    site.submit("h0").exitedWith(0);
+    eventually(() -> site.join("u0", 3).err() + site.join("u0", 4).err(), String::isEmpty);
+
+    site.start("h2");
+
+    eventually(() -> status("h2"), now -> now.status().equals("complete"));
+    eventually(() -> site.view("h0").formerHubs(), List::isEmpty);
+  }
+
+  @Test
+  void hubsOfOneMachineCanTakeEachOthersPorts() throws Exception {
+    site.start("h0", "h1", "h2");
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 3);
+    for (int hub = 0; hub < 3; hub++) {
+      site.sign("set", "h" + hub, "--address", site.address((hub + 1) % 3)).exitedWith(0);
+    }
+    site.submit("h0").exitedWith(0);
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+
+    for (String hub : List.of("h0", "h1", "h2")) {
+      site.add("u0", "0s", 1);
+      muster("flush", site.dir("u0"), "--via", hub, "--wait", "30s").exitedWith(0);
+    }
+  }
+
+  @Test
   void aWipedHubMovesToTheHostThatTheRosterNowGivesIt() throws Exception {
     int port = Integer.parseInt(site.address(0).replace("127.0.0.1:", ""));
     site.start("h0", "h1", "h2").sign("set", "h0", "--address", "127.0.0.2:" + port).exitedWith(0);
@@ -127,24 +152,40 @@ class OperatorTrustTest extends OnAFreshCluster {
 
     site.start("h0").total("h0");
 
-    try (Socket unit = new Socket("127.0.0.2", port)) {
-      assertThat(unit.isConnected()).isTrue();
-    }
+    Object[] join = {"join", site.dir("u0"), "--trust", site.trust, "--via", "127.0.0.2:" + port};
+    eventually(() -> muster(join).err(), String::isEmpty);
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/new-hub-publishes-unchecked-change.md")
   void startingANewHubDoesNotPublishAChangeThatSubmitRefuses() throws Exception {
+    signAReplacementThatMustWait();
+
+    joinAndStart("new");
+
+    // That is how a hub asks for the roster at an address where it was refused.
+    assertThat(site.join("h0", 2).exitedWith(1).err()).contains("yet to take over");
+    site.start("h0").add("u0", "60s", 1).exitedWith(0);
+    assertThat(site.view("h0").roster().quorum().epoch()).isOne();
+  }
+
+  @Test
+  void norDoesJoiningAHubThatServesAlready() throws Exception {
+    signAReplacementThatMustWait();
+
+    Ran ran = muster("join", site.dir("h0"), "--trust", site.trust, "--roster", site.change);
+
+    assertThat(ran.exitedWith(1).err()).contains("submit");
+    site.start("h0").add("u0", "60s", 1).exitedWith(0);
+  }
+
+  /** Leaves only h1 running. A hand-over needs h0 and h2 as well, and saving does not. */
+  private void signAReplacementThatMustWait() throws IOException {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     site.sign("set", "--crashes=0").exitedWith(0);
     site.submit("h0").exitedWith(0);
     site.sign("replace-hub", "h2", "--request", site.keygen("new")).exitedWith(0);
     muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(1);
-
-    joinAndStart("new");
-    eventually(() -> status("new"), now -> now.hubsInReach() == 3);
-
-    site.add("u0", "5s", 1).exitedWith(0);
+    site.stop("h0");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -89,6 +90,34 @@ class RestoredHubTest extends OnAFreshCluster {
     Files.move(root.resolve("unmounted"), site.dir("h0").resolve("data"));
 
     assertThat(site.start("h0").view("h0").standing().lost()).isFalse();
+  }
+
+  @Test
+  void aStoreThatWasMadeAgainUnderAReleaseWithNoLastWriteIsNotTakenForAnOldOne() throws Exception {
+    site.start("h0", "h1", "h2");
+    // More writes than a recovery makes.
+    for (int i = 0; i < 30; i++) {
+      site.add("u0", "60s", 1).exitedWith(0);
+    }
+    site.total("h0");
+    site.stop("h0");
+    Path lastWrite = site.dir("h0").resolve("last-write");
+    Files.move(lastWrite, root.resolve("unknown-to-it"));
+    Files.move(site.dir("h0").resolve("data"), root.resolve("old"));
+    site.start("h0").total("h0");
+    site.stop("h0");
+    Files.move(root.resolve("unknown-to-it"), lastWrite, REPLACE_EXISTING);
+
+    for (int start = 0; start < 2; start++) {
+      site.start("h0").total("h0");
+      assertThat(site.view("h0").standing().notices()).hasSize(1);
+      site.stop("h0");
+    }
+
+    site.stop("h1", "h2");
+    Files.move(site.dir("h0").resolve("data"), root.resolve("new"));
+    Files.move(root.resolve("old"), site.dir("h0").resolve("data"));
+    assertThat(site.start("h0").view("h0").standing().lost()).isTrue();
   }
 
   /** Later starts on the same empty disk must cost no more loss notices. */

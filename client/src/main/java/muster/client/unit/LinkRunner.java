@@ -89,7 +89,7 @@ final class LinkRunner {
       }
     } catch (IOException | InterruptedException e) {
       if (link == null && !Thread.interrupted()) {
-        String address = dial.hub().host() + ":" + dial.hub().port();
+        String address = dial.hub().address();
         closed("cannot be reached at " + address + " (" + Tls.cause(e) + ")");
       }
     }

@@ -18,7 +18,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -165,7 +167,18 @@ public final class Port implements AutoCloseable {
       socket = bound;
     } finally {
       spare.close();
-      selector.wakeup();
+      CompletableFuture.runAsync(this::freeClosedSockets, this::run)
+          .completeOnTimeout(null, MAX_SLEEP_MICROS, TimeUnit.MICROSECONDS)
+          .join();
+    }
+  }
+
+  /** A closed socket keeps its port until the next selection, and a busy thread makes none. */
+  private void freeClosedSockets() {
+    try {
+      selector.selectNow(_ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

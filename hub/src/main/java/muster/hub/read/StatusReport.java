@@ -113,7 +113,7 @@ final class StatusReport {
         peer.heardAt() == null ? null : now.millisSince(peer.heardAt()),
         peer.roundTripMillis(),
         peer.lagRecords(),
-        peer.aheadRecords(),
+        peer.aheadOf(view.holdings()),
         peer.lost(),
         !peer.counts(),
         !peer.writable(),

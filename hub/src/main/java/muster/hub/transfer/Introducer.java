@@ -36,6 +36,9 @@ public final class Introducer {
     if (unit != null && unit.revoked()) {
       return List.of(new Refused(Refused.Cause.REVOKED, "this key has been revoked"));
     }
+    if (hub != null && view.keepsRosterFrom(hub)) {
+      return List.of(new Refused(Refused.Cause.BUSY, "it has yet to take over, so ask another"));
+    }
     List<Message> messages = new ArrayList<>();
     for (Run run : Exporter.signed(view.holdings(), roster).runs()) {
       messages.add(new HubMessage.RosterUpdate(run));

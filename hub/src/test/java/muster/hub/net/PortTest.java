@@ -3,6 +3,7 @@ package muster.hub.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.GcmProtection;
 import muster.transport.circuit.TrafficClass;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +73,28 @@ class PortTest {
       awaitTasks(port);
 
       assertThat(taken).hasValue(expected);
+    }
+  }
+
+  @Test
+  void aBusyPortThatMovesLeavesItsOldAddressFree() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    InetSocketAddress first;
+    try (DatagramSocket free = new DatagramSocket(0, loopback)) {
+      first = new InetSocketAddress(loopback, free.getLocalPort());
+    }
+    try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
+      // A port that is behind never sleeps.
+      port.hold((int) MOST_HELD_BYTES);
+      port.bind(first);
+      awaitTasks(port);
+
+      port.bind(new InetSocketAddress(loopback, 0));
+
+      awaitTasks(port);
+      try (DatagramSocket next = new DatagramSocket(first)) {
+        assertThat(next.isBound()).isTrue();
+      }
     }
   }
 

@@ -78,6 +78,31 @@ class LastCopyTest {
     assertThat(stage.total(2)).isEqualTo(4_001);
   }
 
+  @Test
+  void aHubThatIsDownHoldsUpNoneOfTheOthers() {
+    ScriptedCluster stage = new ScriptedCluster(3, 1, 0);
+    List<FieldRecord> records = stage.add(stage.unit(0), 1, 20, 300);
+    stage.settle();
+    stage.unit(0).cutPower();
+    stage.hub(2).cutPower();
+    for (SimHub hub : stage.world.hubs.subList(0, 2)) {
+      stage.world.harm(hub);
+      hub.cutPower();
+      hub.rot(records.get(1));
+      hub.start();
+      hub.scrub();
+    }
+    stage.throughout(() -> stage.view(0).damaged());
+
+    stage.world.authority.change(new Expect(List.of(), true));
+    force(stage, List.of(), 1);
+
+    stage.until(() -> stage.isComplete(0) && stage.isComplete(1));
+    assertThat(stage.total(0)).isEqualTo(1);
+    stage.hub(2).start();
+    stage.until(() -> stage.total(0) == 321);
+  }
+
   private static void force(ScriptedCluster stage, List<Integer> retired, int crashes) {
     SimAuthority authority = stage.world.authority;
     authority.changeHubs(new ChangeHubs(List.of(), retired, crashes, 0, true));

@@ -35,6 +35,7 @@ final class Membership {
   final VerifyingKey authority;
   final List<UnitInfo> units = new ArrayList<>();
   final List<HubInfo> hubs = new ArrayList<>();
+  final List<HubInfo> beforeMoves = new ArrayList<>();
   final List<Quorum> quorums = new ArrayList<>();
   final Map<String, Long> unitsByName = new HashMap<>();
   final Map<Long, List<Long>> predecessors = new HashMap<>();
@@ -56,6 +57,7 @@ final class Membership {
     authority = other.authority;
     units.addAll(other.units);
     hubs.addAll(other.hubs);
+    beforeMoves.addAll(other.beforeMoves);
     quorums.addAll(other.quorums);
     unitsByName.putAll(other.unitsByName);
     predecessors.putAll(other.predecessors);
@@ -168,9 +170,13 @@ final class Membership {
         change.name(),
         quorums.getLast().hubs().stream()
             .noneMatch(other -> other != id && hubs.get(other).name().equals(change.name())));
-    VerifyingKey key = hubs.get(id).key();
-    hubs.set(
-        id, new HubInfo(id, change.name(), change.region(), key, change.host(), change.port()));
+    HubInfo old = hubs.get(id);
+    HubInfo next =
+        new HubInfo(id, change.name(), change.region(), old.key(), change.host(), change.port());
+    hubs.set(id, next);
+    if (!next.address().equals(old.address())) {
+      beforeMoves.add(old);
+    }
   }
 
   private void setMaxAge(long millis) {

@@ -272,6 +272,11 @@ public final class Roster {
     return Collections.unmodifiableList(members.hubs);
   }
 
+  /** Hubs as they were before each change of their address. */
+  public List<HubInfo> hubsBeforeMoves() {
+    return Collections.unmodifiableList(members.beforeMoves);
+  }
+
   public @Nullable HubInfo hub(int id) {
     return id >= 0 && id < members.hubs.size() ? members.hubs.get(id) : null;
   }
@@ -300,6 +305,15 @@ public final class Roster {
 
   public int epochAt(long rosterSize) {
     return step(rosterSize).epoch();
+  }
+
+  /** The epoch that began with the enrolment of that hub. */
+  public int firstEpochOf(HubInfo hub) {
+    return members.quorums.stream()
+        .filter(quorum -> quorum.contains(hub.id()))
+        .findFirst()
+        .orElseThrow()
+        .epoch();
   }
 
   /** The latest epoch that the authority forced, or 0 if it never has. */

@@ -32,10 +32,9 @@ final class SyncSummary {
           new SyncStatus.Peer(
               peer.hub(),
               reach,
-              newest == null ? null : newest.arrivedAt(),
+              newest,
               peer.roundTripMillis(),
               newest == null ? 0 : excess(held.sizes(), newest.sizes()),
-              newest == null ? 0 : ahead(newest, held),
               newest != null && newest.standing().lost(),
               newest == null || newest.echo().writable(),
               newest != null
@@ -51,15 +50,6 @@ final class SyncSummary {
               peer.suspicion(turn.millis())));
     }
     return lines;
-  }
-
-  private static long ahead(ReceivedInventory received, Holdings held) {
-    long records = 0;
-    for (int ordinal = 0; ordinal < received.sizes().length; ordinal++) {
-      records += received.aheadAt(held, ordinal);
-    }
-    // No log of an inventory is spelled out for us while we lack its branch of the roster.
-    return held.holds(received.standing().roster()) ? records : Math.max(1, records);
   }
 
   /** The most that b + 1 peers each list beyond us, so that a liar cannot inflate it. */

@@ -86,14 +86,17 @@ public final class Salvage {
             .allMatch(entry -> entry.unit() != range.unit() || avoids(entry, range));
   }
 
-  /** This hub is among those that it counts, and a damaged peer has had time to give its copy. */
+  /**
+   * It hears as many hubs as settling does, itself among them. A damaged peer has had time to give
+   * its copy.
+   */
   private boolean isPastMending(Damage range, List<WitnessLog> logs) {
     Quorum quorum = ledger.roster().quorum();
     long without =
         newest(logs, (hub, _) -> quorum.contains(hub))
             .filter(newest -> newest.standing().isDamaged(range.unit()) || lacks(newest, range))
             .count();
-    return without >= Math.min(quorum.witnesses() + 1, quorum.hubs().size());
+    return without >= quorum.witnesses();
   }
 
   private Stream<ReceivedInventory> newest(

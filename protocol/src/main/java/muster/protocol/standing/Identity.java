@@ -81,6 +81,12 @@ public final class Identity {
     }
   }
 
+  /** How many losses of its own a hub's disk knows of. */
+  public static long lossesNotedIn(Replica replica) {
+    Bytes note = replica.notes().get(SelfRecord.NOTE);
+    return note == null ? 0 : Decoder.whole(note.toArray(), SelfRecord::read).ownLosses();
+  }
+
   public int hub() {
     return hub;
   }

@@ -90,6 +90,12 @@ record SelfRecord(
     return new SelfRecord(generation, boots, lost, lastLoss, all, settledEpoch, settledAt);
   }
 
+  long ownLosses() {
+    return notices.stream()
+        .filter(known -> lastLoss != null && known.hub() == lastLoss.hub())
+        .count();
+  }
+
   boolean isFullOf(int hub) {
     return notices.stream().filter(known -> known.hub() == hub).count()
         >= Standing.MAX_NOTICES_PER_HUB;

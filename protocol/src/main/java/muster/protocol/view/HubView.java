@@ -1,9 +1,9 @@
 package muster.protocol.view;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.VerifyingKey;
@@ -51,26 +51,39 @@ public record HubView(
   }
 
   /**
-   * The hubs that this one must tell of its roster: those of any branch that no longer serve, less
-   * any whose address a present hub has. There are none until it counts in the newest epoch.
+   * The hubs that this one must tell of its roster, at every address that they have had and no
+   * present hub has: those of any branch that no longer serve, and those that have moved and are
+   * out of reach. There are none until it counts in the newest epoch.
    */
   public List<HubInfo> formerHubs() {
     Roster roster = roster();
     if (!speaksForRoster() || !standing.countsIn(roster, roster.quorum().epoch())) {
       return List.of();
     }
-    Set<VerifyingKey> keys = new HashSet<>();
-    Set<String> addresses = new HashSet<>();
-    for (int id : roster.quorum().hubs()) {
-      HubInfo present = roster.hubs().get(id);
-      keys.add(present.key());
-      addresses.add(present.host() + ":" + present.port());
-    }
+    List<HubInfo> present = roster.quorum().hubs().stream().map(roster.hubs()::get).toList();
+    Set<String> taken = present.stream().map(HubInfo::address).collect(Collectors.toSet());
+    Set<VerifyingKey> inTouch =
+        present.stream()
+            .filter(other -> other.id() == hub || sync.reaches(other.id()))
+            .map(HubInfo::key)
+            .collect(Collectors.toSet());
     return Stream.concat(Stream.of(roster), holdings.rosterBranches().stream())
-        .flatMap(branch -> branch.hubs().stream())
-        .filter(other -> !addresses.contains(other.host() + ":" + other.port()))
-        .filter(other -> keys.add(other.key()))
+        .flatMap(branch -> Stream.concat(branch.hubs().stream(), branch.hubsBeforeMoves().stream()))
+        .filter(other -> !taken.contains(other.address()) && !inTouch.contains(other.key()))
+        .distinct()
         .toList();
+  }
+
+  /**
+   * Whether it must keep its roster from a hub that asks. Until it has taken over, it cannot tell
+   * that the change which enrolled it was submitted, and an older hub would act on that change.
+   */
+  public boolean keepsRosterFrom(HubInfo asker) {
+    Roster roster = roster();
+    int own = enrolled ? roster.firstEpochOf(roster.hubs().get(hub)) : 0;
+    return roster.firstEpochOf(asker) < own
+        && standing.settledEpoch() < own
+        && roster.lastForcedEpoch() < own;
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.file.SizedWitness;
@@ -174,6 +175,18 @@ public final class ReceivedInventory {
       }
     }
     return gaps;
+  }
+
+  /** About how many records it lists that we lack. Sizes can hide a fork, so 0 is checked. */
+  long aheadOf(Holdings held) {
+    long ahead = IntStream.range(0, sizes.length).mapToLong(log -> aheadAt(held, log)).sum();
+    if (ahead > 0) {
+      return ahead;
+    }
+    // The logs of an inventory on another branch of the roster cannot be worked out.
+    boolean allHeld =
+        comparable(held) ? gaps(held) != null && confirm(held) : held.holds(standing().roster());
+    return allHeld ? 0 : 1;
   }
 
   /** About how many records of a log it lists that we lack. Another branch counts whole. */

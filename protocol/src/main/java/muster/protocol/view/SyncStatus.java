@@ -3,6 +3,7 @@ package muster.protocol.view;
 import java.util.List;
 import java.util.Set;
 import muster.protocol.Moment;
+import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,10 @@ public record SyncStatus(
     long parkedBytes,
     int waitingUnits) {
 
+  boolean reaches(int hub) {
+    return peers.stream().anyMatch(peer -> peer.hub() == hub && peer.reach() != Reach.NONE);
+  }
+
   /**
    * A catch-up under way.
    *
@@ -44,7 +49,6 @@ public record SyncStatus(
    * One other hub.
    *
    * @param lagRecords how many of this hub's records its last inventory lacks
-   * @param aheadRecords how many records that inventory lists and this hub lacks
    * @param writable false if its last report said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
    * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
@@ -55,14 +59,28 @@ public record SyncStatus(
   public record Peer(
       int hub,
       Reach reach,
-      @Nullable Moment heardAt,
+      @Nullable ReceivedInventory newest,
       long roundTripMillis,
       long lagRecords,
-      long aheadRecords,
       boolean lost,
       boolean writable,
       boolean counts,
       boolean keepsUp,
       @Nullable Set<Integer> relayedTo,
-      @Nullable String suspicion) {}
+      @Nullable String suspicion) {
+
+    public @Nullable Moment heardAt() {
+      return newest == null ? null : newest.arrivedAt();
+    }
+
+    /** About how many records its last inventory lists that we lack. It may hash every log. */
+    public long aheadOf(Holdings held) {
+      try {
+        return newest == null ? 0 : newest.aheadOf(held);
+      } catch (DamagedException _) {
+        // We cannot show that we hold them.
+        return 1;
+      }
+    }
+  }
 }
