@@ -160,6 +160,10 @@ final class CheckedRows {
       named.add(row.number());
       return;
     }
+    if (mapping.canOnlyBeATotal(row)) {
+      totals.add(row, mapping.keyOfTotal(row), mapping.amount(row));
+      return;
+    }
     FieldRecord record = mapping.record(row);
     if (record == null) {
       blanks++;

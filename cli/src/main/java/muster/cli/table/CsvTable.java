@@ -149,8 +149,7 @@ final class CsvTable implements Table {
   /** A number is data unless it may be a heading: a year, a date, or like its column's own. */
   private boolean isData(int index, String cell) {
     return NUMBER.matcher(cell).matches()
-        ? !DATED.matcher(cell).find()
-            && !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
+        ? isAmount(cell) && !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
         : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
   }
 
@@ -166,6 +165,7 @@ final class CsvTable implements Table {
         Header header =
             new Header(delimiter, columns, lastLine, wanted.stream().filter(columns::has).count());
         if (header.found == wanted.size()) {
+          refuseTitle(top, i, wanted);
           return header;
         }
         best = header.beats(best) ? header : best;
@@ -175,6 +175,28 @@ final class CsvTable implements Table {
       throw new MalformedException("it has no header row");
     }
     return best;
+  }
+
+  /** A title may be the key's heading. The header is then wider than every row above it. */
+  private static void refuseTitle(List<Line> top, int index, List<String> wanted) {
+    long widest = 0;
+    for (Line line : top.subList(index, top.size())) {
+      List<String> filled = line.cells().stream().filter(cell -> !cell.isEmpty()).toList();
+      if (widest > 0
+          && filled.size() > widest
+          && wanted.stream().allMatch(new CsvHeader(filled, List.of())::has)
+          && filled.stream().noneMatch(CsvTable::isAmount)) {
+        throw new MalformedException(
+            "lines %d and %d could each be the header; delete the first if it is a title, or give each column a heading"
+                .formatted(top.get(index).number(), line.number()));
+      }
+      widest = Math.max(widest, filled.size());
+    }
+  }
+
+  /** Whether it is a number, and no year or date, which may be a heading. */
+  private static boolean isAmount(String cell) {
+    return NUMBER.matcher(cell).matches() && !DATED.matcher(cell).find();
   }
 
   private static List<Line> top(Path file, Charset encoding, char delimiter) throws IOException {

@@ -8,7 +8,9 @@ import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import muster.cli.table.Table.Row;
@@ -116,6 +118,11 @@ final class GeoJsonTable implements Table {
     }
 
     @Override
+    public boolean has(String column) {
+      return !matches(column).isEmpty();
+    }
+
+    @Override
     public String text(String column) {
       return cell(textByName, column);
     }
@@ -161,12 +168,18 @@ final class GeoJsonTable implements Table {
     }
 
     private String cell(Map<String, String> cells, String column) {
-      String cell = cells.get(column);
-      if (cell == null) {
+      List<String> names = matches(column);
+      if (names.size() != 1) {
         throw new MalformedException(
             "it has no property \"" + column + "\", only " + String.join(", ", members.keySet()));
       }
-      return cell;
+      return Objects.requireNonNull(cells.get(names.getFirst()));
+    }
+
+    private List<String> matches(String column) {
+      return members.containsKey(column)
+          ? List.of(column)
+          : members.keySet().stream().filter(column::equalsIgnoreCase).toList();
     }
   }
 }

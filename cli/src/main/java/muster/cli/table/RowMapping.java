@@ -2,6 +2,7 @@ package muster.cli.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -12,6 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.table.Table.Row;
 import muster.client.input.Times;
@@ -27,6 +31,9 @@ final class RowMapping {
   private static final Duration MAX_AHEAD = Duration.ofDays(366);
 
   private static final long YEAR_1900_MILLIS = Instant.parse("1900-01-01T00:00:00Z").toEpochMilli();
+
+  /** Since 1970, as maps have them. No date is written with 13 digits. */
+  private static final Pattern MILLIS = Pattern.compile("1[0-9]{12}");
 
   @Option(names = "--kind", required = true, paramLabel = "K", description = "The records' kind.")
   private String kind;
@@ -168,9 +175,32 @@ final class RowMapping {
     return columns;
   }
 
+  /** Whether a row has an amount and says "total", where a record would have its key or time. */
+  boolean canOnlyBeATotal(Row row) {
+    if (op != Op.ADD || totals == Totals.Treatment.KEEP || !totalsAt.isEmpty() || isBlank(row)) {
+      return false;
+    }
+    boolean timeless =
+        timeColumn != null
+            && (row.text(timeColumn).isEmpty() || TotalLabel.isIn(row.text(timeColumn)));
+    return (timeless || keyParts(row).contains("")) && !TotalLabel.cellIn(row).isEmpty();
+  }
+
+  /** The parts of its key that such a row has, and its label. */
+  String keyOfTotal(Row row) {
+    return Stream.concat(keyParts(row).stream(), Stream.of(TotalLabel.cellIn(row)))
+        .filter(part -> !part.isEmpty())
+        .distinct()
+        .collect(Collectors.joining("/"));
+  }
+
+  BigInteger amount(Row row) {
+    return new BigInteger(value(row));
+  }
+
   /** A row's record, with time 0 if there is no time column. It is null if the row is left out. */
   @Nullable FieldRecord record(Row row) {
-    if (valueColumn != null && row.text(valueColumn).isEmpty()) {
+    if (isBlank(row)) {
       if (skipBlank) {
         return null;
       }
@@ -186,6 +216,11 @@ final class RowMapping {
         List.of(),
         value(row).getBytes(UTF_8),
         new byte[0]);
+  }
+
+  private boolean isBlank(Row row) {
+    return valueColumn != null
+        && ((skipBlank && !row.has(valueColumn)) || row.text(valueColumn).isEmpty());
   }
 
   private String value(Row row) {
@@ -226,7 +261,9 @@ final class RowMapping {
 
   private long parse(String column, String text) {
     try {
-      return times.millis(text);
+      return dateFormat == null && MILLIS.matcher(text).matches()
+          ? Long.parseLong(text)
+          : times.millis(text);
     } catch (Times.UnclearZoneException e) {
       throw new MalformedException(column + ": " + e.getMessage());
     } catch (MalformedException e) {

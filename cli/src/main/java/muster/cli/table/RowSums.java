@@ -164,9 +164,16 @@ final class RowSums {
 
   /** At the end: a row that was added, though it is the sum of others, or null. */
   @Nullable Entry addedTotal() {
-    boolean halfOfAll =
-        largest != null && sum().signum() != 0 && sum().equals(largest.amount().shiftLeft(1));
-    return halfOfAll && all.rows() > FEW_ROWS ? largest : countedTotal;
+    if (largest == null || sum().signum() == 0 || all.rows() <= FEW_ROWS) {
+      return countedTotal;
+    }
+    // Beside subtotals, a grand total is a third of all.
+    boolean isTotal = makesAll(largest, 2) || (largest.equals(lastAdded) && makesAll(largest, 3));
+    return isTotal ? largest : countedTotal;
+  }
+
+  private boolean makesAll(Entry entry, int times) {
+    return sum().equals(entry.amount().multiply(BigInteger.valueOf(times)));
   }
 
   /** Those that lie too deep stay unexplained. */

@@ -36,6 +36,11 @@ interface Table extends Closeable {
   interface Row {
     long number();
 
+    /** Whether it has the column at all. A feature may leave out a property that others have. */
+    default boolean has(String column) {
+      return true;
+    }
+
     /** A cell's text without the space around it. It is empty if the cell is blank. */
     String text(String column);
 

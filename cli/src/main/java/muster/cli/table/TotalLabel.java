@@ -9,8 +9,8 @@ import muster.cli.table.Table.Row;
 final class TotalLabel {
   private static final String WORDS =
       "(?:grand |sub[- ]?|sous[- ])?(?:total(?:s|es?|i)?|totaux|totaal)|^sum$|(?:gesamt|zwischen)?summe"
-          + "|(?:ins)?gesamt|toplam|jumlah|итого|всего|[ув]сього|разом|(?:ال)?مجموع"
-          + "|(?:ال)?[إا]جمالي|जम्मा|कुल|মোট|[合总總小][计計]";
+          + "|(?:ins)?gesamt|(?:gesamt|teil)?ergebnis|toplam|jumlah|(?:общий )?итого?|всего|[ув]сього|разом"
+          + "|(?:ال)?مجموع|(?:ال)?[إا]جمالي|जम्मा|कुल|মোট|[合总總総小集][计計]|汇总|총?합계|소계|요약";
 
   private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE;
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.StringJoiner;
 import muster.cli.write.Spool;
 import muster.proof.codec.MalformedException;
@@ -68,6 +69,10 @@ class CheckedRowsTest {
           k,i,n~N,x,1~S,x,2~N,y,4~S,y,7~All,Total x,3~All,Total y,11 | add --totals skip | line 6: "All" says
           k,i,n~N,x,5~N,Total,5~West,Total,5~S,x,10~S,Total,10~East,Total,10~All,Total,15 | add --totals skip | "Total"
           k,i,n~All,Total,36~N,x,30~S,x,6  | add --totals skip | line 2: "All" says
+          t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,,3 | add --time t | line 4: "Total" looks like a total
+          t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,,4 | add --time t --totals skip | line 4: "Total" is labelled
+          t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,,3 | add --time t --totals keep | line 4: the key (k) is blank
+          k,n~a,1~b,2~c,3~d,4~A yht.,10~e,5~f,6~g,7~h,8~B yht.,26~Kaikki,36 | add --totals skip | line 12: "Kaikki" is the sum
           k,n~A,1~B,2                      | add --totals-at 1 | names line 1, where no row starts
           """)
   void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
@@ -117,6 +122,13 @@ class CheckedRowsTest {
           k,i,n~N,x,1~N,total loss,2~N,Total,3 | add --totals skip | N=1 N=2
           k,n,q~A,9,total~B,4,total~C,2,about | add --totals skip | A=9 B=4 C=2
           k,n,q~A,4,total~B,9,total        | add --totals skip | A=4 B=9
+          t,k,n~2027-01-05,A,1~2027-01-05,B,2~,Total,3 | add --time t --totals skip | A=1 B=2
+          t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,all,3 | add --time t --totals skip | A=1 B=2
+          k,i,n~N,x,1~N,y,2~N total,,3~S,x,4~S total,,4~Total,,7 | add --key i --totals skip | N/x=1 N/y=2 S/x=4
+          k,n~A,1~B,2~N Ergebnis,3~C,4~S Ergebnis,4~Gesamtergebnis,7 | add --totals skip | A=1 B=2 C=4
+          k,n~A,1~B,2~N Итог,3~C,4~S Итог,4~Общий итог,7 | add --totals skip | A=1 B=2 C=4
+          k,n~A,1~B,2~N 集計,3~C,4~S 集計,4~総計,7 | add --totals skip | A=1 B=2 C=4
+          k,n~A,1~B,2~N 요약,3~C,4~S 요약,4~총합계,7 | add --totals skip | A=1 B=2 C=4
           k,n~A,100~Total fuel station,900~,1000 | add --totals-at 4 | A=100 Total fuel station=900
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {
@@ -139,6 +151,36 @@ class CheckedRowsTest {
     Path file = Files.writeString(temp.resolve("map"), "\uFEFF" + map("A", json));
     assertThat(read(temp, new GeoJsonTable(file, UTF_8), mapping("add --thousands .")))
         .contains(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "K": "B", "N": 2             | add              | A=1 B=2
+          "k": "B"                     | add --skip-blank | A=1
+          "k": "B"                     | add              | refused: [feature 2: it has no property "n", only k, t]
+          "k": "B", "n": 2             | add --time t     | A=1 B=2
+          """)
+  void aMapIsReadAsMapsAreWritten(String properties, String options, String result)
+      throws IOException {
+    String feature = "{\"properties\": {\"t\": 1799000000000, %s}}";
+    Path file =
+        Files.writeString(
+            temp.resolve("map"),
+            "{\"features\": [%s, %s]}"
+                .formatted(
+                    feature.formatted("\"k\": \"A\", \"n\": 1"), feature.formatted(properties)));
+    assertThat(read(temp, new GeoJsonTable(file, UTF_8), mapping(options))).isEqualTo(result);
+  }
+
+  @Test
+  void aTitleThatIsAHeadingIsNotTakenForTheHeader() throws IOException {
+    Path file =
+        Files.writeString(temp.resolve("sheet"), "SHELTER,,\nNo,Shelter,Beds\n1,School,40\n");
+    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), false).close())
+        .hasMessageContaining("lines 1 and 2 could each be the header");
   }
 
   @Test
