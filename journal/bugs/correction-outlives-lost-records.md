@@ -12,7 +12,7 @@ that lacks one unit's rows, and the desk gives its correction back. On real proc
 **Fix.** Every part is. If the desk resolves again and the unit then gives the records back, the second correction is in doubt,
 since the first shows that they are older than it. See [one rule for stale batches](../stale-batches.md).
 
-**Limit.** With no earlier correction, records that a unit gives back are like any that waited in an outbox: a `resolve` that
-did not see them takes them for later deliveries. That is [an open bug](given-back-records-count-after-resolve.md).
+**Limit.** With no earlier correction, only their time shows that records which a unit gives back are older than a `resolve`.
+That was [another bug](given-back-records-count-after-resolve.md).
 
 **Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceWhatItSawIsLostAndSoIsTheNextOnceThatIsBack`, and `CarriedStockModelTest`.

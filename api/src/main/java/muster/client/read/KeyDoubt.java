@@ -184,7 +184,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
               "is dated %s, and is hidden by a report with an earlier time, or only repeats one that was superseded"
                   .formatted(Instant.ofEpochMilli(report.timeMillis()));
           case CORRECTED_TWICE ->
-              "may count twice, because the sum has also been corrected by someone who had not seen it, or what it made up for no longer counts as it did";
+              "may count twice, because the sum has also been corrected by someone who had not seen it, or what it made up for no longer counts as it did, or a record that is dated before it has come since";
           default ->
               "may count twice, because another unit has added the same rows, or a version of them";
         };

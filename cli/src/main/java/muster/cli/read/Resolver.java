@@ -32,6 +32,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
 
 /**
  * Reads a key, and works out the records that settle it. What stops that is a {@link
@@ -41,10 +42,16 @@ public final class Resolver {
   private static final int MAX_READS = 3;
   private static final int MAX_NAMED = 20;
 
+  /**
+   * A sum that changes while it is read always has records on their way, from clocks that may be
+   * slow. Those of this last stretch pass for later than the count, or no doubt on it could end.
+   */
+  private static final Duration BUSY_MARGIN = Duration.ofMinutes(5);
+
   /** The records {@code [from, to)} are queued, and rest on that read. */
   public record Resolution(Reading reading, List<RecordId> superseded, long from, long to) {}
 
-  private record Draft(Reading reading, Settlement settlement) {}
+  private record Draft(Reading reading, Answer values, Answer doubts, Roster roster) {}
 
   private final Keys keys;
   private final String json;
@@ -69,25 +76,35 @@ public final class Resolver {
   /** Reads the key with all that the unit has queued on it, and queues the records. */
   public Resolution resolve(Path unit, OwnLog log, HubClient hub, Duration fresh)
       throws IOException {
+    long startMillis = System.currentTimeMillis();
     for (int reads = 0; reads < MAX_READS; reads++) {
       OwnKnowledge known = new OwnKnowledge(unit, log, List.of(keys));
-      Draft draft;
-      try {
-        draft = known.read(fresh, options -> draft(hub, options, known));
-      } catch (ApiException e) {
-        throw e;
-      } catch (IOException e) {
-        throw new IOException(e.getMessage() + " Nothing was written.", e);
+      Draft draft = read(hub, fresh, known);
+      Settlement settlement = settle(draft, startMillis);
+      if (settlement.op() == Op.ADD && draft.reading.complete()) {
+        Answer before = draft.values;
+        draft = read(hub, fresh, known);
+        boolean busy = !draft.values.hash().equals(before.hash());
+        settlement = settle(draft, startMillis - (busy ? BUSY_MARGIN.toMillis() : 0));
       }
-      Outbox.Span span =
-          known.appendUnless(known::bearsOn, records(draft.reading, draft.settlement));
+      Outbox.Span span = known.appendUnless(known::bearsOn, records(draft.reading, settlement));
       if (span != null) {
-        return new Resolution(draft.reading, draft.settlement.superseded(), span.from(), span.to());
+        return new Resolution(draft.reading, settlement.superseded(), span.from(), span.to());
       }
     }
     throw CommandFailure.failed(
         "This unit keeps writing to the key. Nothing was written.",
         "Try again once it has stopped.");
+  }
+
+  private Draft read(HubClient hub, Duration fresh, OwnKnowledge known) throws IOException {
+    try {
+      return known.read(fresh, options -> draft(hub, options, known));
+    } catch (ApiException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + " Nothing was written.", e);
+    }
   }
 
   private Draft draft(HubClient hub, ReadOptions options, OwnKnowledge known) throws IOException {
@@ -103,18 +120,22 @@ public final class Resolver {
     } else {
       known.requireOwnRecords(proof.frontier());
     }
-    Answer values = signed.decoded();
     Answer doubted =
         new Answer(
             doubts.stream().flatMap(page -> page.decoded().results().stream()).toList(), null);
-    Settlement settlement = new Settlement(keys, values, doubted, proof.roster(), json);
+    return new Draft(reading, signed.decoded(), doubted, proof.roster());
+  }
+
+  private Settlement settle(Draft draft, long countMillis) {
+    Settlement settlement =
+        new Settlement(keys, draft.values, draft.doubts, draft.roster, json, countMillis);
     if (!seen.isEmpty()) {
       requireSeen(
           settlement,
-          Stream.concat(values.results().stream(), doubted.results().stream()),
-          new Names(proof.roster()));
+          Stream.concat(draft.values.results().stream(), draft.doubts.results().stream()),
+          new Names(draft.roster));
     }
-    return new Draft(reading, settlement);
+    return settlement;
   }
 
   /** The first page brings the proof. */

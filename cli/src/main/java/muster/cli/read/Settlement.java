@@ -33,9 +33,15 @@ final class Settlement {
   private final Answer doubts;
   private final Roster roster;
   private final String json;
+  private final long countMillis;
 
-  /** Both answers are at one frontier, which has that roster, and {@code json} is what is true. */
-  Settlement(Keys keys, Answer values, Answer doubts, Roster roster, String json) {
+  /**
+   * Both answers are at one frontier, which has that roster. {@code json} is what is true, as of
+   * {@code countMillis}.
+   */
+  Settlement(
+      Keys keys, Answer values, Answer doubts, Roster roster, String json, long countMillis) {
+    this.countMillis = countMillis;
     this.roster = roster;
     this.json = json;
     this.keys = keys;
@@ -112,7 +118,7 @@ final class Settlement {
       List<FieldRecord> records) {
     String state = Hash.of(new Encoder().hash(values.hash()).hash(doubts.hash())).hex();
     String amount = truth.subtract(sum.total()).toString();
-    byte[] blob = SeenSum.of(sum.parts(), roster).encode();
+    byte[] blob = SeenSum.of(sum.parts(), roster, countMillis).encode();
     for (List<RecordId> share : shares(doubted)) {
       String id = "resolve:" + state.substring(0, SharedIds.CONTENT_DIGITS) + ":" + records.size();
       records.add(record(sum.series(), nowMillis, id, share, amount, blob));

@@ -48,7 +48,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /**
  * Seeded days at a depot whose units are revoked, have their cut-offs moved, lose saved records and
  * are carried to new keys. It has the real merge, {@link Settlement} and {@link CarriedLog}, and no
- * hubs. A resolution gives the stock on the shelf, which includes what excluded records report.
+ * hubs. A resolution gives the stock on the shelf, which includes what excluded, lost and queued
+ * records report.
  */
 class CarriedStockModelTest {
   private static final int SEEDS = Integer.getInteger("seeds", 400);
@@ -90,6 +91,9 @@ class CarriedStockModelTest {
     /** How many of its records the hubs have. */
     int saved;
 
+    /** How many of them a carry wrote. No backup is made during that. */
+    int carried;
+
     Log(long unit) {
       this.unit = unit;
     }
@@ -126,7 +130,8 @@ class CarriedStockModelTest {
       requireTrueOrInDoubt();
     }
     assertThat(reached)
-        .containsOnlyKeys("resolution", "undo", "revocation", "raise", "carry", "loss", "doubt");
+        .containsOnlyKeys(
+            "resolution", "undo", "revocation", "raise", "carry", "loss", "restore", "doubt");
     assertThat(reached.values()).allMatch(count -> count > SEEDS / 5);
   }
 
@@ -193,7 +198,6 @@ class CarriedStockModelTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/given-back-records-count-after-resolve.md")
   void recordsThatAreGivenBackAfterAResolutionCountOnceOrAreInDoubt() {
     begin(0);
     Log depot = holder(0);
@@ -203,7 +207,7 @@ class CarriedStockModelTest {
     append(desk, -30, "take:1", List.of(), "", new Moved(facts.size(), -30));
     save(desk);
     depot.saved = 0;
-    resolve(desk, Stream.of(depot));
+    resolve(desk);
 
     save(depot);
 
@@ -258,12 +262,28 @@ class CarriedStockModelTest {
     roster = roster.apply(new RosterChange.Revoke(log.entry(keep)).toRecord(0));
   }
 
-  /** As after a declared loss. The unit has the records still, and may give them back. */
+  /** As after a declared loss. The unit may give the records back, unless it is restored too. */
   private void lose(Log log) {
     if (!info(log).revoked()) {
       log.saved = random.nextInt(log.saved + 1);
       story.add("hubs keep %d of %s".formatted(log.saved, nameOf(log)));
       reach("loss");
+      if (random.nextBoolean() && (log.saved == 0 || log.saved >= log.carried)) {
+        restore(log);
+      }
+    }
+  }
+
+  /** To what the hubs have. It may at once write more than it has lost. */
+  private void restore(Log log) {
+    int lost = log.records.size() - log.saved;
+    log.records.subList(log.saved, log.records.size()).clear();
+    log.peaks.subList(log.saved + 1, log.peaks.size()).clear();
+    story.add("restore " + nameOf(log));
+    reach("restore");
+    if (random.nextBoolean()) {
+      IntStream.rangeClosed(0, lost).forEach(_ -> deliver(log, 1));
+      save(log);
     }
   }
 
@@ -282,6 +302,7 @@ class CarriedStockModelTest {
         new CarriedLog(disk, outbox, info(old).cutOff(), story::add)
             .copyTo(copy -> write(heir, copy), heir.unit, _ -> {});
       }
+      heir.carried = heir.records.size();
       save(heir);
       reach("carry");
     }
@@ -359,21 +380,22 @@ class CarriedStockModelTest {
     reach("undo");
   }
 
+  /** The count finds what every unit has delivered and taken, whatever the hubs have. */
   private void resolve(Log log) {
-    resolve(log, logs.values().stream().filter(other -> info(other).revoked()));
-  }
-
-  /** The count also finds what {@code onTheShelf} delivered and took, whatever the hubs have. */
-  private void resolve(Log log, Stream<Log> onTheShelf) {
     save(log);
     Set<Moved> shelf = moves(counted());
-    onTheShelf.forEach(other -> shelf.addAll(moves(factsIn(other.records).toList())));
+    logs.values().forEach(other -> shelf.addAll(moves(factsIn(other.records).toList())));
     long stock = sheetsIn(counted()) + shelf.stream().mapToLong(Moved::amount).sum();
+    long time = facts.size();
     Settlement settlement =
         new Settlement(
-            WATER, ask(Query.Values::new), ask(Query.Doubts::new), roster, Long.toString(stock));
+            WATER,
+            ask(Query.Values::new),
+            ask(Query.Doubts::new),
+            roster,
+            Long.toString(stock),
+            time);
     if (settlement.op() != null) {
-      long time = facts.size();
       facts.put(time, new Counted(shelf));
       settlement.records(Op.ADD, time).forEach(record -> write(log, record));
       save(log);

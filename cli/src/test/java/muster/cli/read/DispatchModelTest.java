@@ -28,6 +28,11 @@ class DispatchModelTest {
   /** What one unit has written and no hub has yet. */
   private static final class Queued {
     long water;
+    boolean hasDelivery;
+
+    /** Whether a delivery waited here while the water was counted. */
+    boolean missedCount;
+
     String road;
   }
 
@@ -40,6 +45,7 @@ class DispatchModelTest {
   private final Map<Integer, Path> folders = new HashMap<>();
   private final Map<Integer, Path> backups = new HashMap<>();
   private long water;
+  private boolean countInDoubt;
   private int serial;
 
   @ParameterizedTest
@@ -80,6 +86,7 @@ class DispatchModelTest {
   private void deliver(int unit) throws IOException {
     int amount = random.nextInt(-40, 100);
     queued.get(unit).water += amount;
+    queued.get(unit).hasDelivery = true;
     queue(unit, "{'kind':'supply','key':'water','op':'add','value':" + amount + "}");
   }
 
@@ -87,6 +94,11 @@ class DispatchModelTest {
     long known = water + queued.get(unit).water;
     long amount = Math.max(1, known + random.nextInt(-30, 10));
     String ref = "T" + serial++;
+    if (countInDoubt || queued.get(unit).missedCount) {
+      assertThat(decide(unit, ref, "--take=supply:water=" + amount).exitedWith(1).out())
+          .contains("dated before");
+      resolveWater(unit);
+    }
     decide(unit, ref, "--take=supply:water=" + amount).exitedWith(amount <= known ? 0 : 1);
     if (amount <= known) {
       water -= amount;
@@ -145,8 +157,15 @@ class DispatchModelTest {
       run(other, "import", Stream.concat(flags.stream(), Stream.of("--undo")).toList())
           .exitedWith(0);
     } else {
-      resolve(unit, "supply", "water", Long.toString(water)).exitedWith(0);
+      resolveWater(unit);
     }
+  }
+
+  /** No hub can tell whether its number includes what other units have queued. */
+  private void resolveWater(int unit) {
+    resolve(unit, "supply", "water", Long.toString(water)).exitedWith(0);
+    countInDoubt = false;
+    queued.forEach(other -> other.missedCount = other.hasDelivery);
   }
 
   /** Its only hub is down, so the record stays in the outbox. */
@@ -185,6 +204,9 @@ class DispatchModelTest {
     Queued sent = queued.get(unit);
     water += sent.water;
     sent.water = 0;
+    countInDoubt |= sent.missedCount;
+    sent.hasDelivery = false;
+    sent.missedCount = false;
     if (sent.road != null) {
       roadByUnit.put(unit, sent.road);
       sent.road = null;

@@ -3,6 +3,7 @@ package muster.cli.read;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import muster.client.decision.OwnLog;
 import muster.client.decision.Terms;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
+import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
@@ -320,6 +322,45 @@ class OwnRecordsTest {
     queue(WATER.formatted(-30));
     resolve("supply", "water", "10").exitedWith(0);
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(10);
+  }
+
+  @Test
+  void aDeliveryThatWaitedDuringACountStopsAGoUntilTheSumIsCountedAgain() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    Path depot = desk;
+    queue(WATER.formatted(100));
+    desk = cluster.folder.unit(1);
+    resolve("supply", "water", "200").exitedWith(0);
+    muster("flush", depot, "--wait=60s").exitedWith(0);
+    assertThat(decide("T1", "60s", "--take=supply:water=300").exitedWith(1).out())
+        .contains("dated before");
+
+    resolve("supply", "water", "200").exitedWith(0);
+    cluster.save(2, WATER.formatted(5));
+    decide("T2", "60s", "--take=supply:water=205").exitedWith(0);
+  }
+
+  @Test
+  void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    long nowMillis = System.currentTimeMillis();
+    String slow = WATER.formatted("1,'time':" + (nowMillis - 60_000));
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          Reading reading = honest.query(question, options);
+          assertThatNoException().isThrownBy(() -> cluster.save(2, slow));
+          return reading;
+        });
+
+    resolve("supply", "water", "100").exitedWith(0);
+    decide("T1", "60s", TAKE).exitedWith(0);
+    cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 3_600_000)));
+    assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
   }
 
   @Test

@@ -58,6 +58,8 @@ class StockModelTest {
 
   private record TakenBack(Copy copy) implements Fact {}
 
+  private record Counted(List<Fact> onTheShelf) implements Fact {}
+
   private record Written(RecordId id, FieldRecord record, Fact fact) {
     @Override
     public String toString() {
@@ -103,9 +105,16 @@ class StockModelTest {
               .toList());
     }
 
+    Stream<Fact> facts() {
+      return branches.stream()
+          .flatMap(branch -> branch.records().stream())
+          .map(Written::fact)
+          .flatMap(
+              fact -> fact instanceof Counted(List<Fact> found) ? found.stream() : Stream.of(fact));
+    }
+
     long truth() {
-      Set<Fact> facts = new HashSet<>();
-      branches.forEach(branch -> branch.records().forEach(written -> facts.add(written.fact())));
+      Set<Fact> facts = facts().collect(Collectors.toSet());
       Set<Long> sheets = new HashSet<>();
       long moved = 0;
       for (Fact fact : facts) {
@@ -262,15 +271,21 @@ class StockModelTest {
     }
   }
 
-  /** Its count may find stock that is on no record. Another unit's count may find the same. */
+  /**
+   * Its count finds what another unit has delivered and taken, though that may still be queued. It
+   * may find stock that is on no record, and another unit's count may find the same.
+   */
   private void resolve(int unit, Keys key) {
     View view = viewOf(unit);
-    Fact found = new Moved("found", 70L * random.nextInt(3));
+    Stream<Fact> moved = viewOf(random.nextInt(UNITS)).facts().filter(Moved.class::isInstance);
+    Fact found =
+        new Counted(
+            Stream.concat(moved, Stream.of(new Moved("found", 70L * random.nextInt(3)))).toList());
     long counted = view.with(logs.get(unit).plus(add(key, 0, "", List.of(), ""), found)).truth();
     Answer doubts = view.ask(Query.Doubts::new, key);
     Settlement settlement =
         new Settlement(
-            key, view.ask(Query.Values::new, key), doubts, ROSTER, Long.toString(counted));
+            key, view.ask(Query.Values::new, key), doubts, ROSTER, Long.toString(counted), serial);
     if (settlement.op() != null) {
       settlement.records(settlement.op(), serial++).forEach(record -> append(unit, record, found));
       reach("resolution");
@@ -312,11 +327,18 @@ class StockModelTest {
     return Keys.one(KIND, SPELLINGS.get(spelling));
   }
 
-  private static FieldRecord add(
+  private FieldRecord add(
       Keys key, long amount, String id, List<RecordId> supersedes, String successor) {
     byte[] blob = successor.isEmpty() ? new byte[0] : DoubleCounts.undoBlob(successor);
     return FieldRecord.of(
-        KIND, key.text(), Op.ADD, 0, id, supersedes, Long.toString(amount).getBytes(UTF_8), blob);
+        KIND,
+        key.text(),
+        Op.ADD,
+        serial++,
+        id,
+        supersedes,
+        Long.toString(amount).getBytes(UTF_8),
+        blob);
   }
 
   private static Roster roster() {

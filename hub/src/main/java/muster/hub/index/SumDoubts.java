@@ -2,11 +2,9 @@ package muster.hub.index;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import muster.proof.codec.Decoder;
@@ -17,7 +15,6 @@ import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Part;
 import muster.proof.merge.Succession;
 import muster.proof.merge.SumPieces;
-import org.jspecify.annotations.Nullable;
 
 /** The counted starts of batches in one sum, and the doubts that follow from them. */
 final class SumDoubts {
@@ -31,7 +28,6 @@ final class SumDoubts {
   private final Map<BatchStart, Spot> starts = new HashMap<>();
   private final Map<UnitBatch, BatchEnd> lastStarts = new HashMap<>();
   private final Map<BatchStart, BatchEnd> ends = new HashMap<>();
-  private @Nullable SumPieces pieces;
 
   SumDoubts(
       QuerySource source, Succession succession, Seeker notes, byte[] series, StoreView view) {
@@ -79,7 +75,7 @@ final class SumDoubts {
                     || source.carryOn(spotOf(start).strand()) != null,
             this::branchesOf,
             start -> ends.computeIfAbsent(start, this::readEnd),
-            this::pieces,
+            this::addRecords,
             succession)
         .stream()
         .map(this::spotOf)
@@ -120,40 +116,20 @@ final class SumDoubts {
     return end;
   }
 
-  private SumPieces pieces() {
-    if (pieces == null) {
-      pieces = readPieces();
-    }
-    return pieces;
-  }
-
-  private SumPieces readPieces() {
-    SumPieces read = new SumPieces(succession);
+  private void addRecords(SumPieces pieces) {
     Scope scope = source.scope();
-    Set<Long> byRecord = new HashSet<>();
-    for (Part part : new ValueReader(source, series, source.store().read(view, series)).parts()) {
-      if (read.needsRecords(part.unit(), scope.isForked(part.unit()))) {
-        byRecord.add(part.unit());
-      } else {
-        read.add(part, false);
-      }
-    }
-    if (!byRecord.isEmpty()) {
-      source
-          .store()
-          .read(view, series)
-          .visitAll(posting -> {
-            if (source.counts(series, posting)
-                && byRecord.contains(scope.unitOf(posting.strand()))) {
-              Postings.Added added = Postings.Added.read(posting.body());
-              long unit = scope.unitOf(posting.strand());
-              read.add(
-                  new Part(unit, added.sum(), 1, posting.position(), added.timeMillis()),
-                  scope.forked(posting.strand()));
-            }
-          });
-    }
-    return read;
+    source
+        .store()
+        .read(view, series)
+        .visitAll(posting -> {
+          if (source.counts(series, posting)) {
+            Postings.Added added = Postings.Added.read(posting.body());
+            long unit = scope.unitOf(posting.strand());
+            pieces.add(
+                new Part(unit, added.sum(), 1, posting.position(), added.timeMillis()),
+                scope.forked(posting.strand()));
+          }
+        });
   }
 
   private Spot spotOf(BatchStart start) {

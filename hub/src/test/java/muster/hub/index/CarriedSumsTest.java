@@ -107,7 +107,9 @@ class CarriedSumsTest {
     Cut at = someCut(random.nextInt(HOLDERS));
     List<Result> sums = at.merge(new Query.Values(KEY, Page.FIRST)).results();
     return SeenSum.of(
-        sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(), at.roster());
+        sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(),
+        at.roster(),
+        random.nextInt(3));
   }
 
   private Cut someCut(int successions) {
@@ -152,8 +154,15 @@ class CarriedSumsTest {
     return longer;
   }
 
-  private static FieldRecord add(String requestId, List<RecordId> supersedes, byte[] blob) {
+  private FieldRecord add(String requestId, List<RecordId> supersedes, byte[] blob) {
     return FieldRecord.of(
-        KEY.kind(), KEY.text(), Op.ADD, 0, requestId, supersedes, "1".getBytes(UTF_8), blob);
+        KEY.kind(),
+        KEY.text(),
+        Op.ADD,
+        random.nextInt(8) == 0 ? 0 : 1,
+        requestId,
+        supersedes,
+        "1".getBytes(UTF_8),
+        blob);
   }
 }

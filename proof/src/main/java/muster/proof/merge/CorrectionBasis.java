@@ -24,6 +24,7 @@ final class CorrectionBasis {
   private final Set<Long> mixed = new HashSet<>();
 
   private boolean holds = true;
+  private boolean missedOlder;
 
   CorrectionBasis(BatchStart correction, SeenSum seen, SumPieces pieces, Succession succession) {
     this.correction = correction;
@@ -32,11 +33,18 @@ final class CorrectionBasis {
     this.succession = succession;
     seen.parts().forEach(this::find);
     holds &= seen.revoked().isEmpty() || pieces.singles().noneMatch(this::hasReturned);
+    missedOlder |=
+        pieces.oldest().anyMatch(one -> isOlder(one) && !reaches(one.unit(), one.position()));
   }
 
   /** Whether all that counted for it still counts, and nothing that was excluded does. */
   boolean holds() {
     return holds;
+  }
+
+  /** Whether a record counts that it did not see, and that its true amount may have included. */
+  boolean missedOlder() {
+    return missedOlder;
   }
 
   /** Whether it went as far along that log. On a fork it may have gone another way. */
@@ -69,14 +77,12 @@ final class CorrectionBasis {
     if (lacking + itself < 0) {
       mixed.add(unit);
     }
-    boolean whole = pieces.isOpenFork(unit) ? lacking <= 0 : addsUpTo(part, found);
+    boolean branchedSince = lacking < 0 && pieces.isOpenFork(unit);
+    missedOlder |= branchedSince && found.stream().filter(this::isOlder).count() > part.count();
+    boolean whole = branchedSince ? hasLastOf(part, found) : addsUpTo(part, found);
+    holds &= whole;
     if (whole || succession.isRevoked(unit)) {
       found.forEach(piece -> confirmed.merge(piece.unit(), piece.position(), Math::max));
-    }
-    if (lacking > 0 && !whole && hasGrownPast(part, lacking)) {
-      confirmed.merge(unit, part.position(), Math::max);
-    } else {
-      holds &= whole;
     }
   }
 
@@ -90,11 +96,14 @@ final class CorrectionBasis {
             .isPresent();
   }
 
-  /** Whether the rest of the part lies in a piece that has later records too. */
-  private boolean hasGrownPast(Part part, long lacking) {
-    return pieces
-        .of(part.unit())
-        .anyMatch(piece -> piece.position() > part.position() && piece.count() > lacking);
+  private static boolean hasLastOf(Part part, List<Part> found) {
+    return found.stream()
+        .anyMatch(
+            one -> one.position() == part.position() && one.timeMillis() == part.timeMillis());
+  }
+
+  private boolean isOlder(Part record) {
+    return record.timeMillis() < seen.countMillis();
   }
 
   private boolean hasReturned(Part piece) {

@@ -11,10 +11,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.log.RecordId;
 import muster.proof.merge.AlikeImports.Sampled;
 import muster.proof.merge.BatchName.Role;
@@ -45,7 +46,7 @@ public final class DoubleCounts {
       Predicate<BatchStart> afterCarry,
       Function<BatchStart, List<Integer>> branches,
       Function<BatchStart, BatchEnd> ends,
-      Supplier<SumPieces> pieces,
+      Consumer<SumPieces> records,
       Succession succession) {
     this.superseded = superseded;
     this.afterCarry = afterCarry;
@@ -54,6 +55,7 @@ public final class DoubleCounts {
     this.succession = succession;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
     sheets = new Sheets(all(Role.IMPORT), all(Role.UNDO), ends, succession);
+    Map<BatchStart, SeenSum> seenBy = new HashMap<>();
     for (BatchStart correction : all(Role.CORRECTION)) {
       for (RecordId id : correction.supersedes()) {
         corrected
@@ -62,8 +64,14 @@ public final class DoubleCounts {
       }
       SeenSum seen = correction.seen();
       if (seen != null) {
-        bases.put(correction, new CorrectionBasis(correction, seen, pieces.get(), succession));
+        seenBy.put(correction, seen);
       }
+    }
+    if (!seenBy.isEmpty()) {
+      SumPieces pieces = new SumPieces(succession, seenBy.values());
+      records.accept(pieces);
+      seenBy.forEach((correction, seen) ->
+          bases.put(correction, new CorrectionBasis(correction, seen, pieces, succession)));
     }
   }
 
@@ -74,7 +82,7 @@ public final class DoubleCounts {
    *     does
    * @param branches the indexes of its unit's standing branches that have a start
    * @param ends asked only about imports and undos
-   * @param pieces asked for only if the sum has corrections, and once for each
+   * @param records adds the sum's counted records; called only if it has corrections
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
@@ -82,10 +90,10 @@ public final class DoubleCounts {
       Predicate<BatchStart> afterCarry,
       Function<BatchStart, List<Integer>> branches,
       Function<BatchStart, BatchEnd> ends,
-      Supplier<SumPieces> pieces,
+      Consumer<SumPieces> records,
       Succession succession) {
     DoubleCounts counts =
-        new DoubleCounts(starts, superseded, afterCarry, branches, ends, pieces, succession);
+        new DoubleCounts(starts, superseded, afterCarry, branches, ends, records, succession);
     if (counts.areApart(counts.all(Role.IMPORT))) {
       List<BatchStart> imports = counts.sheets.live();
       counts.findSameSheets(imports);
@@ -210,11 +218,15 @@ public final class DoubleCounts {
     }
   }
 
-  /** A correction, an undo or a replacement is right only while what it met counts as it did. */
+  /**
+   * A correction, an undo or a replacement is right only while what it met counts as it did. The
+   * last correction must also have met all that is older than its count.
+   */
   private boolean isStale(BatchStart start) {
     CorrectionBasis basis = bases.get(start);
     if (basis != null) {
       return !basis.holds()
+          || (basis.missedOlder() && correctionsAfter(start).findAny().isEmpty())
           || sheets.batches().anyMatch(batch -> sawOnlyPartOf(batch, basis))
           || bases.entrySet().stream()
               .anyMatch(other -> basis.surelySaw(other.getKey()) && basis.missed(other.getValue()));
@@ -257,10 +269,14 @@ public final class DoubleCounts {
 
   /** A correction supersedes the doubts that it ends, but cannot name their later copies. */
   private boolean isSettledCopy(BatchStart start) {
-    return isCopy(start)
-        && bases.entrySet().stream()
-            .filter(other -> !other.getKey().equals(start))
-            .anyMatch(other -> other.getValue().surelySaw(start) && !isStale(other.getKey()));
+    return isCopy(start) && correctionsAfter(start).anyMatch(other -> !isStale(other));
+  }
+
+  /** The other corrections that surely saw a start. */
+  private Stream<BatchStart> correctionsAfter(BatchStart start) {
+    return bases.entrySet().stream()
+        .filter(other -> !other.getKey().equals(start) && other.getValue().surelySaw(start))
+        .map(Map.Entry::getKey);
   }
 
   /**

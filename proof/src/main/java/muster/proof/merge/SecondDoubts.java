@@ -36,7 +36,7 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<Series, Map<UnitBatch, Selected>> firstOfBatch = new HashMap<>();
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
   private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
-  private final Map<Series, SumPieces> pieces = new HashMap<>();
+  private final Map<Series, Map<Long, PackedAdditions>> additions = new HashMap<>();
 
   SecondDoubts(Keys keys, Succession succession) {
     this.succession = succession;
@@ -69,7 +69,10 @@ final class SecondDoubts implements DoubtedRecords {
           BatchEnd::max);
     }
     if (counted && series.op() == Op.ADD) {
-      piecesOf(series).add(Part.of(report), record.forked());
+      additions
+          .computeIfAbsent(series, _ -> new HashMap<>())
+          .computeIfAbsent(report.id().unit(), unit -> new PackedAdditions(unit, record.forked()))
+          .add(Part.of(report));
     }
     if (own && counted) {
       addCounted(report, record.branches());
@@ -114,7 +117,11 @@ final class SecondDoubts implements DoubtedRecords {
               start ->
                   Objects.requireNonNull(
                       ends.get(new SumBatch(series, start.unit(), start.batch()))),
-              () -> piecesOf(series),
+              pieces ->
+                  additions
+                      .getOrDefault(series, Map.of())
+                      .values()
+                      .forEach(unit -> unit.addTo(pieces)),
               succession)
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
@@ -171,10 +178,6 @@ final class SecondDoubts implements DoubtedRecords {
         firstOfBatch
             .getOrDefault(series, Map.of())
             .get(new UnitBatch(start.unit(), start.batch())));
-  }
-
-  private SumPieces piecesOf(Series series) {
-    return pieces.computeIfAbsent(series, _ -> new SumPieces(succession));
   }
 
   private Report wordOf(Mention mention) {

@@ -12,14 +12,17 @@ import org.jspecify.annotations.Nullable;
  * What a correction was worked out from. It is the blob of the correction's start.
  *
  * @param revoked the units of which it saw all that was to count
+ * @param countMillis the true amount that it was given may include whatever is dated before this
  */
-public record SeenSum(List<Part> parts, List<Long> revoked) {
-  private static final int VERSION = 2;
+public record SeenSum(List<Part> parts, List<Long> revoked, long countMillis) {
+  private static final int VERSION = 3;
 
   /** The parts were read at a frontier with this roster. */
-  public static SeenSum of(List<Part> parts, Roster roster) {
+  public static SeenSum of(List<Part> parts, Roster roster, long countMillis) {
     return new SeenSum(
-        parts, roster.units().stream().filter(UnitInfo::revoked).map(UnitInfo::id).toList());
+        parts,
+        roster.units().stream().filter(UnitInfo::revoked).map(UnitInfo::id).toList(),
+        countMillis);
   }
 
   /** Null if the blob is none, as in a correction of Muster 0.2. */
@@ -36,12 +39,13 @@ public record SeenSum(List<Part> parts, List<Long> revoked) {
         .u8(VERSION)
         .list(parts, Part::write)
         .list(revoked, (unit, out) -> out.i64(unit))
+        .i64(countMillis)
         .toByteArray();
   }
 
   private static SeenSum read(Decoder in) {
     in.version(VERSION, "what a correction saw");
     return new SeenSum(
-        in.list(Roster.MAX_UNITS, Part::read), in.list(Roster.MAX_UNITS, Decoder::i64));
+        in.list(Roster.MAX_UNITS, Part::read), in.list(Roster.MAX_UNITS, Decoder::i64), in.i64());
   }
 }

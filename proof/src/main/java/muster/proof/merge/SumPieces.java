@@ -1,18 +1,23 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.proof.log.UnitId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counted records of one sum. Each of a forked or revoked unit is a piece, and so is each copy.
- * A unit's other records can be lost only from the end, and are one piece together.
+ * A unit's other records are joined into pieces that end where a correction stopped reading.
  */
 public final class SumPieces {
   static final Comparator<Part> IN_ORDER =
@@ -21,29 +26,44 @@ public final class SumPieces {
           .thenComparingLong(Part::timeMillis)
           .thenComparing(Part::sum);
 
+  /** The records of one unit between two ends. */
+  private static final class Stretch {
+    @Nullable Part joined;
+    @Nullable Part oldest;
+
+    void add(Part record) {
+      joined = joined == null ? record : joined.plus(record);
+      oldest = oldest == null || record.timeMillis() < oldest.timeMillis() ? record : oldest;
+    }
+  }
+
   private final Succession succession;
   private final Map<Long, List<Part>> single = new HashMap<>();
-  private final Map<Long, Part> joined = new HashMap<>();
+
+  /** Each unit's stretches, by the last position that they may have. */
+  private final Map<Long, NavigableMap<Long, Stretch>> stretches = new HashMap<>();
+
   private final Set<Long> forkedUnits = new HashSet<>();
 
-  public SumPieces(Succession succession) {
+  SumPieces(Succession succession, Collection<SeenSum> seen) {
     this.succession = succession;
+    seen.stream()
+        .flatMap(sum -> sum.parts().stream())
+        .forEach(part -> stretchesOf(part.unit()).put(part.position(), new Stretch()));
   }
 
-  /** If not, the unit's whole part may be added in place of its records. */
-  public boolean needsRecords(long unit, boolean forked) {
-    return isSingle(unit, 0, forked);
-  }
-
-  /** {@code forked} is whether the record's unit has several standing branches. */
+  /** Takes the records in any order. {@code forked} is whether its unit has several branches. */
   public void add(Part record, boolean forked) {
+    long unit = record.unit();
     if (forked) {
-      forkedUnits.add(record.unit());
+      forkedUnits.add(unit);
     }
-    if (isSingle(record.unit(), record.position(), forked)) {
-      single.computeIfAbsent(record.unit(), _ -> new ArrayList<>()).add(record);
+    if (forked || succession.isRevoked(unit) || succession.isCopy(unit, record.position())) {
+      single.computeIfAbsent(unit, _ -> new ArrayList<>()).add(record);
     } else {
-      joined.merge(record.unit(), record, Part::plus);
+      Objects.requireNonNull(stretchesOf(unit).ceilingEntry(record.position()))
+          .getValue()
+          .add(record);
     }
   }
 
@@ -55,12 +75,22 @@ public final class SumPieces {
   /** In no order. */
   Stream<Part> of(long unit) {
     return Stream.concat(
-        single.getOrDefault(unit, List.of()).stream(), Stream.ofNullable(joined.get(unit)));
+        single.getOrDefault(unit, List.of()).stream(),
+        stretchesOf(unit).values().stream().flatMap(one -> Stream.ofNullable(one.joined)));
   }
 
   /** The pieces of revoked and forked units, and the copies. */
   Stream<Part> singles() {
     return single.values().stream().flatMap(List::stream);
+  }
+
+  /** Of each piece, a record that has its earliest time. */
+  Stream<Part> oldest() {
+    return Stream.concat(
+        singles(),
+        stretches.values().stream()
+            .flatMap(unit -> unit.values().stream())
+            .flatMap(one -> Stream.ofNullable(one.oldest)));
   }
 
   /** The copies in the logs of the later holders of a unit's name, oldest first. */
@@ -72,7 +102,8 @@ public final class SumPieces {
         .sorted(IN_ORDER);
   }
 
-  private boolean isSingle(long unit, long position, boolean forked) {
-    return forked || succession.isRevoked(unit) || succession.isCopy(unit, position);
+  private NavigableMap<Long, Stretch> stretchesOf(long unit) {
+    return stretches.computeIfAbsent(
+        unit, _ -> new TreeMap<>(Map.of(Long.MAX_VALUE, new Stretch())));
   }
 }

@@ -60,7 +60,7 @@ class AlikeImportsTest {
         _ -> false,
         _ -> List.of(0),
         start -> new BatchEnd(start.position(), 0),
-        () -> {
+        _ -> {
           throw new AssertionError("there is no correction");
         },
         new Succession(TestCluster.small().roster, _ -> null));

@@ -14,7 +14,6 @@ import muster.proof.log.RecordId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
@@ -393,11 +392,41 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/lost-records-written-over.md")
   void aCorrectionStaysInDoubtWhenOtherRecordsTakeThePlaceOfLostOnes() {
     TestLog restored = log(U1, record("a", Op.ADD, "1", 7, ""), record("a", Op.ADD, "2", 7, ""));
 
     expect(NONE, "-100", first, restored, log(U2, seeing(1, -100, first, second)));
+  }
+
+  @Test
+  void alsoOnAForkThatHasMoreRecordsThanItSaw() {
+    TestLog longer = log(second, added(1, 3));
+    TestLog other = log(second, added(2, 8));
+    TestLog desk = log(U2, seeing(1, 5, longer));
+
+    expect(NONE, NONE, longer, other, desk);
+    expect(NONE, "5", log(second, added(3, 9)), other, desk);
+  }
+
+  @Test
+  void aCorrectionIsInDoubtOnceARecordComesThatIsOlderThanItsCount() {
+    TestLog depot = log(U0, added(1, 1), added(2, 2));
+    TestLog desk = log(U1, seeing(1, 70, depot));
+
+    expect(NONE, NONE, log(depot, added(100, 7)), desk);
+    expect(NONE, "70", log(depot, added(100, 6)), desk);
+    expect(NONE, "70", log(depot, added(5, 8), added(100, Long.MIN_VALUE), added(5, 9)), desk);
+    expect(NONE, "70", depot, desk, log(U2, added(100, 6)));
+    expect(NONE, "70", depot, log(desk, added(100, 6)));
+    expect(NONE, "70", depot, log(U0, added(100, 6)), desk);
+    expect(NONE, NONE, depot, log(U0, added(100, 8)), desk);
+  }
+
+  @Test
+  void butNotIfALaterCorrectionHasTakenItsPlace() {
+    TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), 900)));
+
+    expect(NONE, NONE, fastClock, log(U2, seeing(2, 5, fastClock), added(100, 8)));
   }
 
   @Test
@@ -468,7 +497,7 @@ class DoubtRulesTest {
 
   private static SeenSum seen(Roster then, TestLog... logs) {
     List<Result> sums = ask(new Query.Values(Keys.one("k", "a"), Page.FIRST), then, logs);
-    return SeenSum.of(sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(), then);
+    return SeenSum.of(sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(), then, 7);
   }
 
   private static List<Result> ask(Query query, Roster at, TestLog... logs) {
@@ -485,6 +514,10 @@ class DoubtRulesTest {
 
   private static RecordId lastId(TestLog log) {
     return new RecordId(log.unit(), log.size() - 1, log.entry().root());
+  }
+
+  private static FieldRecord added(int amount, long timeMillis) {
+    return record("a", Op.ADD, Integer.toString(amount), timeMillis, "");
   }
 
   private static FieldRecord rows(String id, int amount) {
