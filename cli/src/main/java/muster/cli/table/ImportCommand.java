@@ -239,7 +239,7 @@ public final class ImportCommand implements Callable<Integer> {
     } catch (CharacterCodingException e) {
       throw CommandFailure.badInput(
           file + " is not " + charset + " text.",
-          "Save it in UTF-8, or give --encoding, such as windows-1252 or UTF-16.");
+          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
     }
   }
 
