@@ -19,15 +19,22 @@ Both places were built. A unit took 56 appends a second while it was backed up 6
 | The start of the same file | 0 | 0 | 0 | Yes |
 
 The last was kept, since a backup reads a file's start before its end. But `tar` takes the size before either, and may then wait.
-We did not see that happen, and still believe the copy only if the file does not end with a whole frame. With that rule, none of 180
-more backups was refused, and the cut was noticed.
+That [did refuse backups](backup-of-large-write-refused.md). The copy now also holds the time at which its file was made. So a cut anywhere in the
+unit's own file is noticed, even at the end of a frame, and a backup still opens.
 
-**What cannot be fixed.** A file that goes back to the end of an earlier frame, or a last file that is deleted, leaves a folder that a
-backup could have given byte for byte. No program can refuse the one and open the other. Nor is rot in the last append noticed if a
-power cut took both of its unsynced marks, unless each append waited for a second sync. Records that had reached a hub are not lost,
-and the unit moves up past them.
+**Why the rest cannot be fixed.** What is left is a last file that is deleted, or put back whole to an earlier state, marks and all. The folder is then
+one that an earlier backup gives byte for byte, and that backup must open. So the knowledge would have to lie outside the folder:
 
-**Cost.** Each segment has 20 bytes more, and each sync writes one more block. Headers have version 3. Files of 0.1 and 0.2 get no copy.
+| Witness | What it gives |
+|---|---|
+| The hubs | In use. Records that had reached one are not lost, and the unit moves up past them. Those in question never did |
+| A file elsewhere on the device | It cannot tell a wanted restore from a loss, and goes back too if the disk does |
+| The times at which the other files were made | They tell a deleted file from a restore only if the restore made every file anew, which `rsync` does not |
+
+None of them could bring the records back. Nor is rot in the last append noticed if a power cut took both of its unsynced marks, unless each append
+waited for a second sync.
+
+**Cost.** Each segment has 28 bytes more, and each sync writes one more block. Files of 0.1 and 0.2 get no copy.
 
 **Test.** `OutboxTest.oneThatIsCutOrZeroedAnywhereInItsLastAppendSaysSo`, seen to fail without the copy.
 `anOutboxWhoseEndIsWipedSaysThatItIsDamaged` puts an earlier file back, and is expected to fail. `OutboxModelTest` passed 401 seeds.

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a segment is made of: one header, and then bodies. */
 sealed interface Frame {
-  int VERSION = 3;
+  int VERSION = 4;
 
   /** Of 0.1 and 0.2, whose headers do not say what they follow. */
   int UNLINKED_VERSION = 1;

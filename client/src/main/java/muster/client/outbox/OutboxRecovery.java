@@ -101,7 +101,7 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
         }
         at = first;
         end = inAppend ? end : at;
-        Marks copied = segment.copiedMarks();
+        Segment.Copy copy = segment.copy();
         ReadAhead pass = segment.upTo(segment.file().size());
         while (segment.read(at.offset(), pass) instanceof Found(Body body, long next)) {
           at = new Place(start, next, at.log().appendAll(FieldRecord.leafHashes(body.records())));
@@ -109,9 +109,9 @@ record OutboxRecovery(@Nullable Place end, Marks marks, @Nullable Place unsure) 
           end = inAppend ? end : at;
           unsure = body.endsAppend() && at.log().size() <= known.synced() ? at : unsure;
         }
-        // A file that ends with a whole frame may be a backup, whose size was taken before its
-        // start.
-        beyondDamage = at.offset() < pass.limit() ? beyondDamage.max(copied) : beyondDamage;
+        if (!segment.mayBeBackup(disk, copy, at.offset(), pass)) {
+          beyondDamage = beyondDamage.max(copy.marks());
+        }
       }
     }
     requireSynced(disk, end.log().size(), known.max(beyondDamage));

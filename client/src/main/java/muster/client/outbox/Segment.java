@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One file of the outbox, named for its first position. Each frame is stored as its length (4
  * bytes), its CRC-32C (4 bytes) and its content. After the header lies a copy of the latest marks,
- * which is overwritten in place, and outlasts damage to the file's end.
+ * with the time that the file was made. It is overwritten in place, and outlasts damage to the
+ * file's end.
  */
 record Segment(long start, DiskFile file) implements Closeable {
   /** A file of this size takes no further frame of records. */
@@ -31,7 +32,9 @@ record Segment(long start, DiskFile file) implements Closeable {
 
   private static final String PREFIX = "outbox-";
   private static final int PREFIX_BYTES = 8;
-  private static final int COPY_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final int COPIED_BYTES = 3 * Long.BYTES;
+  private static final int COPY_BYTES = COPIED_BYTES + Integer.BYTES;
+  private static final int PAGE_BYTES = 4096;
   private static final int READ_AHEAD_BYTES = 16 << 10;
   private static final int MAX_FRAME_BYTES = 2 * FieldRecord.MAX_BYTES;
 
@@ -40,6 +43,11 @@ record Segment(long start, DiskFile file) implements Closeable {
 
   /** What lay at an offset. The frame is null if its checksum failed. */
   record Found(@Nullable Frame frame, long end) {}
+
+  /** The latest marks, and {@link Disk#createdNanos} of the file that they were written to. */
+  record Copy(Marks marks, long createdNanos) {
+    static final Copy NONE = new Copy(Marks.NONE, 0);
+  }
 
   static Segment create(Disk disk, long start) throws IOException {
     return new Segment(start, disk.open(name(start)));
@@ -91,24 +99,40 @@ record Segment(long start, DiskFile file) implements Closeable {
   }
 
   /** Files of 0.1 and 0.2 have no place for the copy, and are left as they are. */
-  void copyMarks(Marks marks) throws IOException {
+  void copyMarks(Disk disk, Marks marks) throws IOException {
     long offset = copyOffset();
     if (offset > 0) {
-      ByteBuffer copy =
-          ByteBuffer.allocate(COPY_BYTES).putLong(marks.synced()).putLong(marks.saved());
-      file.write(offset, copy.putInt(checksum(copy.array(), 0, 2 * Long.BYTES)).array());
+      ByteBuffer copy = ByteBuffer.allocate(COPY_BYTES);
+      copy.putLong(marks.synced()).putLong(marks.saved()).putLong(disk.createdNanos(name(start)));
+      file.write(offset, copy.putInt(checksum(copy.array(), 0, COPIED_BYTES)).array());
     }
   }
 
   /** What {@link #copyMarks} wrote, or none if that is missing or damaged. */
-  Marks copiedMarks() throws IOException {
+  Copy copy() throws IOException {
     long offset = copyOffset();
     if (offset == 0) {
-      return Marks.NONE;
+      return Copy.NONE;
     }
-    ByteBuffer copy = ByteBuffer.wrap(file.read(offset, COPY_BYTES));
-    Marks marks = new Marks(copy.getLong(), copy.getLong());
-    return copy.getInt() == checksum(copy.array(), 0, 2 * Long.BYTES) ? marks : Marks.NONE;
+    ByteBuffer bytes = ByteBuffer.wrap(file.read(offset, COPY_BYTES));
+    Copy copy = new Copy(new Marks(bytes.getLong(), bytes.getLong()), bytes.getLong());
+    return bytes.getInt() == checksum(bytes.array(), 0, COPIED_BYTES) ? copy : Copy.NONE;
+  }
+
+  /**
+   * Whether the file may be a backup of a running unit, whose size was taken before its start was
+   * read, so that its copy speaks of later records. Such a size lies between two frames, or at the
+   * end of a page in a frame that was being written.
+   *
+   * @param soundEnd where its sound frames end
+   */
+  boolean mayBeBackup(Disk disk, Copy copy, long soundEnd, ReadAhead pass) throws IOException {
+    boolean original = copy.createdNanos != 0 && copy.createdNanos == disk.createdNanos(name(start));
+    long left = pass.limit() - soundEnd;
+    boolean inFrame =
+        left < PREFIX_BYTES
+            || left < PREFIX_BYTES + (long) ByteBuffer.wrap(pass.read(soundEnd, Integer.BYTES)).getInt();
+    return !original && (left == 0 || (inFrame && pass.limit() % PAGE_BYTES == 0));
   }
 
   private long copyOffset() throws IOException {

@@ -114,7 +114,7 @@ final class Segments implements Closeable {
       SpareRoom.release(disk);
       write(body, end.log());
     }
-    open.getLast().copyMarks(marks);
+    open.getLast().copyMarks(disk, marks);
   }
 
   /** Drops everything after a place, or everything if there is none. A sync must follow. */

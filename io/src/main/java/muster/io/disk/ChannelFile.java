@@ -21,6 +21,7 @@ final class ChannelFile implements DiskFile {
   /** The JDK copies heap buffers through a native one of equal size, which each thread keeps. */
   private static final int MAX_CALL_BYTES = 256 << 10;
 
+  private static final int PAGE_BYTES = 4096;
   private static final ExecutorService CALLER = new CallerRuns();
 
   private final Path path;
@@ -40,7 +41,8 @@ final class ChannelFile implements DiskFile {
   public void read(long offset, ByteBuffer into) throws IOException {
     long start = offset - into.position();
     while (into.hasRemaining()) {
-      int count = resultOf(channel.read(nextPart(into), start + into.position()));
+      long at = start + into.position();
+      int count = resultOf(channel.read(nextPart(into, at), at));
       if (count < 0) {
         throw new EOFException(path + " ends before byte " + (start + into.limit()));
       }
@@ -52,7 +54,8 @@ final class ChannelFile implements DiskFile {
   public void write(long offset, ByteBuffer from) throws IOException {
     long start = offset - from.position();
     while (from.hasRemaining()) {
-      int count = resultOf(channel.write(nextPart(from), start + from.position()));
+      long at = start + from.position();
+      int count = resultOf(channel.write(nextPart(from, at), at));
       from.position(from.position() + count);
     }
   }
@@ -87,8 +90,10 @@ final class ChannelFile implements DiskFile {
     channel.close();
   }
 
-  private static ByteBuffer nextPart(ByteBuffer buffer) {
-    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_CALL_BYTES));
+  /** Parts meet at the end of a page, which is where a file ends while the kernel writes to it. */
+  private static ByteBuffer nextPart(ByteBuffer buffer, long offset) {
+    int most = MAX_CALL_BYTES - Math.floorMod(offset, PAGE_BYTES);
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), most));
   }
 
   private static int resultOf(Future<Integer> done) throws IOException {

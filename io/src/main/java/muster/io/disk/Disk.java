@@ -43,6 +43,11 @@ public interface Disk {
   /** Makes all earlier creations, renames and deletions durable. */
   void syncFolder() throws IOException;
 
+  /** When a file was made, which tells it from any copy of it. It is 0 if that is not known. */
+  default long createdNanos(String name) throws IOException {
+    return 0;
+  }
+
   /** How many more bytes can be written. */
   long freeBytes() throws IOException;
 

@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The real {@link Disk}: the regular files of one folder. */
@@ -88,6 +90,14 @@ public final class FolderDisk implements Disk {
   @Override
   public void syncFolder() throws IOException {
     sync(folder);
+  }
+
+  /** Where the file system keeps no such time, this is that of the last change. */
+  @Override
+  public long createdNanos(String name) throws IOException {
+    return Files.readAttributes(folder.resolve(name), BasicFileAttributes.class)
+        .creationTime()
+        .to(TimeUnit.NANOSECONDS);
   }
 
   @Override

@@ -7,7 +7,10 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.outbox.Outbox;
 import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import muster.io.disk.FolderDisk;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
@@ -94,6 +99,38 @@ class OutboxTest {
     // A backup that took the file's size, and then waited while the unit wrote on.
     disk.replace(segment, Arrays.copyOf(whole, before));
     assertThat(readFrom(Outbox.open(disk, UNIT, KEEP_ALL), 0)).isEqualTo(APPENDS.get(0));
+  }
+
+  @Test
+  void aSizeThatABackupMayHaveTakenIsDamageOnlyInTheFileThatWasWritten(@TempDir Path root)
+      throws IOException {
+    Disk own = FolderDisk.at(root.resolve("own"));
+    Outbox outbox = Outbox.open(own, UNIT, KEEP_ALL);
+    String segment = own.list().getFirst();
+    append(outbox, APPENDS.get(0));
+    int betweenWrites = own.readAll(segment).length;
+    append(outbox, Records.of("photo", 1, 20_000));
+    outbox.abort();
+    byte[] whole = own.readAll(segment);
+    long created = own.createdNanos(segment);
+    Files.setLastModifiedTime(root.resolve("own").resolve(segment), FileTime.from(Instant.now().plusSeconds(60)));
+    assumeThat(own.createdNanos(segment)).as("the file system keeps the time").isEqualTo(created);
+
+    for (int size : new int[] {16_384, 4096, betweenWrites}) {
+      Disk backup = FolderDisk.at(root.resolve("backup" + size));
+      do {
+        backup.replace(segment, Arrays.copyOf(whole, size));
+        // A file system's clock moves in steps.
+      } while (backup.createdNanos(segment) == created);
+      try (Outbox restored = Outbox.open(backup, UNIT, KEEP_ALL)) {
+        assertThat(readFrom(restored, 0)).isEqualTo(APPENDS.get(0));
+      }
+
+      try (DiskFile file = own.open(segment)) {
+        file.truncate(size);
+      }
+      assertThatThrownBy(() -> Outbox.open(own, UNIT, KEEP_ALL)).hasMessageContaining("damaged");
+    }
   }
 
   @Test
