@@ -347,6 +347,16 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#units', 'u3');
   });
 
+  test('an old roll call says its age, and one that was held up is soon asked for again', async (t) => {
+    const page = await open(t, {});
+    await shows(page, '#legend', /\d/);
+    const held = await new Promise((hold) => page.route('**/v1/status?units=true', hold, { times: 1 }));
+    await page.clock.fastForward(90_000);
+    await shows(page, '#roll-call-age', /As of .* ago/);
+    await Promise.all([page.waitForRequest('**/v1/status?units=true'), held.continue()]);
+    await page.locator('#roll-call-age').waitFor({ state: 'hidden' });
+  });
+
   test('a complete proof downloads, and verifies', async (t) => {
     const page = await search(t, { kind: 'bridge' });
     const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download')]);

@@ -7,6 +7,7 @@ import { ago, byId, count, element, setText, userText } from "./text.js";
 const MAX_ROWS = 1000;
 const PATIENCE_MILLIS = 300_000;
 const MIN_REST_MILLIS = 5000;
+const OLD_MILLIS = 30_000;
 
 /** The roll call of a large roster may take a fifth of a thin link's time, and no more. */
 const REST_PER_READ = 4;
@@ -24,6 +25,7 @@ const BY_NAME = new Intl.Collator("en", { numeric: true });
 let roll = { units: [], asked: null };
 let heardCells = [];
 let due = true;
+let lastReadMillis = 0;
 
 const isHeard = (unit) => !unit.silent && !unit.revoked;
 const statesOf = (unit) => STATES.filter(([, , applies]) => applies(unit));
@@ -31,6 +33,9 @@ const rank = (unit) => STATES.findIndex(([, , applies]) => applies(unit));
 const regionOf = (unit) => unit.region || "No region";
 
 function paintHeard() {
+  const ageMillis = roll.asked ? millisSince(roll.asked) : 0;
+  byId("roll-call-age").hidden = ageMillis < OLD_MILLIS;
+  setText(byId("roll-call-age"), `As of ${ago(ageMillis)}`);
   for (const [cell, unit] of heardCells) {
     setText(cell, ago(unit.heard_ms === undefined ? undefined : unit.heard_ms + millisSince(roll.asked)));
   }
@@ -79,7 +84,10 @@ export async function refreshRollCall() {
   due = false;
   const asked = now();
   await getJson("status", { units: true }, PATIENCE_MILLIS).then(({ units }) => showRollCall(units, asked), () => {});
-  await sleep(Math.min(Math.max(MIN_REST_MILLIS, REST_PER_READ * millisSince(asked)), PATIENCE_MILLIS));
+  // One slow read may have met an outage. It takes two to show that the link is thin.
+  const readMillis = Math.min(lastReadMillis, millisSince(asked));
+  lastReadMillis = millisSince(asked);
+  await sleep(Math.min(Math.max(MIN_REST_MILLIS, REST_PER_READ * readMillis), PATIENCE_MILLIS));
   due = true;
 }
 
