@@ -51,7 +51,8 @@ final class ChangeFollower {
     Reading last = Hubs.use(hub, client -> catchUp(client, options));
     while (following.endless() && !output.out().checkError()) {
       try {
-        Hubs.use(hub, client -> stream(client, options));
+        // The file was good at the start, so one that cannot be read now is no bad input.
+        Hubs.use(HubClient.open(hub), client -> stream(client, options));
       } catch (IOException e) {
         if (e instanceof ApiException refusal && refusal.httpStatus() < 500) {
           throw e;

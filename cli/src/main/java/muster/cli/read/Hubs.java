@@ -26,8 +26,12 @@ public final class Hubs {
   private Hubs() {}
 
   public static <T> T use(Path hub, Use<T> use) throws IOException {
+    return use(open(hub), use);
+  }
+
+  static <T> T use(HubClient hub, Use<T> use) throws IOException {
     try {
-      return use.with(open(hub));
+      return use.with(hub);
     } catch (ApiException e) {
       if (e.httpStatus() == HttpURLConnection.HTTP_BAD_REQUEST) {
         throw CommandFailure.badInput(String.valueOf(e.getMessage()), "");

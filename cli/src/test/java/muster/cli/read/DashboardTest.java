@@ -1,11 +1,15 @@
 package muster.cli.read;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,11 +26,14 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.cli.Commands;
+import muster.cli.Main;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
+import muster.client.read.KeyDoubt;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.crypto.Hash;
@@ -117,6 +124,60 @@ class DashboardTest {
                 .results()
                 .map(found -> found.group(1)))
         .containsExactly("0", "1", "2", "3", "4", "5");
+  }
+
+  @Test
+  void followGoesOnWhileEitherFileOfItsTokenCannotBeRead() throws Exception {
+    Path access = temp.resolve("patient.json");
+    Path cursor = temp.resolve("patient.cursor");
+    muster("token", "add", hub, "--name=patient", "--kind=live2", "-o", access).exitedWith(0);
+    var err = new StringWriter();
+    String[] words = {"query", "" + access, "--kind=live2", "--follow", "--cursor=" + cursor};
+    var following =
+        CompletableFuture.supplyAsync(
+            () ->
+                Main.run(
+                    Commands.product(),
+                    new PrintWriter(Writer.nullWriter()),
+                    new PrintWriter(err),
+                    words),
+            task -> Thread.ofPlatform().daemon().start(task));
+    RunningCluster.eventually(() -> Files.exists(cursor), exists -> exists);
+    Path token = hub.resolve("tokens/patient");
+    Path kept = Files.copy(token, temp.resolve("patient.token"));
+
+    Path aside = Files.move(access, temp.resolve("patient.aside"));
+    Files.move(Files.createSymbolicLink(temp.resolve("link"), temp), token, ATOMIC_MOVE);
+    RunningCluster.eventually(
+        () -> following.isDone() || err.toString().contains("trying again"), told -> told);
+    // It tries each second, and says nothing of a further failure.
+    Thread.sleep(1500);
+    Files.move(kept, token, ATOMIC_MOVE);
+    Files.move(aside, access);
+
+    assertThat(following).as(err.toString()).isNotDone();
+    String before = Files.readString(cursor);
+    log(0, "live2", 0, 1);
+    RunningCluster.eventually(() -> Files.readString(cursor), now -> !now.equals(before));
+    muster("token", "revoke", hub, "--name=patient").exitedWith(0);
+    assertThat(following.get(60, TimeUnit.SECONDS)).isEqualTo(1);
+  }
+
+  @Test
+  void aListOfDoubtsThatIsCutShortNamesEachKindThatHasMore() throws IOException {
+    FeedCursor start = cluster.client(0).changes(ChangeFilter.ALL, null, FRESH).cursor();
+    String taken = "{'kind':'%1$s','key':'k%2$d','op':'add','value':%3$d,'id':'take:%1$s%2$d'}";
+    List<String> lines = new ArrayList<>();
+    for (int key = 0; key < 110; key++) {
+      lines.add(taken.formatted("tents", key, -1));
+    }
+    lines.addAll(List.of(taken.formatted("tins", 0, 1), taken.formatted("towels", 0, -1)));
+    cluster.save(1, lines.toArray(String[]::new));
+
+    assertThat(cluster.client(0).changes(ChangeFilter.ALL, start, FRESH).reading().doubts())
+        .filteredOn(doubt -> doubt.cause() == KeyDoubt.Cause.MORE)
+        .extracting(KeyDoubt::kind)
+        .containsExactly("tents", "towels");
   }
 
   @Test

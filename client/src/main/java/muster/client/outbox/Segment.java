@@ -127,11 +127,14 @@ record Segment(long start, DiskFile file) implements Closeable {
    * @param soundEnd where its sound frames end
    */
   boolean mayBeBackup(Disk disk, Copy copy, long soundEnd, ReadAhead pass) throws IOException {
-    boolean original = copy.createdNanos != 0 && copy.createdNanos == disk.createdNanos(name(start));
+    boolean original =
+        copy.createdNanos != 0 && copy.createdNanos == disk.createdNanos(name(start));
     long left = pass.limit() - soundEnd;
     boolean inFrame =
         left < PREFIX_BYTES
-            || left < PREFIX_BYTES + (long) ByteBuffer.wrap(pass.read(soundEnd, Integer.BYTES)).getInt();
+            || left
+                < PREFIX_BYTES
+                    + (long) ByteBuffer.wrap(pass.read(soundEnd, Integer.BYTES)).getInt();
     return !original && (left == 0 || (inFrame && pass.limit() % PAGE_BYTES == 0));
   }
 

@@ -62,8 +62,12 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       return Reply.error(417, "The only Expect header that the hub knows is 100-continue.");
     }
     long length = HttpUtil.getContentLength(request, 0L);
-    if ((length > 0 || HttpUtil.isTransferEncodingChunked(request)) && !router.hasToken(request)) {
-      return Reply.error(401, String.valueOf(Router.noToken().getMessage()));
+    if (length > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+      Reply.Whole refusal =
+          router.refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.READ);
+      if (refusal != null) {
+        return refusal;
+      }
     }
     if (length > ApiServer.MAX_BODY_BYTES) {
       return Reply.error(

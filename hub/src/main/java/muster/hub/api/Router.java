@@ -31,16 +31,29 @@ final class Router {
   }
 
   boolean hasToken(HttpRequest request) {
-    return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION)).role() != Role.ANYONE;
+    return refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.READ) == null;
   }
 
-  Grant grantOf(@Nullable String authorization) {
+  /** Null if the token has that role now. */
+  Reply.@Nullable Whole refusalOfToken(@Nullable String authorization, Role role) {
+    try {
+      return grantOf(authorization).role().includes(role) ? null : replyTo(noToken());
+    } catch (ApiException e) {
+      return replyTo(e);
+    }
+  }
+
+  private static Reply.Whole replyTo(ApiException refusal) {
+    return Reply.error(refusal.httpStatus(), String.valueOf(refusal.getMessage()));
+  }
+
+  private Grant grantOf(@Nullable String authorization) throws ApiException {
     return authorization != null && authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())
         ? tokens.grantOf(authorization.substring(BEARER.length()).strip())
         : Grant.NOTHING;
   }
 
-  static ApiException noToken() {
+  private static ApiException noToken() {
     return new ApiException(
         401,
         "The token is missing, wrong, expired or revoked. Send `Authorization: Bearer TOKEN`, with the token"
@@ -75,15 +88,17 @@ final class Router {
       admit(grant, route, request);
       Reply reply = route.handler().handle(request);
       // A read may have waited a minute. A change has been made by now, so its reply must say so.
-      if (route.role() != Role.ADMIN && !grantOf(authorization).role().includes(route.role())) {
+      Reply refusal =
+          route.role() == Role.ADMIN ? null : refusalOfToken(authorization, route.role());
+      if (refusal != null) {
         reply.discard();
-        throw noToken();
+        return refusal;
       }
       return reply instanceof Reply.Streamed(Reply.Writer writer)
           ? new Reply.Streamed(out -> writer.writeTo(new WhileAllowed(out, request)))
           : reply;
     } catch (ApiException e) {
-      return Reply.error(e.httpStatus(), String.valueOf(e.getMessage()));
+      return replyTo(e);
     } catch (InterruptedException e) {
       return Reply.error(503, "The hub is stopping. Ask another hub.");
     } catch (IOException | RuntimeException e) {

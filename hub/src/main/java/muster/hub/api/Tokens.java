@@ -3,6 +3,8 @@ package muster.hub.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -15,6 +17,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
 import muster.io.disk.FolderDisk;
 import muster.proof.cache.BoundedCache;
@@ -101,8 +104,12 @@ public final class Tokens {
 
   /** What the token of this name allows, expired or not. Null if its file is absent or damaged. */
   public @Nullable Grant named(String name) {
-    TokenFile file = read(name);
-    return file == null ? null : file.grant(name);
+    try {
+      TokenFile file = read(name);
+      return file == null ? null : file.grant(name);
+    } catch (ApiException _) {
+      return null;
+    }
   }
 
   /**
@@ -136,11 +143,22 @@ public final class Tokens {
 
   /** The token in {@code api.json} while it is good, so that copies outlive a restart. */
   String own(@Nullable String last) throws IOException {
-    return last != null && grantOf(last).role() == Role.ADMIN ? last : add(OWN, Role.ADMIN);
+    try {
+      if (last != null && grantOf(last).role() == Role.ADMIN) {
+        return last;
+      }
+    } catch (ApiException _) {
+      // A bad sector must not keep the hub down.
+    }
+    return add(OWN, Role.ADMIN);
   }
 
-  /** {@link Grant#NOTHING} unless the token is known to be good now. */
-  Grant grantOf(String token) {
+  /**
+   * {@link Grant#NOTHING} if the token is not good now.
+   *
+   * @throws ApiException if that cannot be told, so that a reader tries again
+   */
+  Grant grantOf(String token) throws ApiException {
     String name = token.substring(0, Math.max(0, token.indexOf('.')));
     TokenFile file = isName(name) ? read(name) : null;
     if (file == null
@@ -152,7 +170,7 @@ public final class Tokens {
     return grant == null || grant.expiredAt(clock.instant()) ? Grant.NOTHING : grant;
   }
 
-  private @Nullable TokenFile read(String name) {
+  private @Nullable TokenFile read(String name) throws ApiException {
     try {
       byte[] text = Files.readAllBytes(fileOf(name));
       TokenFile file = parsed.get(Bytes.of(text));
@@ -160,8 +178,11 @@ public final class Tokens {
         parsed.put(Bytes.of(text), file);
       }
       return file;
-    } catch (IOException e) {
+    } catch (NoSuchFileException | JsonProcessingException | CharConversionException _) {
       return null;
+    } catch (IOException _) {
+      throw new ApiException(
+          503, "This hub cannot read that token's file just now. Try again, or ask another hub.");
     }
   }
 

@@ -2,9 +2,9 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
@@ -57,18 +57,32 @@ final class PageDoubts {
       indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
     Stream<KeyDoubt> onPage = Stream.concat(KeyDoubt.among(values).stream(), thefts(values));
-    return listed(Stream.concat(indexed, cutShort(onPage, _ -> keys)));
+    return listed(Stream.concat(indexed, cutShort(onPage, keys)));
   }
 
   /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
   List<KeyDoubt> ofChanges(List<Report> reports) {
-    Stream<KeyDoubt> doubts =
+    Set<KeyDoubt> named = new LinkedHashSet<>();
+    Set<KeyDoubt> more = new LinkedHashSet<>();
+    List<Keys> keys =
         reports.stream()
             .filter(one -> one.status() == Report.Status.REPEAT || one.series().op() == Op.ADD)
             .map(one -> Keys.one(one.series().kind(), one.series().key()))
             .distinct()
-            .flatMap(key -> Stream.concat(onKey(key), theftsOn(key)));
-    return listed(cutShort(doubts, left -> Keys.all(left.kind())));
+            .toList();
+    for (Keys key : keys) {
+      KeyDoubt onKind = KeyDoubt.more(Keys.all(key.kind()));
+      if (!more.contains(onKind)) {
+        for (KeyDoubt doubt : Stream.concat(onKey(key), theftsOn(key)).toList()) {
+          if (named.size() < KeyDoubt.ROWS) {
+            named.add(doubt);
+          } else {
+            more.add(onKind);
+          }
+        }
+      }
+    }
+    return listed(Stream.concat(named.stream(), more.stream()));
   }
 
   /**
@@ -103,11 +117,11 @@ final class PageDoubts {
   /**
    * The first doubt that is left out gives way to a word of more, on the keys that it stands for.
    */
-  private static Stream<KeyDoubt> cutShort(Stream<KeyDoubt> doubts, Function<KeyDoubt, Keys> rest) {
+  private static Stream<KeyDoubt> cutShort(Stream<KeyDoubt> doubts, Keys rest) {
     List<KeyDoubt> first = doubts.limit(KeyDoubt.ROWS + 1).toList();
     return Stream.concat(
         first.stream().limit(KeyDoubt.ROWS),
-        first.stream().skip(KeyDoubt.ROWS).map(rest).map(KeyDoubt::more));
+        first.stream().skip(KeyDoubt.ROWS).map(_ -> KeyDoubt.more(rest)));
   }
 
   private static List<KeyDoubt> listed(Stream<KeyDoubt> doubts) {

@@ -104,6 +104,21 @@ class ApiServerTest {
   }
 
   @Test
+  void aTokenWhoseFileCannotBeReadIsNeitherLetInNorCalledWrong() throws IOException {
+    String token = new Tokens(folder).add("ana", Role.READ);
+    Path file = folder.resolve("tokens/ana");
+    Path aside = Files.move(file, folder.resolve("aside"));
+    Files.createDirectory(file);
+
+    assertThat(send("GET /v1/openapi.json", token, "")).startsWith("HTTP/1.1 503");
+    assertThat(send("POST /v1/prove", token, "Content-Length: 1\r\n")).startsWith("HTTP/1.1 503");
+
+    Files.delete(file);
+    Files.move(aside, file);
+    assertThat(send("GET /v1/openapi.json", token, "")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
   void aTokenWorksFromAddingToRevokingAndOnlyInItsRole() throws IOException {
     Tokens tokens = new Tokens(folder);
     String reader = tokens.add("ana", Role.READ);

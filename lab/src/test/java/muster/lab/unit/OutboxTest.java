@@ -2,6 +2,7 @@ package muster.lab.unit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -20,7 +21,6 @@ import java.util.stream.Stream;
 import muster.client.outbox.Outbox;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
-import static org.assertj.core.api.Assumptions.assumeThat;
 import muster.io.disk.FolderDisk;
 import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
@@ -113,7 +113,8 @@ class OutboxTest {
     outbox.abort();
     byte[] whole = own.readAll(segment);
     long created = own.createdNanos(segment);
-    Files.setLastModifiedTime(root.resolve("own").resolve(segment), FileTime.from(Instant.now().plusSeconds(60)));
+    Files.setLastModifiedTime(
+        root.resolve("own").resolve(segment), FileTime.from(Instant.now().plusSeconds(60)));
     assumeThat(own.createdNanos(segment)).as("the file system keeps the time").isEqualTo(created);
 
     for (int size : new int[] {16_384, 4096, betweenWrites}) {
