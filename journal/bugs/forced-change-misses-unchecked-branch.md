@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** the fixing of [forced-change-misses-other-branch](forced-change-misses-other-branch.md), as its limit. Repeated in the simulator only, since on processes the window is shorter than a command's start.
+**Found by** the fixing of [forced-change-misses-other-branch](forced-change-misses-other-branch.md), as its limit. Repeated in the simulator, and not tried on processes.
 
 **How it showed.** Two linked hubs each took one branch of a cloned unit. The peer listed its branch, and `ahead_records` was 0, so `--force --hub` would have signed without it. A shorter branch hid in the same way.
 

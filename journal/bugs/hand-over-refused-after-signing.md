@@ -2,21 +2,34 @@
 
 Status: open
 
+A fix was built, and it stopped clusters that were saving. Nothing is lost, and no answer is wrong.
+
 **Found by** a review of [the guard in `submit`](hand-over-guard-counts-lost-hubs.md), as a lead.
 
-**How it shows.** With one of three hubs up, `roster retire-hub` signs, and `submit` refuses. The roster is a log, so a revocation that
-is signed next is refused with it. Nothing is lost, and the cluster goes on as it did.
+**How it shows.** With too few hubs up, `roster retire-hub` signs, and `submit` refuses. The roster is a log, so a revocation that
+is signed next is refused with it. The cluster goes on as it did, and both take effect once the hubs are back.
 
-**What was done.** With `--hub`, signing and `--dry-run` now ask `submit`'s question first, and print the answer.
+**What was done.** With `--hub`, signing and `--dry-run` ask `submit`'s question first, and print the answer.
 
-**Why it stays.** The authority is offline, and a signature cannot be taken back. So only signing with `--hub` could refuse.
+**The attempt.** `revoke --hub` withdrew a change of hubs that had to wait. It signed on the hub's roster, and abandoned the rest as `resolve-fork` does. That passed the test below.
+It then ran on five hub processes, two of them down, with a replacement waiting:
 
-| Option | Why not |
+| Who else had the withdrawn change | The revocation | Afterwards |
+|---|---|---|
+| Nobody | Saved | The replacement was signed again, and worked |
+| The new hub, which had been joined and started | Saved | Once it was enrolled again, saving stopped |
+| A hub that had taken it, and gone down before passing it on | Saved | Once that hub returned, saving stopped |
+
+Hubs that see an abandoned change of hubs [must stop](../hand-over.md) until a loss is declared, since records may have been saved under it. The authority cannot know who has a file that it has signed.
+So the attempt traded a delay that the operator is told of for a later outage, and was not kept.
+
+| Other option | Why not |
 |---|---|
-| Refuse to sign with `--hub` | Nobody can tell that a hand-over will *never* finish. Hubs that are down or full now may be back when the file arrives, and the reverse. The acceptance script `hand-over-guard-counts-lost-hubs` also requires that this signing succeeds |
-| Let the revocation pass the change | It would be a second record at one position, which is a fork. To abandon a change of hubs must be forced, since somebody may have submitted it |
+| Refuse to sign with `--hub` | Signing needs no network, so it would leave the case of the test. Hubs that are down now may be back when the file arrives, and the reverse. The acceptance script `hand-over-guard-counts-lost-hubs` also requires that this signing succeeds |
+| Let the old hubs go on saving and proving under the longer roster | Retired keys could then prove a roster that retires them, which is what a [pin](j39-retired-keys.md) rules out |
+| A later record that cancels the epoch, once `W` hubs swear that they never entered it | Reasoned, not built. It needs a new statement in every standing, and a second way to settle, to spare the mark of a forced change |
 
 **The way around.** Bring hubs back, or force a change on top, which gives what forcing at first would have given. If the file has gone
-to no hub, destroy it and put back the authority's last backup.
+to no node, destroy it and put back the authority's last backup.
 
 **Tests.** `SigningTest.aDryRunSaysThatTooFewHubsAreInReachForTheHandOver`, and `aHandOverThatMustWaitHoldsUpNoLaterRevocation`, expected to fail.

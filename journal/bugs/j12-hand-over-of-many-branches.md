@@ -32,6 +32,13 @@ proofs. So all branches would be in every proof for ever, as before [the limit](
 keep proofs small. But no hub can tell which branches were saved, so it would have to wait for all, and a liar with the revoked key could
 [keep every later hand-over waiting](j42-liar-uses-up-fork-quotas.md) with no cure left.
 
+A second review weighed two more ways, and built neither. Both end at the same choice, to wait for a branch or to promise nothing.
+
+| Option | Why not |
+|---|---|
+| The revocation names every branch, so that a thief can add none | The authority cannot tell which were saved either. An unsaved one whose only hub dies would hold up every later hand-over and recovery, and the names would be in every proof |
+| Hubs copy the unlisted branches when they can, and never wait for them | Retired hubs may be stopped before that is done, so the loss is only made rarer. A thief could still fill disks after the revocation |
+
 **What holds.** If a cut-off does move to a branch that no hub has, that unit's values are [in doubt](thief-counts-under-lost-cut-off.md).
 `export` writes every branch that a hub holds, and `ingest` takes any number.
 

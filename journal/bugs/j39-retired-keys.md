@@ -18,7 +18,7 @@ It sees nothing else, so it accepts in the first. A fix must therefore give the 
 | Hubs erase their keys when retired, or use keys that evolve | The images were taken before |
 | A hub that was off for long waits for a peer that was not | After a long power cut there is none, and nobody proves again |
 | Rosters expire | The offline authority must sign at intervals, and the checker needs a clock. A cluster whose authority is out of reach stops proving, which is the case that Muster is for |
-| Tell the hubs | Built. Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at their old addresses or know a present hub |
+| Tell the hubs | Built. Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at any address that they have had, or know a present hub |
 | Tell the checker | Built. `decide` refuses once its unit has a later roster, and `verify` once one is pinned |
 
 `query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar.

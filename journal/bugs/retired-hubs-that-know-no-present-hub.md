@@ -25,7 +25,7 @@ submitted could fork the roster.
 would have spread it through the hubs that it retires, past the checks of `submit`. Now only a hub that counts in its epoch calls
 (`FormerHubsTest.aNewHubTellsNobodyOfAChangeThatHasNotTakenEffect`).
 
-**What no fix can cover.** A hub that has moved, and knows no present hub, shares no address with the cluster.
+**What no fix can cover.** A hub at an address that the roster never gave it, which knows no present hub, shares no address with the cluster.
 
 **Tests.** `OperatorTrustTest.soDoHubsThatKnowNoneOfThePresentOnes`, which was expected to fail until now, and
 `FormerHubsTest.aRosterOfAnySizeIsTakenFromOneOfItsHubsAndFromNobodyElse`.
