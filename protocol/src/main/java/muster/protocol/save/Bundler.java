@@ -15,7 +15,6 @@ import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.save.Pushes.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
-import org.jspecify.annotations.Nullable;
 
 /** Gathers what units have sent into bundles. At low rates each run leaves at once. */
 public final class Bundler {
@@ -114,7 +113,7 @@ public final class Bundler {
     List<Push> taken =
         pushes.take(monitor.batching().bundleBytes(monitor.links().lossShare()), MAX_ENTRIES);
     burstBytes -= pushes.bytes();
-    List<@Nullable UnitSession> sessions = new ArrayList<>();
+    List<UnitSession> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     for (Push push : taken) {
       sessions.add(push.session());

@@ -46,9 +46,9 @@ public final class ReceiptGatherer {
 
     final Map<Integer, Signed> receipts = new TreeMap<>();
 
-    Open(Manifest manifest, List<@Nullable UnitSession> sessions, long atMillis) {
+    Open(Manifest manifest, List<UnitSession> sessions, long atMillis) {
       this.manifest = manifest;
-      this.sessions = sessions;
+      this.sessions = new ArrayList<>(sessions);
       this.atMillis = atMillis;
     }
 
@@ -88,7 +88,7 @@ public final class ReceiptGatherer {
     this.turn = turn;
   }
 
-  void expect(Bundle bundle, List<@Nullable UnitSession> sessions) {
+  void expect(Bundle bundle, List<UnitSession> sessions) {
     open.put(bundle.counter(), new Open(bundle.manifest(), sessions, turn.millis()));
     while (open.size() > MAX_BUNDLES
         || turn.millis() - open.firstEntry().getValue().atMillis > EXPIRE_MILLIS) {
