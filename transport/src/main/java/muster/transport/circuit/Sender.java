@@ -278,7 +278,7 @@ final class Sender {
     }
     if (fate == Flight.Fate.LOST) {
       window.lost(sent.bytes());
-      endpoint.uplink.loss.lost(outward.usualMillis());
+      endpoint.uplink.loss.lost(outward.usualMillis(), endpoint.nowMicros());
       endpoint.tally.lost.increment();
     }
     if (fate != Flight.Fate.UNKNOWN) {

@@ -29,6 +29,12 @@ final class UplinkLoss {
   /** A path with such a queue loses packets there, and that may be far from this link. */
   private static final int EXPLAINING_QUEUE_MILLIS = 60;
 
+  /**
+   * Growth is held for so long after a loss. It cannot wait for a whole spell, which takes half a
+   * minute at a rate that was cut too far.
+   */
+  private static final long HOLD_MICROS = 1_000_000;
+
   /** What a lasting loss means. */
   sealed interface Finding {
     /** The link carries no more than this. */
@@ -66,6 +72,7 @@ final class UplinkLoss {
   private Count run;
 
   private int highSpells;
+  private long lostAtMicros;
 
   /** The loss that the last cut was to cure; 0 once it has. */
   private double lossBeforeCut;
@@ -80,14 +87,17 @@ final class UplinkLoss {
     spell.arrivedBytes += bytes;
   }
 
-  void lost(int pathQueueMillis) {
+  void lost(int pathQueueMillis, long nowMicros) {
     spell.packets++;
-    spell.lostPackets += pathQueueMillis < EXPLAINING_QUEUE_MILLIS ? 1 : 0;
+    if (pathQueueMillis < EXPLAINING_QUEUE_MILLIS) {
+      spell.lostPackets++;
+      lostAtMicros = nowMicros;
+    }
   }
 
   /** Whether the link may be full, so that the rate is not to grow. */
-  boolean isHigh() {
-    return highSpells > 0 || lossBeforeCut > 0;
+  boolean isHigh(long nowMicros) {
+    return (highSpells > 0 || lossBeforeCut > 0) && nowMicros - lostAtMicros < HOLD_MICROS;
   }
 
   @Nullable Finding review(long nowMicros) {

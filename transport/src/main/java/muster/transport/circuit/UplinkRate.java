@@ -232,7 +232,7 @@ final class UplinkRate {
         && queueMillis > lastMillis + 2 * HINT_MILLIS
         && deliveredBytes < KEEPING_UP * sentBytes) {
       linkBytesPerSecond /= use > FULLY_USED ? 1 + growth : 1;
-    } else if (!loss.isHigh()) {
+    } else if (!loss.isHigh(nowMicros)) {
       grow(use, seconds);
     }
     linkBytesPerSecond = Math.clamp(linkBytesPerSecond, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);

@@ -126,13 +126,16 @@ final class Cluster {
     this.betweenHubs = betweenHubs;
     while (hubs.size() < size) {
       Hub added = new Hub();
-      for (Hub other : hubs) {
-        byte[] material = bytes(GcmProtection.MATERIAL_BYTES);
-        open(added, other, new GcmProtection(material, true));
-        open(other, added, new GcmProtection(material, false));
-      }
+      hubs.forEach(other -> link(added, other));
       hubs.add(added);
     }
+  }
+
+  /** Opens a circuit, in place of any that they have. */
+  void link(Hub caller, Hub called) {
+    byte[] material = bytes(GcmProtection.MATERIAL_BYTES);
+    open(caller, called, new GcmProtection(material, true));
+    open(called, caller, new GcmProtection(material, false));
   }
 
   Hub hub(int id) {
