@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import muster.cli.cluster.BudgetOptions;
 import muster.lab.report.Rejoins;
 import muster.lab.report.RunReport;
@@ -109,6 +111,28 @@ class DamagedLinksTest {
         .allMatch(millis -> millis == null || millis < 2_000);
   }
 
+  /** A save needs h3, which h0 reaches through h2 or, after 30 s, through h1. */
+  @ParameterizedTest
+  @CsvSource({"0.032, 5", "0.032, 50", "0.064, 50"})
+  void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(double mbit, int rate) throws IOException {
+    RunReport run =
+        play(
+            100,
+            """
+            {"hubs": 7, "rate": [[0, %d]], "duration_s": 150, "links": [{"on": "h*", "delay_ms": 10}],
+             "bottlenecks": [{"between": ["h2", "h3"], "mbit": %s}],
+             "events": [{"at_s": 0, "do": "destroy", "on": "h4-6"},
+                        {"at_s": 0, "do": "partition", "sides": ["h0-1", "h3"]},
+                        {"at_s": 30, "do": "partition", "sides": ["h0", "h3"]}]}
+            """
+                .formatted(rate, mbit));
+
+    assertThat(run.series().subList(90, 150))
+        .extracting(RunReport.Second::ackP99Ms)
+        .filteredOn(millis -> millis != null && millis > 600)
+        .hasSizeLessThan(10);
+  }
+
   @Test
   void aSteadyWriterIsSavedByHubsThatLagBehindIt() throws IOException {
     RunReport run =
@@ -179,14 +203,16 @@ class DamagedLinksTest {
     assertThat(run.reportToProofMs().p99()).isLessThan(5_000);
   }
 
-  /** Either every pair has a link across, or only h3 and h4 do. A save needs one far hub. */
+  /** Every pair has a link across, or all but three, or only those with h3. A save needs one far hub. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "",
         """
-        {"at_s": 0, "do": "partition", "sides": ["h0-2", "h4-7"]},
         {"at_s": 0, "do": "partition", "sides": ["h3", "h5-7"]}
+        """,
+        """
+        {"at_s": 0, "do": "partition", "sides": ["h0-2", "h4-7"]}
         """
       })
   void smallBundlesLeaveRoomForRecordsBetweenTwoRegionsOfFour(String cuts) throws IOException {
@@ -235,6 +261,50 @@ class DamagedLinksTest {
     Rejoins.Rejoin rejoin = requireNonNull(run.rejoins()).hubs().getFirst();
     assertThat(rejoin.records()).isEqualTo(records);
     assertThat(rejoin.timesMinimum()).isLessThan(3.5);
+  }
+
+  /** Its own link needs 8 s. */
+  @ParameterizedTest
+  @CsvSource({"1, 0.032, 20000, 1000", "2, 0.128, 20000, 1000", "1, 0.128, 60, 300000"})
+  void aDonorBehindAThinPathHoldsUpNoCatchUp(int seed, double mbit, int records, int bytes)
+      throws IOException {
+    RunReport run =
+        play(
+            bytes,
+            """
+            {"seed": %d, "rate": [[0, 0]], "preload": [{"records": %d, "units": "u0", "hubs": "h0-3"}],
+             "links": [{"on": "h*", "delay_ms": 20, "down_mbit": 20}],
+             "bottlenecks": [{"between": ["h3", "h4"], "mbit": %s}],
+             "events": [{"at_s": 0, "do": "kill", "on": "h4", "for_s": 10}]}
+            """
+                .formatted(seed, records, mbit));
+
+    assertThat(run.catchUp().getFirst().seconds()).isLessThan(25);
+  }
+
+  /** Outages of 8 s end its links, and those of 5 s do not. Its first answers are large. */
+  @ParameterizedTest
+  @CsvSource({"4, 8, 0.5", "4, 8, 5", "3, 5, 0.5"})
+  void aHubOnAFlappingLinkCatchesUpInEachContactAfterTheFirstThree(int upSeconds, int downSeconds, double mbit)
+      throws IOException {
+    int period = upSeconds + downSeconds;
+    RunReport run =
+        play(
+            1_000,
+            """
+            {"rate": [[0, 0]], "duration_s": 150, "preload": [{"records": %d, "units": "u0", "hubs": "h0-3"}],
+             "links": [{"on": "h*", "delay_ms": 20, "down_mbit": 20},
+                       {"on": "h4", "down_mbit": %s, "up_mbit": %2$s}],
+             "events": [{"at_s": 0, "do": "kill", "on": "h4", "for_s": 10},
+                        {"at_s": %d, "do": "partition", "sides": ["h4", "h0-3"],
+                         "for_s": %d, "every_s": %d, "times": 8}]}
+            """
+                .formatted((int) (4_000 * mbit), mbit, 10 + upSeconds, downSeconds, period));
+
+    List<Double> held = requireNonNull(run.rejoins()).heldShare();
+    assertThat(IntStream.rangeClosed(3, 8).mapToObj(contact -> held.get(9 + contact * period)))
+        .isSorted()
+        .doesNotHaveDuplicates();
   }
 
   @Test

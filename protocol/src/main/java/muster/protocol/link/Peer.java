@@ -38,6 +38,9 @@ public final class Peer {
   /** When the way to it last changed. */
   long routedAtMillis = NEVER;
 
+  /** For how long its route has had a queue, less the time for which it has had none. */
+  long queuedForMillis;
+
   /** When its link was last tried again, after it had been passed over. */
   long retriedAtMillis = NEVER;
 
@@ -109,6 +112,10 @@ public final class Peer {
     return session;
   }
 
+  public long routedAtMillis() {
+    return routedAtMillis;
+  }
+
   public long heardAtMillis() {
     return heardAtMillis;
   }
@@ -162,6 +169,8 @@ public final class Peer {
     route = List.copyOf(hubs);
     direct = linked && hubs.isEmpty();
     routedAtMillis = nowMillis;
+    queuedForMillis = 0;
+    queueMillis = 0;
     leastRoundTripMillis = Double.MAX_VALUE;
     greeted = false;
     restart();

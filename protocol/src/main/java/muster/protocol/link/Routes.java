@@ -1,9 +1,11 @@
 package muster.protocol.link;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.RouteOffer;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds ways through neighbours to hubs with no direct link that works. A route is kept only while
  * fresh inventories come along it, so one that is broken, or that a liar has offered, soon gives
- * way.
+ * way. So does one that stays full, if another has no link in common with it.
  */
 public final class Routes {
   private static final long ASK_EVERY_MILLIS = 500;
@@ -37,6 +39,9 @@ public final class Routes {
 
   /** For so long after that it gets a third of the patience, since saving may be waiting for it. */
   private static final long TRIAL_MILLIS = 60_000;
+
+  /** A change costs greetings and whole inventories, so a passing queue is sat out. */
+  private static final long FULL_FOR_MILLIS = 10_000;
 
   private final Peers peers;
   private final Turn turn;
@@ -64,21 +69,21 @@ public final class Routes {
     uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
     echoed =
         peers.all().stream().anyMatch(peer -> turn.millis() - peer.echoedAtMillis < uselessMillis);
-    List<Integer> unreached = new ArrayList<>();
+    List<Integer> sought = new ArrayList<>();
     List<Peer> neighbours = new ArrayList<>();
     for (Peer peer : peers.all()) {
       review(peer);
       if (hasUsefulLink(peer)) {
         neighbours.add(peer);
-      } else if (peer.route.isEmpty()) {
-        unreached.add(peer.hub());
+      } else if (peer.route.isEmpty() || peer.queuedForMillis >= FULL_FOR_MILLIS) {
+        sought.add(peer.hub());
       }
     }
     for (int i = 0;
-        i < Math.min(NEIGHBOURS_ASKED, neighbours.size()) && !unreached.isEmpty();
+        i < Math.min(NEIGHBOURS_ASKED, neighbours.size()) && !sought.isEmpty();
         i++) {
       nextNeighbour = (nextNeighbour + 1) % neighbours.size();
-      peers.send(neighbours.get(nextNeighbour), new RouteQuery(unreached));
+      peers.send(neighbours.get(nextNeighbour), new RouteQuery(sought));
     }
   }
 
@@ -89,6 +94,12 @@ public final class Routes {
     } else if (broken) {
       peer.silentRoutes = Math.min(MAX_DOUBLINGS, peer.silentRoutes + 1);
     }
+    boolean queued = !peer.route.isEmpty() && peer.queueMillis() > LinkMonitor.FULL_WAIT_MILLIS;
+    peer.queuedForMillis =
+        Math.clamp(
+            peer.queuedForMillis + (queued ? ASK_EVERY_MILLIS : -ASK_EVERY_MILLIS),
+            0,
+            2 * FULL_FOR_MILLIS);
     if (broken || isLinkDue(peer)) {
       peer.retriedAtMillis = peer.linked ? turn.millis() : peer.retriedAtMillis;
       peer.goBy(List.of(), turn.millis());
@@ -119,7 +130,7 @@ public final class Routes {
     for (List<Integer> onward : offer.paths()) {
       List<Integer> route = new ArrayList<>(List.of(neighbour.hub()));
       route.addAll(onward);
-      adopt(route);
+      adopt(route, FULL_FOR_MILLIS);
     }
   }
 
@@ -139,18 +150,34 @@ public final class Routes {
       peers.sendDirect(path.get(hop + 1), routed);
       return null;
     }
-    adopt(path.subList(0, hop).reversed());
+    // A queue is timed there and back, so the ends must keep to one route to learn which is full.
+    adopt(path.subList(0, hop).reversed(), ASK_EVERY_MILLIS);
     Peer source = peers.get(path.getFirst());
     // With a direct link, nothing that a third hub passes on is needed, and it could be forged.
     return source == null || source.direct ? null : source;
   }
 
-  private void adopt(List<Integer> route) {
+  /** Takes a route if there is no way, or if the present one has had a queue for that long. */
+  private void adopt(List<Integer> route, long afterQueuedMillis) {
     Peer target = peers.get(route.getLast());
     boolean simple = !route.contains(peers.self()) && Set.copyOf(route).size() == route.size();
-    if (target != null && !hasWay(target) && simple && route.size() > 1) {
+    if (target != null && simple && route.size() > 1 && mayGainBy(target, route, afterQueuedMillis)) {
       target.goBy(route, turn.millis());
     }
+  }
+
+  /** Nobody knows which link of a route is the full one. */
+  private boolean mayGainBy(Peer peer, List<Integer> route, long afterQueuedMillis) {
+    boolean full =
+        peer.queuedForMillis >= afterQueuedMillis
+            && turn.millis() - peer.routedAtMillis >= FULL_FOR_MILLIS;
+    return !hasWay(peer) || (full && Collections.disjoint(linksOf(peer.route), linksOf(route)));
+  }
+
+  private List<List<Integer>> linksOf(List<Integer> route) {
+    return IntStream.range(0, route.size())
+        .mapToObj(hop -> List.of(hop == 0 ? peers.self() : route.get(hop - 1), route.get(hop)))
+        .toList();
   }
 
   private boolean hasWay(Peer peer) {

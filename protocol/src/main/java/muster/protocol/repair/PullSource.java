@@ -5,13 +5,17 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
+import org.jspecify.annotations.Nullable;
 
 /** One peer as a place to pull from. */
 final class PullSource {
   private static final long MAX_REST_MILLIS = 30_000;
   private static final long MIN_REST_MILLIS = 500;
 
+  private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final long FLOW_MEMORY_MILLIS = 1_000;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
@@ -35,7 +39,16 @@ final class PullSource {
   /** The id of the newest pull in bulk for which it has given records. */
   long answeredId;
 
+  /** When that answer came, and its size over its time. */
+  long answeredAtMillis = Long.MIN_VALUE / 2;
+
+  double answerBytesPerSecond;
+
+  /** The id of the newest pull that was taken from it for a faster donor. */
+  long outrunId;
+
   private final RateMeter flow;
+  private boolean silent;
   private long answerBytes;
   private long flowedAtMillis = Long.MIN_VALUE / 2;
   private final BitSet declined = new BitSet();
@@ -49,13 +62,33 @@ final class PullSource {
     this.flow = new RateMeter(FLOW_MEMORY_MILLIS, nowMillis);
   }
 
-  /** Takes the transport's count of what has come of its answers. */
-  void follow(long totalBytes, long nowMillis) {
+  /** Takes what the transport knows of it. */
+  void follow(@Nullable PathState path, @Nullable HubLoad load, long nowMillis) {
+    silent = path != null && load == null;
+    long totalBytes = path == null ? 0 : path.answerBytes();
     if (totalBytes > answerBytes) {
       flow.add(totalBytes - answerBytes, nowMillis);
       flowedAtMillis = nowMillis;
     }
     answerBytes = totalBytes;
+  }
+
+  /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */
+  boolean isAnswering() {
+    return peer.direct() && !silent;
+  }
+
+  /** It has given records in bulk. */
+  void answered(long pullId, long bytes, long tookMillis, long nowMillis) {
+    answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
+    answeredId = Math.max(answeredId, pullId);
+    answeredAtMillis = nowMillis;
+    answerBytesPerSecond = 1000.0 * bytes / Math.max(1, Math.max(tookMillis, peer.roundTripMillis()));
+  }
+
+  /** Such an answer says nothing of this hub's link, and ends no rest. */
+  boolean wasOutrun(OpenPull asked) {
+    return asked.pull().id() <= outrunId;
   }
 
   /** How fast its answers have been arriving. */
@@ -85,8 +118,8 @@ final class PullSource {
     failedAtMillis = nowMillis;
   }
 
-  void served() {
-    failures = 0;
+  void served(OpenPull asked) {
+    failures = wasOutrun(asked) ? failures : 0;
     declines = 0;
   }
 

@@ -33,7 +33,6 @@ import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
-import muster.transport.flow.PathState;
 import muster.transport.flow.PullWindow;
 
 /**
@@ -46,30 +45,16 @@ public final class Puller {
   private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
 
-  private static final long PATIENCE_MILLIS = 300;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
-  private static final long MAX_ANSWER_MILLIS = 5_000;
+  private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
-
-  /** On a full link, the parts of one answer may come this far apart, beyond the round trips. */
-  private static final long PAUSE_MILLIS = 3_000;
-
-  /** A donor may trickle on purpose, so even an answer that is arriving is not awaited for ever. */
-  private static final long LEAST_CRAWL_MILLIS = 15_000;
-
-  /** Less than this is no flow, but what a meter remembers of one. */
-  private static final double LEAST_BYTES_PER_SECOND = 200;
 
   /** At less, one check of a stripe would take the link for seconds. */
   private static final double THIN_BYTES_PER_SECOND = 400e3;
 
-  private static final long MAX_TURN_MILLIS = 120_000;
-
   /** Longer than a hub leaves between its requests for one receipt. */
   private static final long AWAITED_MILLIS = 10_000;
-
-  private record Asked(PullSource source, Pull pull, int bytes, long atMillis) {}
 
   private final Replica replica;
   private final Ledger ledger;
@@ -82,15 +67,13 @@ public final class Puller {
   private final ForkQuota forks;
   private final Needs needs;
   private final PullWindow window;
+  private final PullPatience patience;
   private final RepairGrace grace;
   private final Map<Integer, PullSource> sources = new HashMap<>();
-  private final Map<Long, Asked> open = new LinkedHashMap<>();
-  private final SequencedMap<Long, Asked> givenUp = new LinkedHashMap<>();
+  private final Map<Long, OpenPull> open = new LinkedHashMap<>();
+  private final SequencedMap<Long, OpenPull> givenUp = new LinkedHashMap<>();
   private final BitSet awaited = new BitSet();
   private long awaitedSinceMillis;
-
-  /** How long an answer that is arriving is waited for. It grows each time that was too short. */
-  private long crawlMillis = LEAST_CRAWL_MILLIS;
 
   private long crawledAtMillis = Long.MIN_VALUE / 2;
   private long lastId;
@@ -121,6 +104,7 @@ public final class Puller {
     this.forks = new ForkQuota(ledger, witnesses, this.random);
     this.needs = new Needs(replica, ledger, intake, forks);
     this.window = new PullWindow();
+    this.patience = new PullPatience(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
     this.lastId = random.nextLong(1L << 34);
   }
@@ -139,7 +123,7 @@ public final class Puller {
 
   /** Whether answers have lately been arriving, but slowly. */
   public boolean isCrawling() {
-    return turn.millis() - crawledAtMillis < MAX_ANSWER_MILLIS;
+    return turn.millis() - crawledAtMillis < CRAWL_MEMORY_MILLIS;
   }
 
   /** Another hub has had to ask for receipts, so these logs are pulled before any backlog. */
@@ -158,9 +142,9 @@ public final class Puller {
       awaitedSinceMillis = turn.millis();
     }
     for (PullSource source : sources.values()) {
-      PathState path = monitor.pathTo(source.peer);
-      source.follow(path == null ? 0 : path.answerBytes(), turn.millis());
+      source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
+    patience.tick();
     crawledAtMillis = isThinFlow() ? turn.millis() : crawledAtMillis;
     if (monitor.takesPushes() && !tookPushes) {
       window.giveWay();
@@ -176,36 +160,20 @@ public final class Puller {
 
   public void receive(Peer peer, Pulled pulled) {
     boolean late = !open.containsKey(pulled.id());
-    Map<Long, Asked> list = late ? givenUp : open;
-    Asked asked = list.get(pulled.id());
+    Map<Long, OpenPull> list = late ? givenUp : open;
+    OpenPull asked = list.get(pulled.id());
     if (asked == null || asked.source().peer.hub() != peer.hub()) {
       return;
     }
     list.remove(pulled.id());
-    if (asked.pull().lane() == Lane.BULK && !pulled.runs().isEmpty()) {
-      long tookMillis = turn.millis() - asked.atMillis();
-      asked.source().answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
-      asked.source().answeredId = Math.max(asked.source().answeredId, pulled.id());
-      crawlMillis = Math.max(LEAST_CRAWL_MILLIS, Math.max(crawlMillis / 2, 4 * tookMillis));
-      crawledAtMillis = tookMillis > PATIENCE_MILLIS ? turn.millis() : crawledAtMillis;
-    }
-    if (late) {
-      window.late(turn.millis() - asked.atMillis());
-    } else if (pulled.runs().isEmpty()) {
+    long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
+    receivedBytes += bytes;
+    if (!late) {
       close(asked);
-      window.abandoned(asked.bytes());
-    } else {
-      close(asked);
-      window.answered(
-          asked.bytes(),
-          turn.millis() - asked.atMillis(),
-          monitor.links().own().pullQueueMillis(),
-          turn.millis());
     }
-    if (!pulled.runs().isEmpty()) {
-      window.waited(turn.millis() - asked.atMillis() - 4 * peer.roundTripMillis());
+    if (!late || !asked.source().wasOutrun(asked)) {
+      time(asked, bytes, late);
     }
-    receivedBytes += pulled.runs().stream().mapToLong(Run::byteSize).sum();
     if (intake.pressure() < 1 || intake.mendsOnly()) {
       take(asked, pulled.runs());
     }
@@ -215,7 +183,28 @@ public final class Puller {
     }
   }
 
-  private void take(Asked asked, List<Run> runs) {
+  /** Learns the pace of the link and of the donor from an answer. */
+  private void time(OpenPull asked, long bytes, boolean late) {
+    long tookMillis = patience.waitedMillis(asked);
+    if (asked.pull().lane() == Lane.BULK && bytes > 0) {
+      asked.source().answered(asked.pull().id(), bytes, tookMillis, turn.millis());
+      patience.answeredInBulk(tookMillis);
+      crawledAtMillis = tookMillis > PullPatience.LEAST_MILLIS ? turn.millis() : crawledAtMillis;
+    }
+    if (late) {
+      window.late(tookMillis);
+    } else if (bytes == 0) {
+      window.abandoned(asked.bytes());
+    } else {
+      window.answered(
+          asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
+    }
+    if (bytes > 0) {
+      window.waited(tookMillis - 4 * asked.source().peer.roundTripMillis());
+    }
+  }
+
+  private void take(OpenPull asked, List<Run> runs) {
     PullSource source = asked.source();
     long before = intake.addedRecords();
     long bytesBefore = intake.addedBytes();
@@ -232,7 +221,7 @@ public final class Puller {
     pulledRecords += intake.addedRecords() - before;
     pulledBytes += intake.addedBytes() - bytesBefore;
     if (helpful) {
-      source.served();
+      source.served(asked);
       source.peer.noteGiving(true, turn.millis());
     } else if (bulk && runs.isEmpty() && asked.pull().wants().stream().allMatch(Handouts::counts)) {
       source.declinedAll(turn.millis());
@@ -309,7 +298,7 @@ public final class Puller {
     long agedMillis = turn.millis() - graceMillis();
     for (PullSource source : order) {
       ReceivedInventory offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
-      if (offer != null && window.isOpen()) {
+      if (offer != null && source.isAnswering() && window.isOpen()) {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
@@ -378,74 +367,50 @@ public final class Puller {
     Pull pull =
         new Pull(
             ++lastId, lane, Math.clamp(2L * bytes, MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES), wants);
-    open.put(pull.id(), new Asked(source, pull, bytes, turn.millis()));
+    open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis(), patience.heardMillis()));
     source.pulls++;
     window.asked(bytes);
     peers.send(source.peer, pull);
   }
 
   private void expire() {
-    for (Asked asked : List.copyOf(open.values())) {
-      long usualMillis = asked.pull().lane() == Lane.BULK ? asked.source().answerMillis : 0;
-      long patienceMillis =
-          PATIENCE_MILLIS + 3 * (asked.source().peer.roundTripMillis() + window.answerMillis());
-      boolean overdue =
-          turn.millis() - asked.atMillis() > Math.max(patienceMillis, 2 * usualMillis);
-      if (overdue && waitsItsTurn(asked)) {
-        crawledAtMillis = turn.millis();
-        overdue = false;
-      } else if (overdue && isArriving(asked)) {
-        crawledAtMillis = turn.millis();
-        overdue = turn.millis() - asked.atMillis() > crawlMillis;
-        crawlMillis *= overdue ? 4 : 1;
-      }
-      if (overdue || !asked.source().peer.direct()) {
-        open.remove(asked.pull().id());
-        close(asked);
-        window.abandoned(asked.bytes());
-        asked.source().failed(turn.millis());
-        givenUp.put(asked.pull().id(), asked);
-        if (givenUp.size() > MAX_GIVEN_UP) {
-          givenUp.pollFirstEntry();
+    for (OpenPull asked : List.copyOf(open.values())) {
+      switch (patience.judge(asked)) {
+        case AWAITED -> {}
+        case CRAWLING -> crawledAtMillis = turn.millis();
+        case OVERDUE -> giveUp(asked);
+        case BROKEN_OFF -> {
+          giveUp(asked);
+          window.brokenOff(asked.bytes());
+        }
+        case OUTRUN -> {
+          giveUp(asked);
+          asked.source().outrunId = Math.max(asked.source().outrunId, asked.pull().id());
         }
       }
     }
   }
 
-  /**
-   * Whether other donors' answers are arriving so slowly that the link cannot have had room for it.
-   */
-  private boolean waitsItsTurn(Asked asked) {
-    double othersPerSecond =
-        sources.values().stream()
-            .filter(source -> !source.equals(asked.source()))
-            .mapToDouble(source -> source.bytesPerSecond(turn.millis()))
-            .sum();
-    long ageMillis = turn.millis() - asked.atMillis();
-    return othersPerSecond > LEAST_BYTES_PER_SECOND
-        && ageMillis < MAX_TURN_MILLIS
-        && othersPerSecond * ageMillis / 1000 < 3.0 * window.askedBytes();
-  }
-
-  /** A donor answers in turn, so this answer is on its way unless a later one has come. */
-  private boolean isArriving(Asked asked) {
-    PullSource source = asked.source();
-    return source.flowedAtMillis() > asked.atMillis()
-        && turn.millis() - source.flowedAtMillis()
-            < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
-        && source.answeredId < asked.pull().id();
+  private void giveUp(OpenPull asked) {
+    open.remove(asked.pull().id());
+    close(asked);
+    window.abandoned(asked.bytes());
+    asked.source().failed(turn.millis());
+    givenUp.put(asked.pull().id(), asked);
+    if (givenUp.size() > MAX_GIVEN_UP) {
+      givenUp.pollFirstEntry();
+    }
   }
 
   /** Whether a catch-up is under way at a low rate, however soon its small answers come. */
   private boolean isThinFlow() {
-    double perSecond =
-        sources.values().stream().mapToDouble(source -> source.bytesPerSecond(turn.millis())).sum();
-    return perSecond > LEAST_BYTES_PER_SECOND
+    double perSecond = patience.bytesPerSecond();
+    return perSecond > PullPatience.LEAST_BYTES_PER_SECOND
         && perSecond < THIN_BYTES_PER_SECOND
         && open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
   }
 
-  private void close(Asked asked) {
+  private void close(OpenPull asked) {
     asked.source().pulls--;
     asked.pull().wants().forEach(needs::release);
   }

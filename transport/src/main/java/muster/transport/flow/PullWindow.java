@@ -109,6 +109,11 @@ public final class PullWindow {
     askedBytes -= bytes;
   }
 
+  /** A link has ended with that much under way. Smaller answers may fit before it ends again. */
+  public void brokenOff(int bytes) {
+    shrink(1 - Math.min(0.5, bytes / windowBytes / 2), MIN_PULL_BYTES);
+  }
+
   /** An answer that came after it was given up shows that the hub is too impatient. */
   public void late(long tookMillis) {
     answerMillis = Math.max(answerMillis, tookMillis / 3.0);

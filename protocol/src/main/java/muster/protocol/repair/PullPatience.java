@@ -1,0 +1,166 @@
+package muster.protocol.repair;
+
+import java.util.Collection;
+import muster.proof.log.UnitId;
+import muster.protocol.inventory.Witnesses;
+import muster.protocol.node.Turn;
+import muster.protocol.view.ReceivedInventory;
+import muster.protocol.wire.Lane;
+import muster.transport.flow.PullWindow;
+
+/**
+ * Decides how long to wait for an answer. One that is given up still crosses the link, so a pull is
+ * given up only when asking again is likely to be quicker.
+ */
+final class PullPatience {
+  static final long LEAST_MILLIS = 300;
+
+  /** Less than this is no flow, but what a meter remembers of one. */
+  static final double LEAST_BYTES_PER_SECOND = 200;
+
+  /** On a full link, the parts of one answer may come this far apart, beyond the round trips. */
+  private static final long PAUSE_MILLIS = 3_000;
+
+  /** A donor may trickle on purpose, so even an answer that is arriving is not awaited for ever. */
+  private static final long LEAST_CRAWL_MILLIS = 15_000;
+
+  private static final long MAX_TURN_MILLIS = 120_000;
+
+  /** Donors that share one full link may differ by less than this. */
+  private static final int MUCH_FASTER = 4;
+
+  /** What to do about an open pull. */
+  enum Verdict {
+    AWAITED,
+    /** It is late, but a slow link explains that. */
+    CRAWLING,
+    OVERDUE,
+    /** Its link has ended, and taken any part of the answer with it. */
+    BROKEN_OFF,
+    /** Its donor is slow, and not this hub's link. */
+    OUTRUN
+  }
+
+  private final Collection<PullSource> sources;
+  private final PullWindow window;
+  private final Witnesses witnesses;
+  private final Turn turn;
+
+  /** How long an answer that is arriving is waited for. It grows each time that was too short. */
+  private long crawlMillis = LEAST_CRAWL_MILLIS;
+
+  private long cutOffAtMillis = Long.MIN_VALUE / 2;
+  private long cutOffMillis;
+  private long tickedAtMillis;
+
+  /**
+   * @param sources a live view
+   */
+  PullPatience(Collection<PullSource> sources, PullWindow window, Witnesses witnesses, Turn turn) {
+    this.sources = sources;
+    this.window = window;
+    this.witnesses = witnesses;
+    this.turn = turn;
+    this.tickedAtMillis = turn.millis();
+  }
+
+  void tick() {
+    if (sources.stream().noneMatch(PullSource::isAnswering)) {
+      cutOffMillis += turn.millis() - tickedAtMillis;
+      cutOffAtMillis = turn.millis();
+    }
+    tickedAtMillis = turn.millis();
+  }
+
+  /** A clock that stands still while no donor can be heard. */
+  long heardMillis() {
+    return turn.millis() - cutOffMillis;
+  }
+
+  long waitedMillis(OpenPull asked) {
+    return Math.max(0, heardMillis() - asked.heardMillis());
+  }
+
+  void answeredInBulk(long tookMillis) {
+    crawlMillis = Math.max(LEAST_CRAWL_MILLIS, Math.max(crawlMillis / 2, 4 * tookMillis));
+  }
+
+  /** How fast all answers together have been arriving. */
+  double bytesPerSecond() {
+    return sources.stream().mapToDouble(source -> source.bytesPerSecond(turn.millis())).sum();
+  }
+
+  Verdict judge(OpenPull asked) {
+    PullSource source = asked.source();
+    long waitedMillis = waitedMillis(asked);
+    if (!source.peer.direct() || source.peer.routedAtMillis() > asked.atMillis()) {
+      return Verdict.BROKEN_OFF;
+    }
+    if (waitedMillis > LEAST_MILLIS && sources.stream().anyMatch(other -> outruns(other, asked))) {
+      return Verdict.OUTRUN;
+    }
+    long usualMillis = asked.pull().lane() == Lane.BULK ? source.answerMillis : 0;
+    long patienceMillis =
+        LEAST_MILLIS + 3 * (source.peer.roundTripMillis() + window.answerMillis());
+    if (waitedMillis <= Math.max(patienceMillis, 2 * usualMillis)) {
+      return Verdict.AWAITED;
+    }
+    if (waitsItsTurn(asked)) {
+      return Verdict.CRAWLING;
+    }
+    if (!isArriving(asked)) {
+      return Verdict.OVERDUE;
+    }
+    if (waitedMillis <= crawlMillis) {
+      return Verdict.CRAWLING;
+    }
+    crawlMillis *= 4;
+    return Verdict.OVERDUE;
+  }
+
+  /**
+   * Whether another donor has these records and stands idle, though since they were asked for it
+   * has shown that the link carries far more than now comes.
+   */
+  private boolean outruns(PullSource other, OpenPull asked) {
+    if (other.pulls > 0
+        || other.answeredAtMillis < asked.atMillis()
+        || !other.isAnswering()
+        || other.isResting(turn.millis())) {
+      return false;
+    }
+    double needsMillis =
+        asked.source().peer.roundTripMillis() + 1000.0 * asked.bytes() / other.answerBytesPerSecond;
+    return waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
+        && other.answerBytesPerSecond > MUCH_FASTER * bytesPerSecond()
+        && offers(other, asked);
+  }
+
+  private boolean offers(PullSource source, OpenPull asked) {
+    ReceivedInventory offer = witnesses.of(source.peer.hub()).newest();
+    return offer != null
+        && asked.pull().wants().stream()
+            .filter(want -> want.root() == null && want.haves().isEmpty())
+            .anyMatch(want -> offer.sizeAt(UnitId.ordinal(want.unit())) > want.from());
+  }
+
+  /**
+   * Whether other donors' answers are arriving so slowly that the link cannot have had room for it.
+   */
+  private boolean waitsItsTurn(OpenPull asked) {
+    double othersPerSecond = bytesPerSecond() - asked.source().bytesPerSecond(turn.millis());
+    long waitedMillis = waitedMillis(asked);
+    return othersPerSecond > LEAST_BYTES_PER_SECOND
+        && waitedMillis < MAX_TURN_MILLIS
+        && othersPerSecond * waitedMillis / 1000 < 3.0 * window.askedBytes();
+  }
+
+  /** A donor answers in turn, so this answer is on its way unless a later one has come. */
+  private boolean isArriving(OpenPull asked) {
+    PullSource source = asked.source();
+    long movedAtMillis = Math.max(source.flowedAtMillis(), cutOffAtMillis);
+    return movedAtMillis > asked.atMillis()
+        && turn.millis() - movedAtMillis < PAUSE_MILLIS + 3 * source.peer.roundTripMillis()
+        && source.answeredId < asked.pull().id();
+  }
+}
