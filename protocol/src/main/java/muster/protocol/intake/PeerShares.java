@@ -1,6 +1,7 @@
 package muster.protocol.intake;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import muster.proof.cache.BoundedCache;
 import muster.protocol.node.Turn;
@@ -13,8 +14,9 @@ import muster.protocol.wire.PeerMessage.Routed;
  * Which {@link WorkShare} pays for each message from a neighbour.
  *
  * <p>What a neighbour passes on may be a liar's, or a liar may only say that it is another's. So
- * both hubs pay, and the pair may use only a part of either's share. Up to three liars then cannot
- * spend the share of an honest hub, whichever part they play.
+ * both hubs pay, and the pair may use only a part of either's share. Once half of a share is gone,
+ * each pair is held to one part in {@code b + 1} of it. So the liars cannot spend the share of an
+ * honest hub, whichever part they play.
  */
 public final class PeerShares {
   private static final int SAVING_PERCENT = 20;
@@ -36,7 +38,7 @@ public final class PeerShares {
   /** Bundles and receipts are kept apart, so that no amount of them costs an inventory. */
   private record Account(int hub, Part part, boolean saving) {}
 
-  private record Pair(int relay, int source, boolean saving, int percent) {}
+  private record Pair(int relay, int source, boolean saving, int liars) {}
 
   private final Turn turn;
   private final Map<Account, WorkShare> accounts = new HashMap<>();
@@ -54,16 +56,17 @@ public final class PeerShares {
       return account(
           new Account(neighbour, Part.SENDER, saving), saving ? SAVING_PERCENT : OTHER_PERCENT);
     }
-    int percent =
-        Math.max(LEAST_PAIR_PERCENT, Math.ceilDiv(PASSED_ON_PERCENT, Math.max(1, liars) + 1));
+    double assuredPercent = PASSED_ON_PERCENT / (Math.max(1, liars) + 1.0);
+    int percent = Math.max(LEAST_PAIR_PERCENT, (int) Math.ceil(assuredPercent));
     return pairs.get(
-        new Pair(neighbour, source, saving, percent),
+        new Pair(neighbour, source, saving, liars),
         () ->
             new WorkShare(
                 percent,
+                assuredPercent,
                 turn,
-                account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
-                account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT)));
+                List.of(account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
+                account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT))));
   }
 
   /** The hub that the neighbour says it had this from. Of a route, it knows only the last hop. */

@@ -17,11 +17,26 @@ public final class WorkShare {
   private final Turn turn;
   private final List<WorkShare> within;
 
-  /** Whatever it is charged, the shares that it lies {@code within} are charged too. */
-  public WorkShare(int percent, Turn turn, WorkShare... within) {
+  /** Half of what it can save up, which those within it may use only at their assured rates. */
+  private final double reserveMicros;
+
+  private final TokenBucket assuredMicros;
+
+  public WorkShare(int percent, Turn turn) {
+    this(percent, percent, turn, List.of());
+  }
+
+  /**
+   * Whatever it is charged, the shares that it lies {@code within} are charged too.
+   *
+   * @param assuredPercent what it may go on using while others press on those shares
+   */
+  WorkShare(int percent, double assuredPercent, Turn turn, List<WorkShare> within) {
     this.micros = new TokenBucket(percent * 10_000.0, BURST_MILLIS, turn.millis());
+    this.reserveMicros = percent * 10.0 * BURST_MILLIS / 2;
+    this.assuredMicros = new TokenBucket(assuredPercent * 10_000, BURST_MILLIS / 2, turn.millis());
     this.turn = turn;
-    this.within = List.of(within);
+    this.within = within;
   }
 
   /** Whether the sender must be turned away for now. */
@@ -31,7 +46,8 @@ public final class WorkShare {
 
   public boolean affords(long costMicros) {
     for (WorkShare wider : within) {
-      if (!wider.affords(costMicros)) {
+      boolean assured = assuredMicros.balance(turn.millis()) >= costMicros;
+      if (wider.micros.balance(turn.millis()) < costMicros + (assured ? 0 : wider.reserveMicros)) {
         return false;
       }
     }
@@ -40,6 +56,9 @@ public final class WorkShare {
 
   public void charge(long costMicros) {
     micros.spend((double) costMicros, turn.millis());
+    if (assuredMicros.balance(turn.millis()) >= 0) {
+      assuredMicros.spend((double) costMicros, turn.millis());
+    }
     for (WorkShare wider : within) {
       wider.charge(costMicros);
     }
