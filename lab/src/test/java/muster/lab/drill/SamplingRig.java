@@ -47,6 +47,7 @@ import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.SampleMessage;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.Feeding;
+import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.PathState;
 
@@ -282,7 +283,9 @@ final class SamplingRig {
       answerBytes.forEach((hub, bytes) ->
           paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, bytes)));
       LinkState usual = LinkState.UNMEASURED;
-      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), usual.peers(), paths, 0);
+      Map<Integer, HubLoad> answering = new TreeMap<>();
+      paths.keySet().forEach(hub -> answering.put(hub, usual.own()));
+      return new LinkState(usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0);
     }
 
     private void work() {

@@ -203,7 +203,10 @@ class DamagedLinksTest {
     assertThat(run.reportToProofMs().p99()).isLessThan(5_000);
   }
 
-  /** Every pair has a link across, or all but three, or only those with h3. A save needs one far hub. */
+  /**
+   * Every pair has a link across, or all but three, or only those with h3. A save needs one far
+   * hub.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -285,8 +288,8 @@ class DamagedLinksTest {
   /** Outages of 8 s end its links, and those of 5 s do not. Its first answers are large. */
   @ParameterizedTest
   @CsvSource({"4, 8, 0.5", "4, 8, 5", "3, 5, 0.5"})
-  void aHubOnAFlappingLinkCatchesUpInEachContactAfterTheFirstThree(int upSeconds, int downSeconds, double mbit)
-      throws IOException {
+  void aHubOnAFlappingLinkCatchesUpInEachContactAfterTheFirstThree(
+      int upSeconds, int downSeconds, double mbit) throws IOException {
     int period = upSeconds + downSeconds;
     RunReport run =
         play(

@@ -65,8 +65,9 @@ public final class PeerShares {
                 percent,
                 assuredPercent,
                 turn,
-                List.of(account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
-                account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT))));
+                List.of(
+                    account(new Account(neighbour, Part.RELAY, saving), PASSED_ON_PERCENT),
+                    account(new Account(source, Part.SOURCE, saving), PASSED_ON_PERCENT))));
   }
 
   /** The hub that the neighbour says it had this from. Of a route, it knows only the last hop. */

@@ -79,9 +79,7 @@ public final class Routes {
         sought.add(peer.hub());
       }
     }
-    for (int i = 0;
-        i < Math.min(NEIGHBOURS_ASKED, neighbours.size()) && !sought.isEmpty();
-        i++) {
+    for (int i = 0; i < Math.min(NEIGHBOURS_ASKED, neighbours.size()) && !sought.isEmpty(); i++) {
       nextNeighbour = (nextNeighbour + 1) % neighbours.size();
       peers.send(neighbours.get(nextNeighbour), new RouteQuery(sought));
     }
@@ -161,7 +159,10 @@ public final class Routes {
   private void adopt(List<Integer> route, long afterQueuedMillis) {
     Peer target = peers.get(route.getLast());
     boolean simple = !route.contains(peers.self()) && Set.copyOf(route).size() == route.size();
-    if (target != null && simple && route.size() > 1 && mayGainBy(target, route, afterQueuedMillis)) {
+    if (target != null
+        && simple
+        && route.size() > 1
+        && mayGainBy(target, route, afterQueuedMillis)) {
       target.goBy(route, turn.millis());
     }
   }

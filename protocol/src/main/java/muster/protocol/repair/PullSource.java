@@ -83,7 +83,8 @@ final class PullSource {
     answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
     answeredId = Math.max(answeredId, pullId);
     answeredAtMillis = nowMillis;
-    answerBytesPerSecond = 1000.0 * bytes / Math.max(1, Math.max(tookMillis, peer.roundTripMillis()));
+    answerBytesPerSecond =
+        1000.0 * bytes / Math.max(1, Math.max(tookMillis, peer.roundTripMillis()));
   }
 
   /** Such an answer says nothing of this hub's link, and ends no rest. */

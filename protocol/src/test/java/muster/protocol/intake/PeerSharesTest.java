@@ -29,7 +29,9 @@ class PeerSharesTest {
     assertHonestWorkIsDone(liars, liar -> shares.of(liar, from(HONEST), liars));
   }
 
-  /** The honest pair asks for nine tenths of an equal part. Half of the liars save up for bursts. */
+  /**
+   * The honest pair asks for nine tenths of an equal part. Half of the liars save up for bursts.
+   */
   private void assertHonestWorkIsDone(int liars, IntFunction<WorkShare> shareOfLiar) {
     long honestMicros = 13_500 / (liars + 1);
     for (long millis = 0; millis < 60_000; millis += 100) {
