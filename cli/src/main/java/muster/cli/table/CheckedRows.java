@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import muster.cli.table.Table.Row;
 import muster.cli.write.Spool;
 import muster.client.input.InputTooLargeException;
@@ -45,6 +46,8 @@ final class CheckedRows {
   private final BitSet suspects = new BitSet();
 
   private final SheetSample.Builder sample = new SheetSample.Builder();
+  private final LongStream.Builder rowHashes = LongStream.builder();
+  private final long[] timedRows;
   private Fingerprint ofSuspects = Fingerprint.NONE;
   private Fingerprint fingerprint = Fingerprint.NONE;
   private long blanks;
@@ -70,6 +73,8 @@ final class CheckedRows {
       counted.accept(spool.count());
     }
 
+    timedRows = rowHashes.build().toArray();
+    Arrays.sort(timedRows);
     verdict = totals.verdict();
     if (!verdict.suspectsAreTotals()) {
       suspects.clear();
@@ -127,6 +132,11 @@ final class CheckedRows {
     return fingerprint;
   }
 
+  /** Sorted hashes of the cells of each row, if rows have times and could count twice. */
+  long[] timedRows() {
+    return timedRows;
+  }
+
   /** The blob to give each record. */
   byte[] blob() {
     return mapping.op() == Op.ADD ? sample.build().encode() : new byte[0];
@@ -178,7 +188,11 @@ final class CheckedRows {
         return;
       }
       case ROW -> {
-        fingerprint = fingerprint.with(Fingerprint.of(record, row.json()));
+        Fingerprint print = Fingerprint.of(record, row.json());
+        fingerprint = fingerprint.with(print);
+        if (hasTimes() && record.op() != Op.SET) {
+          rowHashes.add(print.cells().w0());
+        }
         // Sheets of one template share their zeros.
         if (record.op() == Op.ADD && !record.valueText().equals("0")) {
           sample.add(RowMark.of(record, row.json()), isPlain(row, record));

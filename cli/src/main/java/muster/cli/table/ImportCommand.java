@@ -175,7 +175,7 @@ public final class ImportCommand implements Callable<Integer> {
     String path = file.toRealPath().toString();
     ImportEntry found;
     try {
-      found = ImportPlan.standing(imports, check(spool).fingerprint().rows(), path);
+      found = ImportPlan.standing(imports, Sheet.of(check(spool), file));
     } catch (CommandFailure | MalformedException refused) {
       found = takenByEarlierRelease(imports, path);
       if (found == null) {

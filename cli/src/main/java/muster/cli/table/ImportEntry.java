@@ -1,6 +1,9 @@
 package muster.cli.table;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param content the {@link Fingerprint} of its rows, or "" if the entry was made from the log
  * @param cells the fingerprint of its cells alone, or ""
+ * @param someRows the lowest of its {@link CheckedRows#timedRows}, if they are known
  * @param timed whether its times came from a column
  * @param fileMillis the time that its file had, or 0 if that is not known
  * @param from no row lies before this position
@@ -23,6 +27,7 @@ record ImportEntry(
     String id,
     String content,
     String cells,
+    List<Long> someRows,
     String file,
     String kind,
     Op op,
@@ -35,6 +40,12 @@ record ImportEntry(
   /** Version 1 also has {@code starts}, and its rows were made under looser rules. */
   static final int VERSION = 2;
 
+  private static final int SOME_ROWS = 64;
+
+  ImportEntry {
+    someRows = Objects.requireNonNullElse(someRows, List.of());
+  }
+
   static ImportEntry of(String id, Sheet sheet) {
     CheckedRows rows = sheet.rows();
     return new ImportEntry(
@@ -42,6 +53,7 @@ record ImportEntry(
         id,
         rows.fingerprint().rows().hex(),
         rows.fingerprint().cells().hex(),
+        Arrays.stream(rows.timedRows()).limit(SOME_ROWS).boxed().toList(),
         sheet.path(),
         rows.kind(),
         rows.op(),
@@ -68,7 +80,8 @@ record ImportEntry(
   ImportEntry undo() {
     String none = Hash.ZERO.hex();
     String undoId = idOf(Hash.ZERO) + suffixOf(id);
-    return new ImportEntry(VERSION, undoId, none, none, file, kind, op, timed, 0, 0, 0, 0, null);
+    return new ImportEntry(
+        VERSION, undoId, none, none, List.of(), file, kind, op, timed, 0, 0, 0, 0, null);
   }
 
   boolean has(Hash rowsPrint) {
@@ -85,6 +98,7 @@ record ImportEntry(
         id,
         content,
         cells,
+        someRows,
         file,
         kind,
         op,
@@ -98,6 +112,19 @@ record ImportEntry(
 
   ImportEntry replaced(@Nullable String successor) {
     return new ImportEntry(
-        version, id, content, cells, file, kind, op, timed, fileMillis, rows, from, to, successor);
+        version,
+        id,
+        content,
+        cells,
+        someRows,
+        file,
+        kind,
+        op,
+        timed,
+        fileMillis,
+        rows,
+        from,
+        to,
+        successor);
   }
 }

@@ -3,11 +3,13 @@ package muster.cli.table;
 import static java.util.Comparator.comparing;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +23,19 @@ import org.jspecify.annotations.Nullable;
 record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry withdrawn) {
   static ImportPlan of(Imports imports, Sheet sheet, @Nullable String replaces, boolean separate)
       throws IOException {
-    ImportEntry same = withContent(imports.entries(), sheet.content(), replaces != null);
+    // A file that was replaced comes back only in place of another, never by being run again.
+    ImportEntry same =
+        importsOf(imports, sheet).stream()
+            .filter(entry -> entry.replacedBy() == null || replaces == null)
+            .max(
+                comparing((ImportEntry entry) -> entry.replacedBy() == null)
+                    .thenComparingLong(ImportEntry::to))
+            .orElse(null);
     if (same != null && same.replacedBy() == null && imports.lacksRows(same)) {
       return completing(sheet, same, replaces);
     }
     if (replaces != null) {
-      return replacing(imports, sheet, same, named(imports, replaces));
+      return replacing(imports, sheet, same, named(imports, replaces), separate);
     }
     if (same != null) {
       return repeating(imports, sheet, same, separate);
@@ -58,9 +67,12 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   }
 
   private static ImportPlan replacing(
-      Imports imports, Sheet sheet, @Nullable ImportEntry same, ImportEntry old)
+      Imports imports, Sheet sheet, @Nullable ImportEntry same, ImportEntry old, boolean separate)
       throws IOException {
-    boolean isNews = same == null || (sheet.isReport() && sheet.isNewerThan(same, imports.book()));
+    boolean isNews =
+        same == null
+            || (sheet.isReport() && sheet.isNewerThan(same, imports.book()))
+            || (separate && !sheet.isSavingOf(same, imports.book()));
     if (same != null && (old.replacedBy() != null || same.id().equals(old.id())) && !isNews) {
       return again(imports, same);
     }
@@ -83,14 +95,15 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     return new ImportPlan(old.undo(), false, old);
   }
 
-  /** The standing import of these rows, or null. If this file has had one, no other will do. */
-  static @Nullable ImportEntry standing(Imports imports, Hash content, String path) {
-    List<ImportEntry> ofFile =
-        imports.entries().stream()
-            .filter(one -> one.has(content) && one.file().equals(path))
-            .toList();
-    boolean several = !ofFile.isEmpty() && ofFile.getFirst().op() == Op.SET;
-    return withContent(several ? ofFile : imports.entries(), content, true);
+  /** The last import of this file, or else of its rows, if that stands. */
+  static @Nullable ImportEntry standing(Imports imports, Sheet sheet) throws IOException {
+    List<ImportEntry> all = importsOf(imports, sheet);
+    List<ImportEntry> ofPath = all.stream().filter(one -> one.file().equals(sheet.path())).toList();
+    return (ofPath.isEmpty() ? all : ofPath)
+        .stream()
+            .max(Comparator.comparingLong(ImportEntry::to))
+            .filter(last -> last.replacedBy() == null)
+            .orElse(null);
   }
 
   /** The import of this id, which must not be a correction that never took effect. */
@@ -131,6 +144,7 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   /** The imports that would count beside these rows. One that was cut short may be in the log. */
   List<ImportEntry> rivals(Imports imports) {
     return imports.entries().stream()
+        .filter(other -> other.rows() > 0)
         .filter(other -> other.replacedBy() == null && !other.id().equals(entry.id()))
         .filter(other -> withdrawn == null || !other.id().equals(withdrawn.id()))
         .filter(other -> !isLostCorrectionOfWithdrawn(imports, other))
@@ -142,27 +156,60 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     return withdrawn != null && before != null && before.id().equals(withdrawn.id());
   }
 
-  /** Rows that were imported before. A sheet that was saved since may be a new report. */
+  /** Rows that were imported before. Another saving of them may be new. */
   private static ImportPlan repeating(
       Imports imports, Sheet sheet, ImportEntry same, boolean separate) throws IOException {
-    boolean newer = sheet.isReport() && sheet.isNewerThan(same, imports.book());
-    if (newer || (sheet.isReport() && sheet.isSiblingOf(same))) {
+    if (sheet.isReport() && sheet.isNewerThan(same, imports.book())) {
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
       if (!overtaken && imports.wasCutShort(same)) {
         return new ImportPlan(same, true, null);
       }
-      if (overtaken || (newer && (separate || !sheet.hasNameOf(same)))) {
+      if (overtaken || separate || !sheet.hasNameOf(same)) {
         return fresh(sheet, sheet.occasion(), null);
       }
     }
-    ImportEntry successor = successorOf(imports.entries(), same);
-    if (successor != null && successor.rows() == 0 && successor.replacedBy() == null) {
+    if (sheet.isReport() && sheet.isSiblingOf(same)) {
+      return fresh(sheet, sheet.occasion(), null);
+    }
+    if (separate && !sheet.isSavingOf(same, imports.book())) {
+      requireNewName(imports, sheet);
+      return fresh(sheet, sheet.occasion(), null);
+    }
+    requireNotUndone(imports, same);
+    return again(imports, same);
+  }
+
+  /** A retry may have fetched or copied its file again, which changes the file's time. */
+  private static void requireNewName(Imports imports, Sheet sheet) throws IOException {
+    for (ImportEntry entry : importsOf(imports, sheet)) {
+      if (sheet.hasNameOf(entry) || entry.content().isEmpty()) {
+        throw CommandFailure.badInput(
+            "Import %s (%s) has these rows, and may be of this very file. Nothing was written."
+                .formatted(entry.id(), entry.file()),
+            "If they are new, give the file %s. If not, leave out --separate."
+                .formatted(
+                    entry.content().isEmpty()
+                        ? "a column that tells the two apart"
+                        : "another name"));
+      }
+    }
+  }
+
+  /** Once an undo has come after these rows, no later version counts for them. */
+  private static void requireNotUndone(Imports imports, ImportEntry same) {
+    List<ImportEntry> entries = imports.entries();
+    List<ImportEntry> line =
+        Stream.iterate(same, Objects::nonNull, entry -> successorOf(entries, entry))
+            .limit(entries.size())
+            .toList();
+    if (line.stream().anyMatch(entry -> entry.rows() == 0)) {
       throw CommandFailure.badInput(
           "These rows were import " + same.id() + ", which was taken back. Nothing was written.",
-          "To have them count again, give --replaces " + successor.id() + ".");
+          line.getLast().rows() == 0
+              ? "To have them count again, give --replaces " + line.getLast().id() + "."
+              : "To have them count again, import a copy under another name with --separate.");
     }
-    return again(imports, same);
   }
 
   /** Finishes an import that the log may lack, with the taking back that went with it. */
@@ -186,15 +233,17 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
         ImportEntry.of(ImportEntry.idOf(sheet.content()) + suffix, sheet), true, withdrawn);
   }
 
-  /** A file that was replaced comes back only in place of another, never by being run again. */
-  private static @Nullable ImportEntry withContent(
-      List<ImportEntry> entries, Hash content, boolean onlyStanding) {
-    return entries.stream()
-        .filter(entry -> entry.has(content) && (entry.replacedBy() == null || !onlyStanding))
-        .max(
-            comparing((ImportEntry entry) -> entry.replacedBy() == null)
-                .thenComparingLong(ImportEntry::to))
-        .orElse(null);
+  /** The imports of this very saving of the rows or, if it has had none, of any. */
+  private static List<ImportEntry> importsOf(Imports imports, Sheet sheet) throws IOException {
+    List<ImportEntry> all =
+        imports.entries().stream().filter(entry -> entry.has(sheet.content())).toList();
+    List<ImportEntry> own = new ArrayList<>();
+    for (ImportEntry entry : all) {
+      if (sheet.isSavingOf(entry, imports.book())) {
+        own.add(entry);
+      }
+    }
+    return own.isEmpty() ? all : own;
   }
 
   private static @Nullable ImportEntry successorOf(List<ImportEntry> entries, ImportEntry entry) {

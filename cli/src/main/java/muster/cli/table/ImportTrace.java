@@ -1,6 +1,7 @@
 package muster.cli.table;
 
 import java.util.BitSet;
+import java.util.List;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ final class ImportTrace {
   private long to;
   private long takenBack;
   private long takenBackTo;
+  private long bareUndoFrom = Long.MAX_VALUE;
 
   /** {@code stands} is whether the record is known not to be superseded. */
   void note(FieldRecord record, RowId id, long position, boolean stands) {
@@ -27,6 +29,9 @@ final class ImportTrace {
     if (id.undoes()) {
       takenBack += record.op() == Op.ADD ? 1 : record.supersedes().size();
       takenBackTo = position + 1;
+      if (record.supersedes().isEmpty() && record.blob().length == 0) {
+        bareUndoFrom = Math.min(bareUndoFrom, position);
+      }
     } else {
       firstRow = firstRow == null ? record : firstRow;
       timesDiffer |= record.timeMillis() != firstRow.timeMillis();
@@ -72,6 +77,11 @@ final class ImportTrace {
     return undoings.get(index);
   }
 
+  /** Muster 0.1 named no successor, but wrote its rows just before the opposites. */
+  boolean isReplacedInPlaceBy(ImportTrace other) {
+    return other.to == bareUndoFrom;
+  }
+
   long withdrawnTo() {
     return takenBackTo;
   }
@@ -90,6 +100,7 @@ final class ImportTrace {
             id,
             "",
             "",
+            List.of(),
             "a file that the unit has no note of",
             firstRow.kind(),
             firstRow.op(),

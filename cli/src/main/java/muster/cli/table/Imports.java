@@ -186,7 +186,8 @@ final class Imports {
         String suffix = ImportEntry.suffixOf(entry.id());
         ImportEntry successor =
             noted.values().stream()
-                .filter(other -> other.id().endsWith(suffix))
+                .filter(other ->
+                    other.id().endsWith(suffix) || trace.isReplacedInPlaceBy(traceOf(other)))
                 .findAny()
                 .orElse(entry.undo().at(trace.withdrawnTo() - 1, trace.withdrawnTo()));
         note(successor);

@@ -14,7 +14,7 @@ import muster.proof.log.Op;
 
 /**
  * Refuses rows that may be another version of an earlier import's, whatever their file is called.
- * An edited file would count twice under {@code add} and {@code log}. It keeps 8 or 16 bytes in
+ * An edited file would count twice under {@code add} and {@code log}. It keeps 8 to 24 bytes in
  * memory for each row.
  */
 final class Repeats {
@@ -59,6 +59,11 @@ final class Repeats {
       throw repeat(earlier, "it has the same cells");
     } else if (timed) {
       requireUnlike(earlier, Likeness.KEY_AND_MINUTE, " at one time");
+      // Other options may have read another time from the same cell.
+      if (earlier.someRows().stream()
+          .anyMatch(row -> Arrays.binarySearch(rows.timedRows(), row) >= 0)) {
+        throw repeat(earlier, "a row of each has the same cells");
+      }
     } else if (fresh.op() == Op.ADD) {
       requireUnlike(earlier, Likeness.KEY_AND_AMOUNT, " with one amount");
     } else {

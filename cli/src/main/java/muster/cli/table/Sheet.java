@@ -47,6 +47,15 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
     return Path.of(entry.file()).endsWith(Path.of(path).getFileName());
   }
 
+  /** Whether an import of these rows was of this file, as it is saved now. */
+  boolean isSavingOf(ImportEntry entry, ImportBook book) throws IOException {
+    return entry.id().endsWith(occasion())
+        || (hasNameOf(entry)
+            && (entry.fileMillis() == 0
+                ? book.isAsImported(entry, Path.of(path))
+                : fileMillis == entry.fileMillis()));
+  }
+
   /** Files that were copied together have one time, and only their names tell them apart. */
   boolean isSiblingOf(ImportEntry entry) {
     return fileMillis == entry.fileMillis() && !hasNameOf(entry);

@@ -130,6 +130,16 @@ class PartOfTheLogTest {
   }
 
   @Test
+  void aReplacementThatTheFirstReleaseMadeIsKnownFromTheLog() throws IOException {
+    String first = "a".repeat(16);
+    String second = "b".repeat(16);
+    append(water(100, first + ":0"), water(120, second + ":0"), water(-100, first + ":undo:0"));
+
+    assertThat(run("add", "water,130", "--replaces", first).exitedWith(2).err())
+        .contains("--replaces " + second);
+  }
+
+  @Test
   void anUndoTakesBackRowsThatAnotherBranchRepeats() throws IOException {
     assertThat(valuesAfterUndoOnOneOfTwoBranches(2)).isEmpty();
   }
@@ -175,6 +185,14 @@ class PartOfTheLogTest {
     return RecordJson.parse(
         "{'kind':'any','key':'R1','op':'set','value':'%s','id':%s}"
             .formatted(value, id.isEmpty() ? "null" : "'" + id + "'")
+            .replace('\'', '"'),
+        0);
+  }
+
+  private static FieldRecord water(int amount, String row) {
+    return RecordJson.parse(
+        "{'kind':'any','key':'water','op':'add','value':%d,'id':'import:%s'}"
+            .formatted(amount, row)
             .replace('\'', '"'),
         0);
   }

@@ -1,0 +1,178 @@
+package muster.cli.table;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import muster.cli.cluster.ClusterFolder;
+import muster.cli.cluster.ClusterPlan;
+import muster.cli.cluster.FreePorts;
+import muster.cli.read.RunningCluster.Ran;
+import muster.client.outbox.KeptRecords;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.proof.log.FieldRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Files with rows that the unit has had before. No hub runs, so a write exits with 3. */
+class SameRowsTest {
+  @TempDir private Path temp;
+  private UnitFolder unit;
+
+  @BeforeEach
+  void enrol() throws IOException {
+    var plan = ClusterPlan.of(ClusterPlan.loopback(1, FreePorts.consecutive(1)), 1, 0, 0);
+    Path folder = ClusterFolder.create(temp.resolve("c"), plan).unit(0);
+    unit = UnitFolder.read(folder, UnitOptions.defaults());
+  }
+
+  @RepeatedTest(4)
+  void theLastOfSomeSheetsOfOneTimeWinsAndASecondRoundWritesNothing(RepetitionInfo run)
+      throws IOException {
+    Random random = new Random(new Random(run.getCurrentRepetition()).nextLong());
+    List<Path> files = new ArrayList<>();
+    for (int day = 0; day < 6; day++) {
+      int state = random.nextInt(2);
+      files.add(save("day" + day, 0, "R1," + state + ","));
+      run(files.getLast(), "set").exitedWith(3);
+      assertThat(kept().getLast().valueText()).isEqualTo("" + state);
+    }
+    List<FieldRecord> once = kept();
+    files.forEach(file -> run(file, "set").exitedWith(3));
+    assertThat(kept()).isEqualTo(once);
+  }
+
+  @Test
+  void aSecondEqualLoadCountsOnceUnderSeparateAndIsUndoneByItself() throws IOException {
+    run(save("one", 0, "water,100,"), "add").exitedWith(3);
+    Path second = save("two", 1, "water,100,");
+    run(second, "add").exitedWith(3);
+    assertThat(sum()).isEqualTo(100);
+
+    run(second, "add --separate").exitedWith(3);
+    run(second, "add --separate").exitedWith(3);
+    assertThat(sum()).isEqualTo(200);
+
+    run(second, "add --undo").exitedWith(3);
+    run(second, "add --undo").exitedWith(2);
+    run(second, "add --separate").exitedWith(2);
+    assertThat(sum()).isEqualTo(100);
+  }
+
+  @Test
+  void aFileThatWasFetchedAgainDoesNotCountTwiceUnderSeparate() throws IOException {
+    run(save("load", 0, "water,100,"), "add --separate").exitedWith(3);
+    assertThat(run(save("load", 1, "water,100,"), "add --separate").exitedWith(2).err())
+        .contains("another name");
+  }
+
+  @Test
+  void norDoesOneOfWhichTheUnitHasLostItsNote() throws IOException {
+    Path file = save("load", 0, "water,100,");
+    run(file, "add --separate").exitedWith(3);
+    Files.move(unit.path().resolve("imports"), temp.resolve("lost"));
+    run(file, "add --separate").exitedWith(2);
+    assertThat(sum()).isEqualTo(100);
+  }
+
+  @Test
+  void aLoadCanBeCorrectedToEqualAnother() throws IOException {
+    run(save("one", 0, "water,100,"), "add").exitedWith(3);
+    String typo = idOf(run(save("two", 1, "water,10,"), "add"));
+    Path mended = save("two", 2, "water,100,");
+    run(mended, "add --separate --replaces " + typo).exitedWith(3);
+    run(mended, "add --separate --replaces " + typo).exitedWith(3);
+    assertThat(sum()).isEqualTo(200);
+  }
+
+  @Test
+  void aRoadClosesTwiceOnOneDateUnderSeparate() throws IOException {
+    run(save("morning", 0, "R1,closed,2025-01-05"), "set --time day").exitedWith(3);
+    run(save("noon", 1, "R1,open,2025-01-05"), "set --time day").exitedWith(3);
+    run(save("evening", 2, "R1,closed,2025-01-05"), "set --time day --separate").exitedWith(3);
+    assertThat(kept().getLast().valueText()).isEqualTo("\"closed\"");
+  }
+
+  @Test
+  void aSheetWhoseReplacementWasUndoneIsRefusedWithAWayToMakeItCount() throws IOException {
+    Path monday = save("monday", 0, "water,100,");
+    Path tuesday = save("tuesday", 1, "water,70,");
+    run(tuesday, "add --replaces " + idOf(run(monday, "add"))).exitedWith(3);
+    String undo = idOf(run(tuesday, "add --undo"));
+
+    assertThat(run(monday, "add").exitedWith(2).err()).contains("--replaces " + undo);
+    run(monday, "add --replaces " + undo).exitedWith(3);
+    assertThat(run(tuesday, "add").exitedWith(2).err()).contains("another name with --separate");
+    run(save("copy", 1, "water,70,"), "add --separate").exitedWith(3);
+    assertThat(sum()).isEqualTo(170);
+  }
+
+  @Test
+  void anUndoThatIsRunAgainLeavesAnEarlierSavingAlone() throws IOException {
+    run(save("status", 0, "R1,closed,"), "set").exitedWith(3);
+    run(save("other", 1, "R1,open,"), "set").exitedWith(3);
+    Path again = save("status", 2, "R1,closed,");
+    run(again, "set").exitedWith(3);
+    run(again, "set --undo").exitedWith(3);
+
+    run(again, "set --undo").exitedWith(2);
+    run(save("status", 3, "R1,closed,"), "set --undo").exitedWith(2);
+  }
+
+  @Test
+  void aFileThatWasUndoneCanBeMendedAndImported() throws IOException {
+    Path file = save("stock", 0, "water,1000,");
+    run(file, "add").exitedWith(3);
+    run(file, "add --undo").exitedWith(3);
+    run(save("stock", 1, "water,100,"), "add").exitedWith(3);
+    assertThat(sum()).isEqualTo(100);
+  }
+
+  @Test
+  void aLedgerThatHasGrownIsKnownThoughItsTimesAreReadOtherwise() throws IOException {
+    String rows = "water,100,2025-01-05";
+    String id = idOf(run(save("jan5", 0, rows), "add --time day"));
+    Path grown = save("jan6", 1, rows + "\nwater,45,2025-01-06");
+    assertThat(run(grown, "add --time day --zone Asia/Kathmandu").exitedWith(2).err())
+        .contains("--replaces " + id);
+    run(save("may1", 2, "water,100,2025-05-01"), "add --time day").exitedWith(3);
+  }
+
+  private Path save(String name, int minute, String rows) throws IOException {
+    Path file = Files.writeString(temp.resolve(name + ".csv"), "k,v,day\n" + rows);
+    return Files.setLastModifiedTime(
+        file, FileTime.from(Instant.ofEpochSecond(1_700_000_000 + 60L * minute)));
+  }
+
+  private Ran run(Path file, String options) {
+    List<Object> words = new ArrayList<>(List.of("import", unit.path(), file));
+    words.addAll(
+        List.of(("--kind any --key k --value v --wait 0s --json --op " + options).split(" ")));
+    return muster(words.toArray());
+  }
+
+  private static String idOf(Ran ran) {
+    return ran.exitedWith(3).json().path("import").asText();
+  }
+
+  private long sum() throws IOException {
+    return kept().stream().mapToLong(record -> Long.parseLong(record.valueText())).sum();
+  }
+
+  private List<FieldRecord> kept() throws IOException {
+    List<FieldRecord> records = new ArrayList<>();
+    KeptRecords.visit(unit.disk(), 0, Long.MAX_VALUE, (record, _) -> records.add(record));
+    return records;
+  }
+}
