@@ -47,11 +47,14 @@ final class DemoCluster implements Closeable {
     }
   }
 
-  /** Cuts a hub off from all the others, or lets it back. */
-  synchronized void setCut(int hub, boolean cut) throws IOException {
+  /** Cuts a hub off from all the others, or lets it back, and returns once it has obeyed. */
+  void setCut(int hub, boolean cut) throws IOException {
     OutputStream orders = hubs.get(hub).getOutputStream();
     orders.write(cut ? DemoHub.CUT : DemoHub.HEAL);
     orders.flush();
+    if (hubs.get(hub).inputReader(UTF_8).readLine() == null) {
+      throw new IOException("Hub h" + hub + " has stopped.");
+    }
   }
 
   @Override

@@ -18,7 +18,7 @@ public final class DemoHub {
 
   private DemoHub() {}
 
-  /** The one argument is the hub's folder. It prints a line once it serves. */
+  /** The one argument is the hub's folder. It prints a line once it serves, and for each order. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     HubFolder folder = HubFolder.open(Path.of(arguments[0]));
     HubLinkSwitch cable = new HubLinkSwitch();
@@ -32,6 +32,7 @@ public final class DemoHub {
     try {
       for (int order = System.in.read(); order >= 0; order = System.in.read()) {
         cable.setCut(order == CUT);
+        System.out.println("obeyed");
       }
     } catch (IOException _) {
       System.exit(Exit.FAILED);
