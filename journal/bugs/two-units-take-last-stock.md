@@ -13,8 +13,8 @@ alone take the last stock lets both. To stop it, a go would have to wait for a q
 the stock to one unit only, which is a lock, and a new feature.
 
 **Fix.** Both goes still happen. A sum that has a take and is below zero is now in doubt, as `overdrawn`, for
-every reader. A delivery or a `resolve` ends that. A sum below zero with no take is left alone, and so is one
-whose takes are all of 0.2, as those have no request id.
+every reader. A delivery or a `resolve` ends that. A sum below zero with no take is left alone. Takes of 0.2
+[were missed at first](old-takes-overdraw-unseen.md).
 
 **Test.** `DoubtRulesTest.aSumThatTakesHaveOverdrawnIsInDoubtUntilItIsMadeUp`, which also runs the story by the
 rules of 0.2 and shows their answer. The script `two-units-take-last-stock` now exits with 0.

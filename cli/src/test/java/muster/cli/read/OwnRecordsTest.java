@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +39,7 @@ import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -150,6 +152,38 @@ class OwnRecordsTest {
     muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", diesel).exitedWith(2);
     muster("decide", backup, "--hub", access, "--ref=U", "--fresh=60s", "--wait=60s", diesel)
         .exitedWith(0);
+  }
+
+  @Test
+  void norIfTheReleaseBeforeMadeTheFirstTake() throws IOException {
+    cluster.save(1, WATER.formatted(500));
+    Path access = temp.resolve("access.json");
+    muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
+    Path backup = copy(desk);
+    String id = "take:" + Hash.of("T".getBytes(StandardCharsets.UTF_8)).hex();
+    cluster.save(
+        0,
+        "{'kind':'decision','key':'T','op':'log','value':{},'time':1700000000000,'id':'"
+            + id
+            + "'}",
+        WATER.formatted("-100,'time':1700000000000"));
+
+    muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", TAKE).exitedWith(2);
+    muster("decide", backup, "--hub", access, "--ref=U", "--fresh=60s", "--wait=60s", TAKE)
+        .exitedWith(0);
+  }
+
+  @Test
+  void aLateReportThatAgreesLeavesARoadAsYoungAsItWas() throws IOException {
+    String late = "{'kind':'road','key':'%s','op':'set','value':'open','time':'2021-03-01'%s}";
+    cluster.save(1, ROAD.formatted("R12", "open"), ROAD.formatted("R13", "open"));
+    String mistake = seen("road", "R13").substring("--seen=".length());
+    cluster.save(
+        1, late.formatted("R12", ""), late.formatted("R13", ",'supersedes':['" + mistake + "']"));
+
+    decide("T1", "60s", "--require=road:R12:@age<=6h").exitedWith(0);
+    assertThat(decide("T2", "60s", "--require=road:R13:@age<=6h").exitedWith(1).out())
+        .contains("days ago");
   }
 
   @Test

@@ -105,19 +105,26 @@ public final class Grounds {
   }
 
   /**
-   * The standing values, with a sum's newest report in its place. A sum that has none has no parts.
+   * The standing values, each with its newest report in its place, unless it is contested. A sum
+   * that has none has no parts.
    */
   Answer datedValues(Item item, Occasion now) {
     Answer standing = standingValues(item, now);
     List<Result> rows =
         standing.results().stream()
-            .map(row -> row instanceof Result.Sum sum ? newestReport(sum, item) : row)
+            .map(row ->
+                switch (row) {
+                  case Result.Sum sum ->
+                      newestReport(item, new Result.Sum(sum.series(), List.of()));
+                  case Result.Latest latest when !latest.contested() -> newestReport(item, latest);
+                  default -> row;
+                })
             .toList();
     return new Answer(rows, standing.next());
   }
 
   /** Whatever its limit in time, the answer is a report, and its age is then judged. */
-  private Result newestReport(Result.Sum sum, Item item) {
+  private Result newestReport(Item item, Result otherwise) {
     Query asked =
         firstPages.keySet().stream()
             .filter(query ->
@@ -126,8 +133,10 @@ public final class Grounds {
                     && one.keys().equals(item.keys()))
             .findFirst()
             .orElseThrow(() -> unanswered(item));
-    List<Result> found = answer(asked, item).results();
-    return found.isEmpty() ? new Result.Sum(sum.series(), List.of()) : found.getFirst();
+    return answer(asked, item).results().stream()
+        .filter(row -> row.series().equals(otherwise.series()))
+        .findFirst()
+        .orElse(otherwise);
   }
 
   private static MalformedException unanswered(Item item) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * e series batch spot   a later record of an import or undo than its start; holds its row
  * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
  * l series strand last  part of a {@link SortedPostings}; here the position is not inverted
+ * o unit id-prefix spot a take of Muster 0.2, whose request id would start with that
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
  * r roster batch series the first unit to add such a batch; one key for its content, one for its name
@@ -43,6 +44,7 @@ final class IndexKeys {
   private static final byte LATER_ROW = 'e';
   private static final byte FOLD = 'f';
   private static final byte LISTING = 'l';
+  private static final byte OLD_TAKE = 'o';
   private static final byte PROGRESS = 'p';
   private static final byte REQUEST = 'r';
   private static final byte SUPERSEDED = 's';
@@ -163,6 +165,10 @@ final class IndexKeys {
 
   static byte[] request(long unit, String requestId) {
     return new Encoder(64).u8(REQUEST).i64(unit).raw(requestId.getBytes(UTF_8)).toByteArray();
+  }
+
+  static byte[] oldTakes(long unit, String idPrefix) {
+    return new Encoder(96).u8(OLD_TAKE).i64(unit).text(idPrefix).toByteArray();
   }
 
   /** What the keys of the starts of batches in a series start with. */

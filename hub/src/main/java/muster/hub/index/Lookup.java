@@ -1,8 +1,10 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubtRules;
@@ -45,7 +47,7 @@ final class Lookup {
       case Query.Overruled overruled -> visit(overruled.keys());
       case Query.Doubts doubts -> visitDoubts(doubts, null, null);
       case Query.Contested contested -> visit(contested.keys());
-      case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
+      case Query.Newest newest -> NewestReader.find(source, newest).forEach(page::add);
       case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
@@ -78,12 +80,26 @@ final class Lookup {
   }
 
   private void findRequested(Query.Requested asked) {
-    RequestIds.firstUses(source.store(), asked).stream()
+    Stream.concat(RequestIds.firstUses(source.store(), asked).stream(), oldTakes(asked).stream())
         .filter(source::stands)
         .map(spot -> source.report(spot, asked.page().blobs()))
         .filter(use -> use.status() == Report.Status.COUNTED && asked.keys().contains(use.series()))
         .sorted(Comparator.comparing(use -> page.placeOf(use.series(), use.id())))
         .forEach(page::add);
+  }
+
+  private List<Spot> oldTakes(Query.Requested asked) {
+    byte[] prefix = IndexKeys.oldTakes(asked.unit(), asked.requestId());
+    List<Spot> found = new ArrayList<>();
+    try (Seeker notes = new Seeker(source.store().cursor())) {
+      for (byte[] key = notes.moveTo(prefix);
+          key != null && IndexKeys.startsWith(key, prefix);
+          key = notes.step()) {
+        found.add(
+            new Spot(IndexKeys.strandAfter(prefix, key), IndexKeys.positionAfter(prefix, key)));
+      }
+    }
+    return found;
   }
 
   private void visitDoubts(Query.Doubts asked, @Nullable Series past, @Nullable Series last) {

@@ -2,9 +2,11 @@ package muster.hub.index;
 
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.NewestReport;
+import muster.proof.merge.OldTakes;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
@@ -19,18 +21,25 @@ final class NewestReader {
     this.source = source;
   }
 
-  static Optional<Report> find(QuerySource source, Query.Newest query) {
+  static Stream<Report> find(QuerySource source, Query.Newest query) {
     NewestReader reader = new NewestReader(source);
-    return Optional.ofNullable(
-            reader
-                .newestRecords(query)
-                .answer(
-                    query,
-                    Dated::unit,
-                    reader::requestIdOf,
-                    reader::isSuperseded,
-                    reader::isOldTake))
-        .map(found -> source.report(found.spot(), query.page().blobs()));
+    Dated addition =
+        reader
+            .newestRecords(query)
+            .answer(
+                query, Dated::unit, reader::requestIdOf, reader::isSuperseded, reader::isOldTake);
+    return Stream.concat(
+            query.anyChange() ? Stream.empty() : reader.newestWord(query).stream(),
+            Stream.ofNullable(addition).map(Dated::spot))
+        .map(found -> source.report(found, query.page().blobs()));
+  }
+
+  private Optional<Spot> newestWord(Query.Newest query) {
+    byte[] series = IndexKeys.series(new Series(query.keys().kind(), query.keys().text(), Op.SET));
+    try (StoreView view = source.store().view()) {
+      return new SetDoubts(source, query.keys(), series, source.store().read(view, series))
+          .newest(query.untilMillis());
+    }
   }
 
   private NewestReport<Dated> newestRecords(Query.Newest query) {
@@ -67,19 +76,9 @@ final class NewestReader {
   }
 
   private boolean isOldTake(Dated dated) {
-    return NewestReport.mayBeOldTake(read(dated, dated.spot().position()), dated.timeMillis())
-        && followsDecision(dated);
-  }
-
-  private boolean followsDecision(Dated take) {
-    long first = Math.max(0, take.spot().position() - NewestReport.MAX_OLD_TAKES);
-    for (long position = take.spot().position() - 1; position >= first; position--) {
-      FieldRecord before = read(take, position);
-      if (!NewestReport.mayBeOldTake(before, take.timeMillis())) {
-        return NewestReport.isDecision(before) && before.timeMillis() == take.timeMillis();
-      }
-    }
-    return false;
+    long position = dated.spot().position();
+    FieldRecord record = read(dated, position);
+    return OldTakes.from(record, position, earlier -> read(dated, earlier)).next(record) != null;
   }
 
   private FieldRecord read(Dated onBranchOf, long position) {

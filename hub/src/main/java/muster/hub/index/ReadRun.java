@@ -6,9 +6,11 @@ import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Content;
+import muster.proof.merge.OldTakes;
 import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first records of a gap, with all that can be worked out of them without the index. That is
@@ -20,9 +22,12 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
   private static final int MAX_BYTES = 1 << 20;
   private static final int MAX_INLINE_VALUE_BYTES = 256;
 
-  /** A record, the key of its series, and the body of its posting unless it is a repeat. */
+  /**
+   * A record, the key of its series, the body of its posting unless it is a repeat, and what {@link
+   * OldTakes#next} gave for it.
+   */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Item(FieldRecord record, byte[] series, byte[] body) {}
+  record Item(FieldRecord record, byte[] series, byte[] body, @Nullable String oldTakeId) {}
 
   /** Reads one record at least, or throws {@link DamagedException}. */
   static ReadRun of(IndexedLog.Gap gap, int maxRecords) {
@@ -30,10 +35,19 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
     long position = gap.strand().end();
     List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES);
     List<Item> items = new ArrayList<>(records.size());
+    OldTakes oldTakes =
+        OldTakes.from(
+            records.getFirst(),
+            position,
+            earlier -> branch.read(earlier, earlier + 1, 1).getFirst());
     long bytes = 0;
     for (FieldRecord record : records) {
       items.add(
-          new Item(record, IndexKeys.series(Series.of(record)), body(record, branch, position++)));
+          new Item(
+              record,
+              IndexKeys.series(Series.of(record)),
+              body(record, branch, position++),
+              oldTakes.next(record)));
       bytes += record.encodedSize();
     }
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);

@@ -6,7 +6,10 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 
-/** Turns the next records of one strand into entries. Only request ids make it read the index. */
+/**
+ * Turns the next records of one strand into entries. Only request ids and takes make it read the
+ * index.
+ */
 final class RunIndexer {
   private final IndexedLog.Gap gap;
   private final RequestIds requestIds;
@@ -26,7 +29,12 @@ final class RunIndexer {
       FieldRecord record = item.record();
       byte[] series = item.series();
       boolean repeat = !requestIds.firstOnBranch(record, position);
-      batches.note(record, series, position, repeat);
+      String oldTakeId = item.oldTakeId();
+      batches.note(record, series, position, repeat, oldTakeId != null);
+      if (oldTakeId != null) {
+        byte[] prefix = IndexKeys.oldTakes(gap.strand().unit(), oldTakeId);
+        entries.pairs().add(new Pair(IndexKeys.spot(prefix, strand, position), new byte[0]));
+      }
       byte[] body = repeat ? Postings.NO_BODY : item.body();
       Encoder posting =
           Postings.write(new Encoder(24 + body.length), strand, position, repeat, body);

@@ -3,7 +3,6 @@ package muster.hub.index;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Bytes;
@@ -34,8 +33,8 @@ final class SharedBatches {
     this.entries = entries;
   }
 
-  void note(FieldRecord record, byte[] series, long position, boolean repeat) {
-    BatchName batch = BatchName.of(record.op(), record.requestId());
+  void note(FieldRecord record, byte[] series, long position, boolean repeat, boolean oldTake) {
+    BatchName batch = oldTake ? BatchName.OLD_TAKES : BatchName.of(record.op(), record.requestId());
     if (position == 0 && Carry.of(record) != null) {
       putIfAbsent(carryKey(), unitBytes());
     }
@@ -51,7 +50,7 @@ final class SharedBatches {
       }
       return;
     }
-    BatchStart start = Objects.requireNonNull(BatchStart.of(strand.unit(), position, record));
+    BatchStart start = BatchStart.of(strand.unit(), position, record, batch);
     byte[] key = IndexKeys.spot(IndexKeys.batchStarts(series), strand.id(), position);
     entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, row, repeat).encode()));
     boolean doubtful =

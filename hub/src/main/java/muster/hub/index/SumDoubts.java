@@ -128,6 +128,9 @@ final class SumDoubts {
             pieces.add(
                 new Part(unit, added.sum(), 1, posting.position(), added.timeMillis()),
                 scope.forked(posting.strand()));
+          } else if (posting.position() >= scope.standingEnd(posting.strand())
+              && posting.position() < scope.end(posting.strand())) {
+            pieces.addExcluded();
           }
         });
   }

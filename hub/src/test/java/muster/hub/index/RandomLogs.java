@@ -303,13 +303,32 @@ final class RandomLogs {
     List<Hash> roots = new ArrayList<>(base.roots());
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     for (int i = 0; i < count; i++) {
-      records.add(!written.isEmpty() && random.nextInt(10) == 0 ? pick(written) : record());
+      records.add(next(records));
       written.add(records.getLast());
       peaks = peaks.append(records.getLast().leafHash());
       roots.add(peaks.root());
       ids.add(new RecordId(base.unit(), peaks.size() - 1, peaks.root()));
     }
     return new Log(base.unit(), records, roots);
+  }
+
+  private FieldRecord next(List<FieldRecord> log) {
+    if (!log.isEmpty() && mayLeadToOldTake(log.getLast()) && random.nextInt(3) > 0) {
+      return FieldRecord.of(
+          KINDS.getFirst(),
+          pick(KEYS.subList(0, keyCount)),
+          Op.ADD,
+          log.getLast().timeMillis(),
+          "",
+          List.of(),
+          "-2".getBytes(UTF_8),
+          new byte[leastBlobBytes]);
+    }
+    return !written.isEmpty() && random.nextInt(10) == 0 ? pick(written) : record();
+  }
+
+  private static boolean mayLeadToOldTake(FieldRecord last) {
+    return last.kind().equals(NewestReport.DECISION_KIND) || last.valueText().equals("-2");
   }
 
   private FieldRecord record() {
@@ -332,14 +351,13 @@ final class RandomLogs {
     while (!ids.isEmpty() && random.nextInt(4) == 0) {
       supersedes.add(pick(ids));
     }
+    boolean decision = op == Op.LOG && random.nextInt(3) == 0;
     return FieldRecord.of(
-        op == Op.LOG && random.nextInt(3) == 0
-            ? NewestReport.DECISION_KIND
-            : KINDS.get(Math.max(0, random.nextInt(20) - 17)),
+        decision ? NewestReport.DECISION_KIND : KINDS.get(Math.max(0, random.nextInt(20) - 17)),
         pick(KEYS.subList(0, keyCount)),
         op,
         random.nextInt(5) - 1,
-        requestId(),
+        decision && random.nextBoolean() ? "take:%016x".formatted(random.nextInt(2)) : requestId(),
         supersedes,
         value.getBytes(UTF_8),
         blob);

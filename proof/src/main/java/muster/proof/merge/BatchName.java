@@ -15,6 +15,9 @@ public record BatchName(Role role, String name) {
   private static final Pattern FORM =
       Pattern.compile("(import|resolve):([0-9a-f]{16,}+):(undo:)?+[0-9]++");
 
+  /** A unit's {@link OldTakes}. */
+  public static final BatchName OLD_TAKES = new BatchName(Role.TAKE, "0.2");
+
   /** What wrote a batch. */
   public enum Role {
     IMPORT,

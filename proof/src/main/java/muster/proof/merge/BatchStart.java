@@ -25,9 +25,10 @@ public record BatchStart(
   /** What the record would start, if it is in a batch. */
   public static @Nullable BatchStart of(long unit, long position, FieldRecord record) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
-    if (batch == null) {
-      return null;
-    }
+    return batch == null ? null : of(unit, position, record, batch);
+  }
+
+  public static BatchStart of(long unit, long position, FieldRecord record, BatchName batch) {
     return new BatchStart(
         unit,
         position,

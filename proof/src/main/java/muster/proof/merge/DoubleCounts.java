@@ -31,6 +31,7 @@ public final class DoubleCounts {
   private final Succession succession;
   private final Map<Role, List<BatchStart>> byRole;
   private final Sheets sheets;
+  private final SumPieces pieces;
 
   /** The corrections that supersede each record. */
   private final Map<Spot, Set<BatchStart>> corrected = new HashMap<>();
@@ -67,12 +68,12 @@ public final class DoubleCounts {
         seenBy.put(correction, seen);
       }
     }
-    if (!seenBy.isEmpty()) {
-      SumPieces pieces = new SumPieces(succession, seenBy.values());
+    pieces = new SumPieces(succession, seenBy.values());
+    if (!all(Role.CORRECTION).isEmpty()) {
       records.accept(pieces);
-      seenBy.forEach((correction, seen) ->
-          bases.put(correction, new CorrectionBasis(correction, seen, pieces, succession)));
     }
+    seenBy.forEach((correction, seen) ->
+        bases.put(correction, new CorrectionBasis(correction, seen, pieces, succession)));
   }
 
   /**
@@ -82,7 +83,7 @@ public final class DoubleCounts {
    *     does
    * @param branches the indexes of its unit's standing branches that have a start
    * @param ends asked only about imports and undos
-   * @param records adds the sum's counted records; called only if it has corrections
+   * @param records adds the sum's records; called only if it has corrections
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
@@ -226,17 +227,33 @@ public final class DoubleCounts {
     CorrectionBasis basis = bases.get(start);
     if (basis != null) {
       return !basis.holds()
-          || (basis.missedOlder() && correctionsAfter(start).findAny().isEmpty())
+          || (basis.missedOlder() && isLast(start))
           || sheets.batches().anyMatch(batch -> sawOnlyPartOf(batch, basis))
           || bases.entrySet().stream()
               .anyMatch(other -> basis.surelySaw(other.getKey()) && basis.missed(other.getValue()));
     }
     return switch (start.batch().role()) {
-      case CORRECTION -> supersedesExcluded(start);
+      case CORRECTION -> supersedesExcluded(start) || (mayHaveLostBasis(start) && isLast(start));
       case UNDO -> supersedesExcluded(start) || mayLackRows(start);
       case IMPORT -> isCarriedReplacement(start) && succession.lacksLeadUp(start.unit());
       case TAKE -> false;
     };
+  }
+
+  /** A correction of Muster 0.2 may have seen any record but an import that has a sample. */
+  private boolean mayHaveLostBasis(BatchStart correction) {
+    return pieces.hasExcluded()
+        || all(Role.UNDO).stream()
+            .filter(undo -> !undo.isBareUndo() && !corrected.containsKey(spot(undo)))
+            .filter(undo -> !precedes(undo, correction))
+            .map(sheets::rowsOf)
+            .anyMatch(rows -> rows != null && rows.sample() == null);
+  }
+
+  private boolean precedes(BatchStart one, BatchStart other) {
+    return one.unit() == other.unit()
+        && one.position() < other.position()
+        && branches.apply(one).containsAll(branches.apply(other));
   }
 
   private boolean sawOnlyPartOf(List<BatchStart> batch, CorrectionBasis basis) {
@@ -270,6 +287,10 @@ public final class DoubleCounts {
   /** A correction supersedes the doubts that it ends, but cannot name their later copies. */
   private boolean isSettledCopy(BatchStart start) {
     return isCopy(start) && correctionsAfter(start).anyMatch(other -> !isStale(other));
+  }
+
+  private boolean isLast(BatchStart correction) {
+    return correctionsAfter(correction).findAny().isEmpty();
   }
 
   /** The other corrections that surely saw a start. */

@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 public final class NewestReport<T> {
   /** The kind in which decisions are recorded. */
   public static final String DECISION_KIND = "decision";
-
-  /** Muster 0.2 wrote a decision's takes just after it. No more than this many are known so. */
-  public static final int MAX_OLD_TAKES = 1_000;
 
   /** Only this many of the newest records are looked at. */
   private static final int MAX_RECORDS = 10_000;
@@ -88,17 +84,5 @@ public final class NewestReport<T> {
       }
     }
     return null;
-  }
-
-  /** Whether the record has the form that Muster 0.2 gave the takes of a decision at that time. */
-  public static boolean mayBeOldTake(FieldRecord record, long timeMillis) {
-    return record.op() == Op.ADD
-        && record.timeMillis() == timeMillis
-        && record.requestId().isEmpty()
-        && record.valueText().startsWith("-");
-  }
-
-  public static boolean isDecision(FieldRecord record) {
-    return record.op() == Op.LOG && record.kind().equals(DECISION_KIND);
   }
 }

@@ -80,10 +80,12 @@ public sealed interface Query {
   }
 
   /**
-   * The {@link NewestReport} on one key's sum, as a {@link Report}.
+   * The {@link NewestWord} on one key's {@code set} value and the {@link NewestReport} on its sum,
+   * each as a {@link Report}.
    *
    * @param untilMillis a record with a later time has a wrong clock, and is passed over
-   * @param anyChange whether a take or an undo will do as well as a report
+   * @param anyChange whether only the sum is asked about, and a take or an undo will do as well as
+   *     a report
    */
   record Newest(Keys keys, long untilMillis, boolean anyChange, Page page) implements Query {
     public Newest {
@@ -98,7 +100,8 @@ public sealed interface Query {
 
   /**
    * The unit's counted record with this request id, if it is on these keys, as a {@link Report}. An
-   * id of the form {@code take:NAME:} stands for all that start with it.
+   * id of the form {@code take:NAME:} stands for all that start with it, and for the {@link
+   * OldTakes} of the decision {@code take:NAME}.
    */
   record Requested(Keys keys, long unit, String requestId, Page page) implements Query {
     public Requested {

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,24 +40,22 @@ final class Rows {
   private final @Nullable DoubtedRecords doubted;
   private final NewestReport<Report> newest =
       new NewestReport<>(Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id));
-  private final Set<RecordId> oldTakes;
+  private final Set<RecordId> oldTakes = new HashSet<>();
+
+  /** For the newest report: each branch's counted {@code set} records, in order. */
+  private final Map<BranchOf, List<Report>> words = new HashMap<>();
 
   Rows(Query query, Succession succession) {
-    this(query, succession, new Supersessions(), new HashSet<>(), new HashSet<>());
+    this(query, succession, new Supersessions(), new HashSet<>());
   }
 
   /** Another page of the same question, which learns from this one what is superseded. */
   Rows beside(Query other, Succession succession) {
-    return new Rows(other, succession, superseded, overruled, oldTakes);
+    return new Rows(other, succession, superseded, overruled);
   }
 
   private Rows(
-      Query query,
-      Succession succession,
-      Supersessions superseded,
-      Set<RecordId> overruled,
-      Set<RecordId> oldTakes) {
-    this.oldTakes = oldTakes;
+      Query query, Succession succession, Supersessions superseded, Set<RecordId> overruled) {
     this.superseded = superseded;
     this.overruled = overruled;
     this.query = query;
@@ -66,7 +65,8 @@ final class Rows {
     this.page = new PageBuilder(query);
   }
 
-  boolean selects(long unit, long position, FieldRecord record) {
+  /** {@code oldTakeId} is what {@link OldTakes#next} gave for the record. */
+  boolean selects(long unit, long position, FieldRecord record, @Nullable String oldTakeId) {
     return switch (query) {
       case Query.Values values -> values.keys().contains(Series.of(record));
       case Query.History history -> history.keys().contains(Series.of(record));
@@ -75,13 +75,14 @@ final class Rows {
           keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
-      case Query.Newest(Keys keys, long untilMillis, _, _) ->
-          record.op() == Op.ADD
-              && record.timeMillis() <= untilMillis
+      case Query.Newest(Keys keys, long untilMillis, boolean anyChange, _) ->
+          (record.op() == Op.ADD
+                  ? record.timeMillis() <= untilMillis
+                  : record.op() == Op.SET && !anyChange)
               && keys.contains(Series.of(record));
       case Query.Requested one ->
           one.unit() == unit
-              && one.matches(record.requestId())
+              && (one.matches(record.requestId()) || one.requestId().equals(oldTakeId))
               && one.keys().contains(Series.of(record));
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
@@ -100,12 +101,10 @@ final class Rows {
     return doubted != null;
   }
 
-  boolean passesOverTakes() {
-    return query instanceof Query.Newest;
-  }
-
-  void addOldTake(RecordId id) {
-    oldTakes.add(id);
+  boolean needsOldTakes() {
+    return query instanceof Query.Newest
+        || query instanceof Query.Requested
+        || doubted instanceof SecondDoubts;
   }
 
   Report report(RecordId id, FieldRecord record) {
@@ -140,7 +139,7 @@ final class Rows {
       return;
     }
     if (query instanceof Query.Newest) {
-      newest.add(report);
+      addDated(record);
       return;
     }
     Series series = report.series();
@@ -164,6 +163,22 @@ final class Rows {
     }
   }
 
+  private void addDated(Selected record) {
+    Report report = record.report();
+    if (report.series().op() == Op.SET) {
+      for (int index : record.branches()) {
+        words
+            .computeIfAbsent(new BranchOf(report.id().unit(), index), _ -> new ArrayList<>())
+            .add(report);
+      }
+      return;
+    }
+    newest.add(report);
+    if (record.isOldTake()) {
+      oldTakes.add(report.id());
+    }
+  }
+
   Answer answer() {
     if (doubted != null) {
       for (Report report : doubted.reports(superseded)) {
@@ -172,6 +187,13 @@ final class Rows {
       doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
     if (query instanceof Query.Newest asked) {
+      NewestWord.among(
+              words.values(),
+              asked.untilMillis(),
+              word -> new Mention(word.id(), word.timeMillis()),
+              Report::content,
+              superseded::contains)
+          .ifPresent(page::add);
       Optional.ofNullable(
               newest.answer(
                   asked,

@@ -3,9 +3,11 @@ package muster.proof.merge;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
@@ -37,6 +39,7 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
   private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
   private final Map<Series, Map<Long, PackedAdditions>> additions = new HashMap<>();
+  private final Set<Series> withExcluded = new HashSet<>();
 
   SecondDoubts(Keys keys, Succession succession) {
     this.succession = succession;
@@ -73,6 +76,9 @@ final class SecondDoubts implements DoubtedRecords {
           .computeIfAbsent(series, _ -> new HashMap<>())
           .computeIfAbsent(report.id().unit(), unit -> new PackedAdditions(unit, record.forked()))
           .add(Part.of(report));
+    }
+    if (report.status() == Status.EXCLUDED) {
+      withExcluded.add(series);
     }
     if (own && counted) {
       addCounted(report, record.branches());
@@ -117,11 +123,7 @@ final class SecondDoubts implements DoubtedRecords {
               start ->
                   Objects.requireNonNull(
                       ends.get(new SumBatch(series, start.unit(), start.batch()))),
-              pieces ->
-                  additions
-                      .getOrDefault(series, Map.of())
-                      .values()
-                      .forEach(unit -> unit.addTo(pieces)),
+              pieces -> addRecords(series, pieces),
               succession)
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
@@ -178,6 +180,13 @@ final class SecondDoubts implements DoubtedRecords {
         firstOfBatch
             .getOrDefault(series, Map.of())
             .get(new UnitBatch(start.unit(), start.batch())));
+  }
+
+  private void addRecords(Series series, SumPieces pieces) {
+    additions.getOrDefault(series, Map.of()).values().forEach(unit -> unit.addTo(pieces));
+    if (withExcluded.contains(series)) {
+      pieces.addExcluded();
+    }
   }
 
   private Report wordOf(Mention mention) {

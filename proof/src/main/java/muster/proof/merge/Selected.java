@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterCarry whether its branch starts with a {@link Carry}
  * @param clashes whether it loses its request id to a different record; for doubts only
  * @param outranked whether it loses its request id to another branch, and not to its own
- * @param start what it would start, if it is in a batch; for doubts only
+ * @param start what it would start, if it is in a batch; for doubts only, unless it is an old take
  */
 record Selected(
     Report report,
@@ -20,4 +20,8 @@ record Selected(
     boolean afterCarry,
     boolean clashes,
     boolean outranked,
-    @Nullable BatchStart start) {}
+    @Nullable BatchStart start) {
+  boolean isOldTake() {
+    return start != null && start.batch().equals(BatchName.OLD_TAKES);
+  }
+}

@@ -44,6 +44,7 @@ public final class SumPieces {
   private final Map<Long, NavigableMap<Long, Stretch>> stretches = new HashMap<>();
 
   private final Set<Long> forkedUnits = new HashSet<>();
+  private boolean hasExcluded;
 
   SumPieces(Succession succession, Collection<SeenSum> seen) {
     this.succession = succession;
@@ -65,6 +66,15 @@ public final class SumPieces {
           .getValue()
           .add(record);
     }
+  }
+
+  /** Notes that a revocation excludes a record of the sum. */
+  public void addExcluded() {
+    hasExcluded = true;
+  }
+
+  boolean hasExcluded() {
+    return hasExcluded;
   }
 
   /** Whether records may still join the unit's below those that it has. */

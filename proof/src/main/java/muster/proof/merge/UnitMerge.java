@@ -98,25 +98,27 @@ final class UnitMerge {
     if (carry != null) {
       carries.put(entry, carry);
     }
-    if (rows.passesOverTakes()) {
-      findOldTakes(oldTakes.computeIfAbsent(entry, _ -> new OldTakes()), batch, count);
-    }
+    Map<Integer, String> takes = rows.needsOldTakes() ? oldTakesIn(entry, batch, count) : Map.of();
     batch
         .bearingOn(rows.keys(), rows.rules(), count)
-        .forEach(i -> see(branch, batch.get(i), batch.after(i + 1)));
+        .forEach(i -> see(branch, batch.get(i), batch.after(i + 1), takes.get(i)));
   }
 
-  private void findOldTakes(OldTakes takes, RecordBatch batch, int count) {
+  /** What {@link OldTakes#next} gives, by index. */
+  private Map<Integer, String> oldTakesIn(Entry entry, RecordBatch batch, int count) {
+    OldTakes takes = oldTakes.computeIfAbsent(entry, _ -> new OldTakes());
+    Map<Integer, String> found = new HashMap<>();
     for (int i = 0; i < count; i++) {
-      if (takes.next(batch.get(i))) {
-        Peaks after = batch.after(i + 1);
-        rows.addOldTake(new RecordId(unit, after.size() - 1, after.root()));
+      String takeId = takes.next(batch.get(i));
+      if (takeId != null) {
+        found.put(i, takeId);
       }
     }
+    return found;
   }
 
-  private void see(int branch, FieldRecord record, Peaks after) {
-    boolean selected = rows.selects(unit, after.size() - 1, record);
+  private void see(int branch, FieldRecord record, Peaks after, @Nullable String oldTakeId) {
+    boolean selected = rows.selects(unit, after.size() - 1, record, oldTakeId);
     if (!selected && record.supersedes().isEmpty()) {
       return;
     }
@@ -125,6 +127,9 @@ final class UnitMerge {
     long digest = rows.listsClashes() && !record.requestId().isEmpty() ? Retries.digest(record) : 0;
     BatchStart start =
         selected && rows.listsClashes() ? BatchStart.of(unit, id.position(), record) : null;
+    if (selected && oldTakeId != null) {
+      start = BatchStart.of(unit, id.position(), record, BatchName.OLD_TAKES);
+    }
     Seen seen =
         new Seen(
             id, record.requestId(), digest, record.supersedes(), report, start, new ArrayList<>(1));

@@ -33,7 +33,7 @@ class DoubtRulesTest {
   @Test
   void aThirdImportOfACorrectedSheetIsInDoubt() {
     TestLog corrected = log(first, correction(1, -100, lastId(first), lastId(second)));
-    TestLog third = log(U2, rows(SHEET, 100));
+    TestLog third = log(U2, sampled(SHEET, 100, 1));
 
     expect(NONE, NONE, corrected, second);
     expect(NONE, "100", corrected, second, third);
@@ -427,6 +427,37 @@ class DoubtRulesTest {
     TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), 900)));
 
     expect(NONE, NONE, fastClock, log(U2, seeing(2, 5, fastClock), added(100, 8)));
+  }
+
+  @Test
+  void aCorrectionOfTheReleaseBeforeIsInDoubtOnceRowsThatItMayHaveSeenAreUndoneOrExcluded() {
+    TestLog mistyped = log(U2, rows(EDITED, 50));
+    TestLog undone = log(mistyped, undo(EDITED, -50, "0", lastId(mistyped)));
+    TestLog desk = log(U0, correction(1, 450));
+    TestLog later = log(U2, sampled(EDITED, 50, 1));
+
+    expect(NONE, NONE, desk, mistyped);
+    expect(NONE, "450", desk, undone);
+    expect(NONE, NONE, log(undone, correction(1, 450)));
+    expect(NONE, NONE, desk, log(later, undo(EDITED, -50, "0", lastId(later))));
+    expect(NONE, NONE, desk, undone, log(U1, seeing(2, 50, desk, undone)));
+    revoke(mistyped);
+    expect(NONE, NONE, desk, mistyped);
+    revoke(U2);
+    expect(NONE, "450", desk, mistyped);
+    expect(NONE, NONE, desk, mistyped, log(U1, seeing(2, 50, seen(roster, desk, mistyped))));
+  }
+
+  @Test
+  void takesOfTheReleaseBeforeOverdrawASumToo() {
+    TestLog decided =
+        log(
+            U0,
+            FieldRecord.of(
+                "decision", "T", Op.LOG, 7, "", List.of(), "1".getBytes(UTF_8), new byte[0]));
+
+    expect(NONE, "-70", log(decided, added(-80, 7)), log(U1, added(10, 7)));
+    expect(NONE, NONE, log(decided, added(-80, 8)), log(U1, added(10, 7)));
   }
 
   @Test
