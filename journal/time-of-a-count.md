@@ -30,7 +30,8 @@ twice, and allows 5 minutes only if it changed in between. The time is in the co
 ## Costs
 
 `resolve` makes one more fresh read of a sum. A hub now walks all postings of a resolved sum for each read of it, as it did if a forked or
-revoked unit had a part. An audit of doubts holds each `add` record of its keys, packed, since it may meet the correction last.
+revoked unit had a part. For a sum of a million records, a read took about 200 ms after a `resolve` and 35 ms before, in one run on a crowded
+machine. An audit of doubts holds each `add` record of its keys, packed, since it may meet the correction last.
 
 ## The models
 

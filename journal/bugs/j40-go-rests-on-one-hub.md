@@ -33,10 +33,23 @@ People would then override, which checks nothing. The third rule fails least, an
 has a token for one hub, so it also needs a new message by which a hub asks its neighbours, and `b` more proofs, of 341 kB at sixty
 hubs, across those links for each go. That message was not built.
 
-**What would cost no go** is a head that also commits to its log by key, so that a hub can prove each unit's records on a key or their
-absence. That is a new log format, and would not cover what 0.1 and 0.2 have signed. It was not tried.
+**Why a log that commits by key is no way out.** Such a head would let a hub prove each unit's records on a key, or their absence. It was
+not built, since the argument above survives it. A head of 0.1 or 0.2 has no such commitment, and a unit that is destroyed never signs
+another. Put the closure in that unit's log: the two clusters again look alike. To refuse the liar, the dispatcher must refuse every go
+once one such unit has ever written, though a destroyed unit must block nothing. Even new logs would need several trees. A value also
+depends on records of other keys: those that supersede it, look like it, or use its request id.
 
-Until then, `query` at a second hub checks a go by hand.
+**So no fix is possible with today's messages.** A dispatcher has two sources. One is the API of the hub that it asks. The other is its
+link to any hub, which carries the roster, receipts and its own log, and no other unit's records. Inventories commit to logs and not to
+values. Whatever the dispatcher does with these, the argument holds. What is left is a new feature, a read that one hub relays to others.
+That would still refuse a right go that rests on records which only the asked hub has yet, as the table shows.
+
+**What is promised.** The brief has a hub dispatch from its own copy once that is proved complete, "without a round of agreement". It
+guards that hub against its peers, and a lying peer cannot change its answers. It does not guard a unit against the hub that it chose to
+ask. `deciding.md` says that values are that hub's word. `guarantees.md` said only that liars cost time, and now names this too, which
+is no fix.
+
+`query` at a second hub checks a go by hand.
 
 **Test.** `DecisionAuditTest.oneLyingHubGetsNoGo`, expected to fail. Its cluster has `b` of 0, so a fix that asks `b` more hubs must
 also raise that.
