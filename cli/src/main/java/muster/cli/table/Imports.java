@@ -202,22 +202,23 @@ final class Imports {
     }
   }
 
+  /** Copies the rows that the log has, which after a carry or a trim may not be the first. */
   private void copyFromLog(Collection<ImportEntry> entries) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
-    Map<String, List<Long>> offsets = new HashMap<>();
-    entries.forEach(entry -> offsets.put(entry.id(), new ArrayList<>()));
+    Map<String, Map<Integer, Long>> offsets = new HashMap<>();
+    entries.forEach(entry -> offsets.put(entry.id(), new TreeMap<>()));
     try (Spool held = history.newSpool()) {
       history.visit((record, _, _) -> {
         RowId row = RowId.of(record);
-        List<Long> rows = row == null || row.undoes() ? null : offsets.get(row.importId());
-        if (row != null && rows != null && row.index() == rows.size()) {
-          rows.add(held.add(record));
+        Map<Integer, Long> rows = row == null || row.undoes() ? null : offsets.get(row.importId());
+        if (row != null && rows != null && !rows.containsKey(row.index())) {
+          rows.put(row.index(), held.add(record));
         }
       });
       for (ImportEntry entry : entries) {
-        Iterator<Long> rows = offsets.getOrDefault(entry.id(), List.of()).iterator();
+        Iterator<Long> rows = offsets.getOrDefault(entry.id(), Map.of()).values().iterator();
         book.keep(entry, () -> rows.hasNext() ? held.at(rows.next()) : null);
       }
     }

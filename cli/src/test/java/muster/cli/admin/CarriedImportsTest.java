@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,6 +62,24 @@ class CarriedImportsTest {
   }
 
   @Test
+  void aSheetWithNoTimesIsNoNewReportForBeingSplit() throws IOException {
+    Path file = Files.writeString(root.resolve("roads.geojson"), features("a", "b", "c"));
+    String id = loadFeatures("u0", file).json().path("import").asText();
+    carryPast(1);
+
+    assertThat(loadFeatures("new", file).json().path("changed").asBoolean()).isFalse();
+
+    assertThat(load("new", "set", "c,7,2021-01-01", "--time=time", "--hub", hub).exitedWith(2).err())
+        .contains("would hide a later report");
+
+    Path shorter = Files.writeString(root.resolve("fewer.geojson"), features("a", "c"));
+    loadFeatures("new", shorter, "--replaces", id);
+    assertThat(values()).containsExactly("a=1", "c=1");
+    loadFeatures("new", shorter, "--undo");
+    assertThat(values()).isEmpty();
+  }
+
+  @Test
   void importingAgainAddsTheRowsThatAreLost() throws IOException {
     load("u0", "add", "a,1\nb,2\nc,4").exitedWith(0);
     carryPast(2);
@@ -87,6 +107,20 @@ class CarriedImportsTest {
     load("new", "add", "a,1\nb,2", "--undo", "--hub", hub, "--dry-run").exitedWith(0);
     load("new", "add", "a,1\nb,2", "--undo", "--hub", hub).exitedWith(0);
     assertThat(values()).containsExactly("a=0", "b=0");
+  }
+
+  private static String features(String... ids) {
+    return Stream.of(ids)
+        .map("{'type':'Feature','id':'%s','geometry':null,'properties':{'n':1}}"::formatted)
+        .collect(Collectors.joining(",", "{'type':'FeatureCollection','features':[", "]}"))
+        .replace('\'', '"');
+  }
+
+  private Ran loadFeatures(String unit, Path file, Object... more) {
+    List<Object> arguments = new ArrayList<>(List.of("import", site.dir(unit), file, "--hub", hub));
+    arguments.addAll(List.of("--kind=k", "--op=set", "--key=id", "--value=n", "--wait=60s", "--json"));
+    arguments.addAll(List.of(more));
+    return muster(arguments.toArray()).exitedWith(0);
   }
 
   private static String report(String key, int value) {
