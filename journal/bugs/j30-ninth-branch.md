@@ -16,14 +16,15 @@ Found by the repo's own journal.
 | 16 | 80 | 10,110 | The 17th |
 | 64 | 95 of 320 when that test ended, which we did not look into | Not measured | The 65th |
 
-**Why no fix is possible.** A complete proof must list every branch that may have been saved, at about 108 bytes each, and a decision must
+**Why no limit is a fix.** A complete proof must list every branch that may have been saved, at about 108 bytes each, and a decision must
 hold its proof in 1 MiB. So with no limit, one stolen key stops every decision, [as it did in 0.1](../forked-logs.md). A hub cannot tell an
 honest copy from a thief's, since both hold the key. So some honest copy is refused under any limit, and a higher one only costs more.
 
 The copy could move its records to the end of a branch that hubs have. But a hub with fewer branches may have taken them already, and they
-would then count twice, [as at a gap](j24-gap-that-nobody-fills.md).
+would then count twice, [as at a gap](j24-gap-that-nobody-fills.md). The new rule of the merge that is weighed there would allow it, and was
+not built for the same reason. Even with it, copies that go on writing side by side would have to move their records again and again.
 
-**Where it stands.** The limit stays. Nothing is lost: the copy's records reach the hubs by `export` and `ingest`, which
+**Where it stands.** The limit stays, as the manual promises. It is a stop. No answer is wrong, and nothing is lost: the copy's records reach the hubs by `export` and `ingest`, which
 [now works after a change of roster](unit-export-breaks-after-roster-change.md).
 
 **Test.** `ForkLimitTest.aNinthCloneSavesToo`, expected to fail.

@@ -69,7 +69,8 @@ class CarriedImportsTest {
 
     assertThat(loadFeatures("new", file).json().path("changed").asBoolean()).isFalse();
 
-    assertThat(load("new", "set", "c,7,2021-01-01", "--time=time", "--hub", hub).exitedWith(2).err())
+    assertThat(
+            load("new", "set", "c,7,2021-01-01", "--time=time", "--hub", hub).exitedWith(2).err())
         .contains("would hide a later report");
 
     Path shorter = Files.writeString(root.resolve("fewer.geojson"), features("a", "c"));
@@ -118,7 +119,8 @@ class CarriedImportsTest {
 
   private Ran loadFeatures(String unit, Path file, Object... more) {
     List<Object> arguments = new ArrayList<>(List.of("import", site.dir(unit), file, "--hub", hub));
-    arguments.addAll(List.of("--kind=k", "--op=set", "--key=id", "--value=n", "--wait=60s", "--json"));
+    arguments.addAll(
+        List.of("--kind=k", "--op=set", "--key=id", "--value=n", "--wait=60s", "--json"));
     arguments.addAll(List.of(more));
     return muster(arguments.toArray()).exitedWith(0);
   }
