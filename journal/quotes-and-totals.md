@@ -14,7 +14,7 @@ Now all delimiters count, and the question of prose comes second.
 | If two of a cell's lines have a row's delimiters | Then |
 |---|---|
 | One of its quotes would be a cell by itself | Refused, and `--multiline` takes it |
-| It has a delimiter with no space after it, outside a number, and there are three columns or more | The same |
+| It has a delimiter outside a number that is spaced as in the row above, and under `add` a line that could hide an amount | The same |
 | Otherwise | One cell, and the command names its line |
 
 Refusing all three would be plainer, but refuses an address of two lines. Refusing only the first loses the rows between an unclosed
@@ -52,6 +52,6 @@ samples, as people and spreadsheets save them, gave the same exit code and resul
 
 ## What is still wrong
 
-- [An unclosed quote and a later inch mark](bugs/inch-mark-closes-stray-quote.md) make one cell if there are two columns, or if every delimiter between them could be prose.
-  The command names the line.
+- [An unclosed quote and a later inch mark](bugs/inch-mark-closes-stray-quote.md) make one cell if every delimiter between them could be prose.
+  The command names the line. That file has the numbers for the present rule, which came after the runs above.
 - With no option, [subtotals that are labelled outside the key](bugs/stale-subtotals-count-with-no-option.md) count if none of them adds up, as in 0.2.

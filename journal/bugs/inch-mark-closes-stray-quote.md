@@ -2,14 +2,38 @@
 
 Status: open
 
-Kind: Wrong, as in 0.2. **Found by** the work on [quotes](../quotes-and-totals.md).
+Kind: Wrong, as in 0.2. **Found by** the work on [quotes](../quotes-and-totals.md). Most of it is fixed, and the rest is given up.
 
-**How it shows.** `A, 1, "wet / B, 2, pipe 2"` is read as one row with a note of two lines, and B is lost. It takes a file of two columns, or one in which
-every delimiter between the quotes could be prose or part of a number. The command names the line, and exits with 0.
+**How it showed.** `A, 1, "wet / B, 2, pipe 2"` was read as one row with a note of two lines, and B was lost. So was `A,"wet / B,pipe 2"`.
 
-**Cause.** The file is valid CSV, and the same to the byte as one with a note whose last line ends in a number.
+**Cause.** A comma with a space after it was always taken for prose, and a file of two columns was never refused.
 
-**Tried.** Refusing every cell whose lines could be rows also refuses an address of two lines. Refusing those that end in a digit
-would refuse `closed / landslide, km 4` and [notes that end in thousands](note-ending-in-thousands-refused.md).
+**Fix.** A cell's lines are compared with the file's own rows. A delimiter counts if it is written as in the row above, at any number of columns.
+Under `add`, a line that has a word where the amount belongs is no row, so a note such as `rice,oil,salt` is no longer refused.
 
-**Test.** `CheckedRowsTest.anInchMarkDoesNotCloseAStrayQuote`, expected to fail.
+| 600 generated sheets each: right / refused / wrong | Before | Now, under `add` | Now, under `set` |
+|---|---|---|---|
+| An unclosed quote and an inch mark | 0 / 447 / 153 | 0 / 600 / 0 | 0 / 600 / 0 |
+| A ditto mark, and another or an inch mark | 0 / 600 / 0 | 0 / 600 / 0 | 0 / 600 / 0 |
+| Valid notes, full of commas | 600 / 0 / 0 | 600 / 0 / 0 | 600 / 0 / 0 |
+| The same, with lines such as `rice,oil,salt` and blank ones | 404 / 196 / 0 | 505 / 95 / 0 | 404 / 196 / 0 |
+
+These sheets have three to five columns, and are not those of the earlier table.
+
+**Cost.** A valid note that has a comma with no space after it now needs `--multiline` in a `set` file of two columns. Under `add`, a swallowed row
+whose amount is a word, such as `n/a`, is only named, where the file was refused.
+
+**Why no fix is possible for the rest.** This file has two meanings:
+
+```
+k,n,note
+A,1,"Rice
+wards 1,2,3"
+```
+
+A spreadsheet writes it for one row, with a note on three wards. A person types it for two rows, of which `wards 1` got 2 pipes of 3 inches. A reader
+that takes [the valid one](note-ending-in-thousands-refused.md) loses the row. It is so wherever each swallowed comma lies between digits, or has a space that the row above lacks.
+The command names the line.
+
+**Test.** `CheckedRowsTest.anInchMarkDoesNotCloseAStrayQuote` and `RandomSheetsTest.anUnclosedQuoteAndAnInchMarkNeverSwallowARow` failed before.
+`CheckedRowsTest.norDoesOneInARowOfNumbers` is expected to fail, and `anOrdinaryFileGivesItsRows` has the same bytes as one row.

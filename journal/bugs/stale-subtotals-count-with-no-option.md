@@ -10,7 +10,18 @@ and North gets 7. So too if the only subtotals that add up have one row each. Un
 
 **Cause.** Only the amounts tell a subtotal from a row of `total` damage, and here they tell nothing.
 
-**Why it stays.** `Gorkha,minor,1 / Gorkha,partial,2 / Gorkha,total,4` has the same form, and its right sum is 7. Refusing every row that says "total" would
-refuse each such damage survey, which is [a bug too](total-damage-taken-for-a-total.md). An earlier, stricter rule refused 121 of 500 of them.
+**Given up, since no fix is possible.** This file has two meanings:
 
-**Test.** `CheckedRowsTest.aSubtotalThatIsOutOfDateIsNotAdded`, expected to fail.
+```
+district,damage,houses
+Gorkha,minor,1
+Gorkha,partial,2
+Gorkha,total,4
+```
+
+In one, four houses are totally destroyed, and the sum is 7. In the other, someone corrected a row and not the total under it, and the sum is 3. The command
+and its options are the same. Any rule gives both one result: 7, which is wrong for the second, or a refusal of the first, which is
+[a bug too](total-damage-taken-for-a-total.md). The first file is correct, and the second has an error of its own, so the first is the one to serve.
+An earlier, stricter rule refused 121 of 500 such surveys. Going by a capital letter or by the row's place would only move the line, as each earlier rule did.
+
+**Test.** `CheckedRowsTest.aSubtotalThatIsOutOfDateIsNotAdded`, expected to fail. `anOrdinaryFileGivesItsRows` has the survey.

@@ -14,6 +14,17 @@ only refuse every undo that has no hub, or write what it writes now. Hubs could 
 use too. But `resolve` supersedes a repeat just in order to keep the first use, so that would change answers that are signed.
 Sums are not touched, since an opposite names its row by request id.
 
+**Given up, since hubs cannot fix it either.** The last idea was a new merge rule: an undo withdraws its import's rows on every branch. But take two
+histories of one unit, and one unchanged `roads.csv`:
+
+| | First | Then, after a restore, with no hub | The user's last word |
+|---|---|---|---|
+| 1 | Import | Import, and undo | The rows are gone |
+| 2 | Import, and undo | Import | The rows stand |
+
+Both give the same two branches, byte for byte, since a row has its file's time and nothing orders branches. The new rule would be right for 1 and
+drop a closure in 2. Only the unit's clock could tell them apart, and a restored device is where that is least sure. A doubt is the true answer.
+
 Ids that differ each time would not help either: the first import's rows would still be unknown to the undo.
 
 **How bad it is.** A read of the key has the doubt `reused_id`, since its candidate shares an id with a withdrawn record. So no go rests on
@@ -22,4 +33,4 @@ it. A read of the whole kind does not have that doubt.
 **The way around.** `--undo --hub` now takes back what is left. Before, nothing did.
 
 **Test.** `PartOfTheLogTest.andRowsThatItHadFirst`, expected to fail, with `anUndoTakesBackRowsThatAnotherBranchRepeats` as its
-control. `butThoseAreInDoubt` shows the doubt.
+control. `butThoseAreInDoubt` shows the doubt, and `anImportWritesTheSameRecordsBeforeAndAfterAnotherBranchsUndo` the two histories.

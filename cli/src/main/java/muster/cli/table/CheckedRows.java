@@ -195,7 +195,7 @@ final class CheckedRows {
         }
         // Sheets of one template share their zeros.
         if (record.op() == Op.ADD && !record.valueText().equals("0")) {
-          sample.add(RowMark.of(record, row.json()), isPlain(row, record));
+          sample.add(RowMark.of(record, row.texts()), isPlain(row, record));
         }
       }
       case SUSPECT -> {

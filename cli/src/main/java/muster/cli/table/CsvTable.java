@@ -59,7 +59,10 @@ final class CsvTable implements Table {
     }
   }
 
-  CsvTable(Path file, Charset encoding, List<String> wanted, boolean multiline) throws IOException {
+  /** {@code amounts} names the column that is to be added, if any. */
+  CsvTable(
+      Path file, Charset encoding, List<String> wanted, @Nullable String amounts, boolean multiline)
+      throws IOException {
     header = findHeader(file, encoding, wanted);
     List<String> names = header.columns.names();
     MalformedException.require(
@@ -67,7 +70,8 @@ final class CsvTable implements Table {
     indexes = new HashMap<>();
     wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
     keyIndex = header.columns.indexOf(wanted.getFirst());
-    lines = new CsvLines(file, encoding, header.delimiter, multiline);
+    int amountColumn = amounts == null ? StrayQuotes.NO_AMOUNTS : header.columns.indexOf(amounts);
+    lines = new CsvLines(file, encoding, header.delimiter, multiline, amountColumn);
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.cli.write.DiskRoom;
 import muster.cli.write.Spool;
 import muster.client.read.ApiJson;
 import muster.io.disk.Disk;
@@ -33,14 +34,16 @@ final class ImportBook implements Closeable {
 
   private final boolean dryRun;
   private final Path folder;
+  private final DiskRoom room;
   private final Disk disk;
   private final FileChannel lock;
 
-  ImportBook(Path unitFolder, boolean dryRun) throws IOException {
+  ImportBook(Path unitFolder, boolean dryRun, DiskRoom room) throws IOException {
     this.dryRun = dryRun;
+    this.room = room;
     folder = unitFolder.resolve("imports");
-    disk = FolderDisk.at(folder);
-    lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    disk = room.forWrite(folder, () -> FolderDisk.at(folder));
+    lock = room.forWrite(folder, () -> FileChannel.open(folder.resolve("lock"), CREATE, WRITE));
     lock.lock();
   }
 
@@ -55,9 +58,7 @@ final class ImportBook implements Closeable {
   }
 
   void put(ImportEntry entry) throws IOException {
-    if (!dryRun) {
-      disk.replace(entry.id() + ".json", ApiJson.MAPPER.writeValueAsBytes(entry));
-    }
+    note(entry.id() + ".json", entry);
   }
 
   void remove(ImportEntry entry) throws IOException {
@@ -74,23 +75,15 @@ final class ImportBook implements Closeable {
   }
 
   void markChecked(long size) throws IOException {
-    if (!dryRun) {
-      disk.replace(CHECKED, ApiJson.MAPPER.writeValueAsBytes(size));
-    }
+    note(CHECKED, size);
   }
 
   /** Keeps the records. The next {@link #put} makes the file's name durable. */
   void keep(ImportEntry entry, Spool.Source records) throws IOException {
-    String name = entry.id() + ".records";
-    try (Spool spool = new Spool(folder);
-        OutputStream out = Files.newOutputStream(folder.resolve(name + ".tmp"))) {
+    try (Spool spool = new Spool(folder, room)) {
       spool.addAll(records, _ -> {});
-      spool.copyTo(out);
+      room.forChange(folder, () -> copy(spool, entry.id() + ".records"));
     }
-    try (DiskFile file = disk.open(name + ".tmp")) {
-      file.sync();
-    }
-    disk.rename(name + ".tmp", name);
   }
 
   /** Adds the copy to a spool. */
@@ -130,6 +123,29 @@ final class ImportBook implements Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private void note(String name, Object content) throws IOException {
+    if (!dryRun) {
+      byte[] json = ApiJson.MAPPER.writeValueAsBytes(content);
+      room.forChange(folder, () -> disk.replace(name, json));
+    }
+  }
+
+  /** A copy that does not fit leaves nothing behind to fill the disk. */
+  private void copy(Spool records, String name) throws IOException {
+    String temporary = name + ".tmp";
+    try {
+      try (OutputStream out = Files.newOutputStream(folder.resolve(temporary))) {
+        records.copyTo(out);
+      }
+      try (DiskFile file = disk.open(temporary)) {
+        file.sync();
+      }
+      disk.rename(temporary, name);
+    } finally {
+      disk.delete(temporary);
+    }
   }
 
   private Path copyOf(ImportEntry entry) {

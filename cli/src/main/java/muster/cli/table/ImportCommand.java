@@ -122,7 +122,7 @@ public final class ImportCommand implements Callable<Integer> {
       ImportPlan plan;
       long from;
       long to;
-      try (ImportBook book = new ImportBook(folder, dryRun)) {
+      try (ImportBook book = new ImportBook(folder, dryRun, submitter::makeRoom)) {
         if (!dryRun) {
           // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
           submitter.end();
@@ -222,7 +222,7 @@ public final class ImportCommand implements Callable<Integer> {
     try (Table table =
         geoJson
             ? new GeoJsonTable(file, charset)
-            : new CsvTable(file, charset, mapping.columns(), multiline)) {
+            : new CsvTable(file, charset, mapping.columns(), mapping.amountColumn(), multiline)) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, new ReadProgress(output));
       if (!rows.problems().isEmpty()) {
         throw refusal(rows.problems());

@@ -3,6 +3,7 @@ package muster.cli.table;
 import java.io.IOException;
 import muster.cli.write.Spool;
 import muster.cli.write.Submitter;
+import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.Outbox.Span;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
@@ -52,11 +53,15 @@ final class ImportWriter {
       }
       span = submitter.append(spool);
     }
-    book.put(
-        entry.at(entry.to() == 0 ? span.from() : Math.min(entry.from(), span.from()), span.to()));
-    if (old != null) {
-      imports.forgetLostSuccessorOf(old, entry);
-      book.put(old.replaced(entry.id()));
+    try {
+      book.put(
+          entry.at(entry.to() == 0 ? span.from() : Math.min(entry.from(), span.from()), span.to()));
+      if (old != null) {
+        imports.forgetLostSuccessorOf(old, entry);
+        book.put(old.replaced(entry.id()));
+      }
+    } catch (DiskRefusedException _) {
+      // The records are queued. As after a kill, the next import makes these notes from the log.
     }
     return span;
   }

@@ -164,6 +164,10 @@ final class RowMapping {
     return timeColumn != null;
   }
 
+  @Nullable String amountColumn() {
+    return op == Op.ADD ? valueColumn : null;
+  }
+
   List<String> columns() {
     List<String> columns = new ArrayList<>(keyColumns);
     if (valueColumn != null) {

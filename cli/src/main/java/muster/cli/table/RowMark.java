@@ -2,50 +2,58 @@ package muster.cli.table;
 
 import static java.lang.Integer.parseInt;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 
 /**
- * Stands for a row in its sheet's sample. It covers what is added and every cell, but neither how
- * the time was read nor how a spreadsheet spells dates and numbers.
+ * Stands for a row in its sheet's sample. It covers what is added and every cell, but not the
+ * headings, how the time was read, or how a spreadsheet spells dates and numbers.
  */
 final class RowMark {
   private static final List<String> MONTHS =
       List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
-  /** A whole cell of the row's JSON, in lower case, with or without a time of day. */
+  /** A whole cell, in lower case, with or without a time of day. */
   private static final Pattern DATE =
       Pattern.compile(
-          ("\"(?<a>%1$s)[-/. ](?<b>%1$s)(?:[-/. ]|, )(?<c>\\d{1,4})"
+          ("(?<a>%1$s)[-/. ](?<b>%1$s)(?:[-/. ]|, )(?<c>\\d{1,4})"
                   + "(?:[t ](?<hour>\\d\\d?):(?<minute>\\d\\d)(?::[\\d.]++)?"
-                  + " ?(?<half>[ap]m)?(?:z|[-+][\\d:]++)?)?\"")
+                  + " ?(?<half>[ap]m)?(?:z|[-+][\\d:]++)?)?")
               .formatted("\\d{1,4}|(?:" + String.join("|", MONTHS) + ")[a-z]{0,6}"));
 
-  private static final Pattern NUMBER = Pattern.compile("\"-?\\d[\\d,.' ]*+\"");
+  private static final Pattern NUMBER = Pattern.compile("-?\\d[\\d,.' ]*+");
 
   /** Zeros at the start, marks between thousands, and a fraction of nothing. */
   private static final Pattern PADDING =
-      Pattern.compile("(?<=[\"-])0+(?=\\d)|[,.' ](?=\\d{3}\\b)|[,.]0+(?=\")");
+      Pattern.compile("(?<=^|-)0+(?=\\d)|[,.' ](?=\\d{3}\\b)|[,.]0+$");
 
   private RowMark() {}
 
-  static Hash of(FieldRecord record, String rowJson) {
-    String cells = DATE.matcher(rowJson.toLowerCase(Locale.ROOT)).replaceAll(RowMark::date);
-    return Hash.of(
-        new Encoder()
-            .text(record.kind())
-            .text(record.key())
-            .text(record.valueText())
-            .text(
-                NUMBER
-                    .matcher(cells)
-                    .replaceAll(it -> PADDING.matcher(it.group()).replaceAll(""))));
+  static Hash of(FieldRecord record, Collection<String> cells) {
+    Encoder mark = new Encoder().text(record.kind()).text(record.key()).text(record.valueText());
+    cells.stream()
+        .filter(cell -> !cell.isEmpty())
+        .map(RowMark::unspelt)
+        .sorted()
+        .forEach(mark::text);
+    return Hash.of(mark);
+  }
+
+  private static String unspelt(String cell) {
+    String text = cell.toLowerCase(Locale.ROOT);
+    Matcher date = DATE.matcher(text);
+    if (date.matches()) {
+      return date(date);
+    }
+    return NUMBER.matcher(text).matches() ? PADDING.matcher(text).replaceAll("") : text;
   }
 
   /** No cell says whether its day or its month comes first, and a spreadsheet drops the seconds. */

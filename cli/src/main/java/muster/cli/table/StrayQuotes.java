@@ -1,5 +1,7 @@
 package muster.cli.table;
 
+import static muster.cli.table.CsvHeader.cellAt;
+
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -8,29 +10,37 @@ import java.util.regex.Pattern;
  * Both are valid CSV, and can be the same to the byte.
  */
 final class StrayQuotes {
+  static final int NO_AMOUNTS = -1;
+
   /** How a row's cells read, from the surest to the least. */
   enum Reading {
     CELLS,
-    /** A cell's lines have enough delimiters to be rows, but all stand as they would in text. */
+    /** A cell's lines have enough delimiters to be rows, but are not written as rows are. */
     PROBABLY_CELLS,
     UNCLEAR
   }
 
-  private final char delimiter;
+  private final String delimiter;
+  private final int amountColumn;
 
   /** A quote that would be a cell by itself. */
   private final Pattern ditto;
 
-  /** A delimiter that neither has a space after it, as in a sentence, nor lies inside a number. */
-  private final Pattern bareDelimiter;
+  /** A delimiter outside a number with no space after it, and one with or without. */
+  private final Pattern bare;
+
+  private final Pattern spaced;
 
   private int widest;
+  private List<String> above = List.of();
 
-  StrayQuotes(char delimiter) {
-    this.delimiter = delimiter;
-    String mark = Pattern.quote(String.valueOf(delimiter));
+  StrayQuotes(char delimiter, int amountColumn) {
+    this.delimiter = String.valueOf(delimiter);
+    this.amountColumn = amountColumn;
+    String mark = Pattern.quote(this.delimiter);
     ditto = Pattern.compile("\\A *+(?:\\R|%1$s)|%1$s *+\\z".formatted(mark));
-    bareDelimiter = Pattern.compile("(?!(?<=\\d),-?\\d)%s(?![ \\r\\n])".formatted(mark));
+    spaced = Pattern.compile("(?!(?<=\\d),-?\\d)%s(?![\\r\\n])".formatted(mark));
+    bare = Pattern.compile(spaced.pattern() + "(?! )");
   }
 
   /** It must be given each row in turn, with its cells as they are written. */
@@ -39,29 +49,56 @@ final class StrayQuotes {
     int width = widest > 1 ? Math.min(widest, cells.size()) : cells.size();
     widest = Math.max(widest, cells.size());
     Reading reading = Reading.CELLS;
-    for (int column = 0; column < cells.size(); column++) {
+    for (int column = 0; column < cells.size() && reading != Reading.UNCLEAR; column++) {
       String cell = cells.get(column);
-      if (fallsIntoRows(cell, column, cells.size() - column - 1, width)) {
-        // With two columns, one comma with no space after it would make any note a row.
-        if (ditto.matcher(cell).find() || (width > 2 && bareDelimiter.matcher(cell).find())) {
-          return Reading.UNCLEAR;
-        }
-        reading = Reading.PROBABLY_CELLS;
+      if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
+        continue;
+      }
+      List<List<String>> lines = asPlainText(cell, column, cells.size() - column - 1);
+      if (lines.stream().filter(line -> line.size() >= width).count() > 1) {
+        boolean unclear =
+            ditto.matcher(cell).find()
+                || (delimiterAsAbove().matcher(cell).find() && mayHideRow(lines, column, width));
+        reading = unclear ? Reading.UNCLEAR : Reading.PROBABLY_CELLS;
       }
     }
+    above = reading == Reading.CELLS ? cells : above;
     return reading;
   }
 
-  /** Whether two of a cell's lines, taken as plain text between its neighbours, are rows. */
-  private boolean fallsIntoRows(String cell, int before, int after, int width) {
-    if (cell.indexOf('\n') < 0 && cell.indexOf('\r') < 0) {
-      return false;
-    }
-    String mark = String.valueOf(delimiter);
-    return (mark.repeat(before) + '"' + cell + '"' + mark.repeat(after))
-            .lines()
-            .filter(line -> line.chars().filter(c -> c == delimiter).count() >= width - 1)
-            .count()
-        > 1;
+  /** The cells of each of a cell's lines, if its quotes mean nothing. */
+  private List<List<String>> asPlainText(String cell, int before, int after) {
+    return (delimiter.repeat(before) + '"' + cell + '"' + delimiter.repeat(after))
+        .lines()
+        .map(line -> List.of(line.split(Pattern.quote(delimiter), -1)))
+        .toList();
+  }
+
+  /** A space after a delimiter shows a sentence, unless the rows have it too. */
+  private Pattern delimiterAsAbove() {
+    List<String> later = above.stream().skip(1).filter(cell -> !cell.isBlank()).toList();
+    return !later.isEmpty() && later.stream().allMatch(cell -> cell.startsWith(" "))
+        ? spaced
+        : bare;
+  }
+
+  /**
+   * A line with a word for its amount is no row. An extra delimiter may lie on either side of the
+   * amount. The first or the last line has the amount that is read anyway.
+   */
+  private boolean mayHideRow(List<List<String>> lines, int column, int width) {
+    return amountColumn == NO_AMOUNTS
+        || lines
+            .subList(amountColumn < column ? 1 : 0, lines.size() - (amountColumn > column ? 1 : 0))
+            .stream()
+            .anyMatch(line ->
+                line.size() > amountColumn
+                    && (!isWord(line.get(amountColumn))
+                        || !isWord(cellAt(line, amountColumn + Math.max(0, line.size() - width)))));
+  }
+
+  private static boolean isWord(String cell) {
+    return cell.codePoints().anyMatch(Character::isLetter)
+        && cell.codePoints().noneMatch(Character::isDigit);
   }
 }

@@ -5,10 +5,15 @@ import java.nio.file.Path;
 import muster.client.outbox.DiskRefusedException;
 
 /** Lets the records that a unit keeps give way to a write in its folder. */
-interface DiskRoom {
+public interface DiskRoom {
   /** A step that is safe to repeat if it fails. */
   interface Write<T> {
     T attempt() throws IOException;
+  }
+
+  /** The same, with no result. */
+  interface Change {
+    void attempt() throws IOException;
   }
 
   void make() throws IOException;
@@ -21,6 +26,16 @@ interface DiskRoom {
         running.makeRoom();
       }
     };
+  }
+
+  default void forChange(Path folder, Change change) throws DiskRefusedException {
+    boolean _ =
+        forWrite(
+            folder,
+            () -> {
+              change.attempt();
+              return true;
+            });
   }
 
   /** If the write fails, it makes room and tries once more. */

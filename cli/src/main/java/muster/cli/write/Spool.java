@@ -56,7 +56,7 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
     this(folder, DiskRoom.atRunningUnit(folder));
   }
 
-  Spool(Path folder, DiskRoom room) throws IOException {
+  public Spool(Path folder, DiskRoom room) throws IOException {
     Path name = room.forWrite(folder, () -> Files.createTempFile(folder, ".spool", ""));
     file = FileChannel.open(name, READ, WRITE, DELETE_ON_CLOSE);
     out =

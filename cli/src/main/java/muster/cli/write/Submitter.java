@@ -197,7 +197,7 @@ public final class Submitter implements Closeable {
   }
 
   /** Only saved records give way, so the backlog is sent first. */
-  private void makeRoom() throws IOException {
+  public void makeRoom() throws IOException {
     boolean wasOpen = handle != null;
     UnitStatus backlog = UnitStatus.stored(folder);
     await(backlog.saved(), backlog.queued(), roomWait);

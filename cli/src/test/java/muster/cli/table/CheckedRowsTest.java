@@ -47,6 +47,8 @@ class CheckedRowsTest {
           k,n,x~A,1,"5 in~B,2,a, b~C,3,2"  | add | line 2: a stray quote
           k,n,x~A,1,"5 in~B,2,2"           | add | line 2: a stray quote
           k, n, note~A, 1, "~B, 2, x~C, 3, " | add | line 2: a stray quote
+          k,x,n~A,"5 in,~B,pipe 2",2       | add | line 2: a stray quote
+          k,n,x~A,1,"wet~B,12 kg,pipe 2"   | add | line 2: a stray quote
           k,n,note~4,120,"~5,100,"         | add | line 2: a stray quote
           k,n,2024~A,1,5~k,amount,2025~B,9,2 | set | line 3: it is the header of another table
           k,n~A,1~B,1,420,                 | add | line 3: it has 4 cells
@@ -97,6 +99,9 @@ class CheckedRowsTest {
           k,n,x~A,1,"Ward 4~Gorkha, Gandaki, Nepal" | add | A=1
           k,x,n~A,"Kerala, 7 May~in camps, wet",1 | add | A=1
           k,n,x~A,1,"so far~about 1,200,000." | add | A=1
+          k,n,x~A,1,"Sent:~rice,oil,salt"  | add | A=1
+          k,x,n~A,"rice,oil~tents,rope",1  | add | A=1
+          k,i,n~G,minor,1~G,partial,2~G,total,4 | add | G=1 G=2 G=4
           k,n,m~A,1,420                    | add | A=1
           k,n~A,1~\uFEFF"K","N"~B,2,       | set | A=1 B=2
           k,n~A,k~B,n                      | set | A="k" B="n"
@@ -179,7 +184,7 @@ class CheckedRowsTest {
   void aTitleThatIsAHeadingIsNotTakenForTheHeader() throws IOException {
     Path file =
         Files.writeString(temp.resolve("sheet"), "SHELTER,,\nNo,Shelter,Beds\n1,School,40\n");
-    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), false).close())
+    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), null, false).close())
         .hasMessageContaining("lines 1 and 2 could each be the header");
   }
 
@@ -210,10 +215,16 @@ class CheckedRowsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/inch-mark-closes-stray-quote.md")
   void anInchMarkDoesNotCloseAStrayQuote() throws IOException {
     assertThat(csv("k, n, note~A, 1, \"wet~B, 2, pipe 2\"~C, 3, dry", "add"))
-        .isNotEqualTo("A=1 C=3");
+        .contains("a stray quote");
+    assertThat(csv("k,n~A,\"wet~B,pipe 2\"~C,dry", "set")).contains("a stray quote");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/inch-mark-closes-stray-quote.md")
+  void norDoesOneInARowOfNumbers() throws IOException {
+    assertThat(csv("k,n,note~A,1,\"Rice~wards 1,2,3\"", "add")).isNotEqualTo("A=1");
   }
 
   private static String map(String key, String json) {
@@ -227,7 +238,8 @@ class CheckedRowsTest {
   static String csv(Path temp, String text, String options) throws IOException {
     RowMapping mapping = mapping(options);
     Path file = Files.writeString(temp.resolve("sheet"), text.replace('~', '\n'));
-    return read(temp, new CsvTable(file, UTF_8, mapping.columns(), false), mapping);
+    return read(
+        temp, new CsvTable(file, UTF_8, mapping.columns(), mapping.amountColumn(), false), mapping);
   }
 
   private static RowMapping mapping(String options) {

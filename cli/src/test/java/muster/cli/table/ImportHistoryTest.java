@@ -406,6 +406,15 @@ class ImportHistoryTest {
   }
 
   @Test
+  void aCopyWithOtherHeadingsAndAnEmptyColumnAtAnotherUnitIsInDoubt() throws IOException {
+    add(Files.writeString(sheet(""), "k,v,depot\nwater,500,North\nrice,71,North")).exitedWith(0);
+    unit = cluster.folder.unit(0);
+    add(Files.writeString(sheet(""), "site,K,V,checked\nNorth,water,500,\nNorth,rice,71,"))
+        .exitedWith(0);
+    assertThat(read().has("doubts")).isTrue();
+  }
+
+  @Test
   @ExpectedToFail("journal/bugs/reworked-copy-at-another-unit.md")
   void aCopyWithANewColumnAtAnotherUnitIsInDoubt() throws IOException {
     add(sheet("water,500~rice,71")).exitedWith(0);

@@ -17,6 +17,7 @@ import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.write.DiskRoom;
 import muster.cli.write.Spool;
 import muster.client.input.RecordJson;
 import muster.client.outbox.KeptRecords;
@@ -71,7 +72,7 @@ class PartOfTheLogTest {
   void whatMayBeARetryOfASkippedRecordIsNotBroughtBack() throws IOException {
     skip(report("open", "radio-1"));
     append(report("closed", "radio-2"), report("open", "radio-1"));
-    try (ImportBook book = new ImportBook(unit.path(), false)) {
+    try (ImportBook book = new ImportBook(unit.path(), false, () -> {})) {
       book.markChecked(3);
     }
     run("set", "R1,typo").exitedWith(3);
@@ -90,7 +91,7 @@ class PartOfTheLogTest {
   @Test
   void anUndoNoticesRowsThatAreTrimmedWhileItRuns() throws IOException {
     run("add", "water,5").exitedWith(3);
-    try (ImportBook book = new ImportBook(unit.path(), false);
+    try (ImportBook book = new ImportBook(unit.path(), false, () -> {});
         Spool spool = new Spool(unit.path())) {
       Imports imports = new Imports(book, new OwnHistory(unit, null));
       ImportEntry entry = imports.entries().getFirst();
@@ -120,13 +121,38 @@ class PartOfTheLogTest {
   @Test
   void anImportThatWasKilledAfterItsAppendIsUndoneWithoutBeingRunAgain() throws IOException {
     String id = run("add", "water,5").exitedWith(3).json().path("import").asText();
-    try (ImportBook book = new ImportBook(unit.path(), false)) {
+    try (ImportBook book = new ImportBook(unit.path(), false, () -> {})) {
       book.put(book.entries().getFirst().at(0, 0));
     }
 
     assertThat(run("add", "water,5", "--undo").exitedWith(3).json().path("replaced").asText())
         .isEqualTo(id);
     assertThat(kept()).extracting(FieldRecord::valueText).containsExactly("5", "-5");
+  }
+
+  @Test
+  void theBookAsksForRoomIfACopyOrANoteIsRefused() throws IOException {
+    run("add", "water,5").exitedWith(3);
+    Path folder = unit.path().resolve("imports");
+    List<Path> obstacles = new ArrayList<>();
+    DiskRoom room =
+        () -> {
+          Files.delete(obstacles.getLast());
+          Files.delete(obstacles.removeLast().getParent());
+        };
+    try (ImportBook book = new ImportBook(unit.path(), false, room)) {
+      ImportEntry entry = book.entries().getFirst();
+      for (String file : List.of(".json.tmp", ".records.tmp")) {
+        obstacles.add(Files.createDirectories(folder.resolve(entry.id() + file).resolve("x")));
+      }
+      Files.delete(folder.resolve(entry.id() + ".records"));
+
+      book.keep(entry, () -> null);
+      book.put(entry.at(7, 8));
+
+      assertThat(book.hasCopy(entry)).isTrue();
+      assertThat(book.entries()).containsExactly(entry.at(7, 8));
+    }
   }
 
   @Test
@@ -153,6 +179,25 @@ class PartOfTheLogTest {
   @Test
   void butThoseAreInDoubt() throws IOException {
     assertThat(afterUndoOnOneOfTwoBranches(0, new Query.Doubts(R1, Page.FIRST))).hasSize(1);
+  }
+
+  /** So the logs cannot say whether the import or the undo was the user's last word. */
+  @Test
+  void anImportWritesTheSameRecordsBeforeAndAfterAnotherBranchsUndo() throws IOException {
+    List<List<FieldRecord>> logs = new ArrayList<>();
+    Path file = Files.writeString(temp.resolve("once.csv"), "k,v\nR1,closed");
+    for (String undo : List.of("", "--undo", "")) {
+      run("set", file).exitedWith(3);
+      if (!undo.isEmpty()) {
+        run("set", file, undo).exitedWith(3);
+      }
+      logs.add(kept());
+      Path aside = Files.createTempDirectory(temp, "branch");
+      Files.move(unit.path().resolve("data"), aside.resolve("data"));
+      Files.move(unit.path().resolve("imports"), aside.resolve("imports"));
+      unit = UnitFolder.read(unit.path(), UnitOptions.defaults());
+    }
+    assertThat(logs.getLast()).hasSize(1).isEqualTo(logs.getFirst());
   }
 
   private List<Result> valuesAfterUndoOnOneOfTwoBranches(int position) throws IOException {
@@ -227,7 +272,10 @@ class PartOfTheLogTest {
   }
 
   private Ran run(String op, String row, String... options) throws IOException {
-    Path file = Files.writeString(temp.resolve("sheet.csv"), "k,v\n" + row);
+    return run(op, Files.writeString(temp.resolve("sheet.csv"), "k,v\n" + row), options);
+  }
+
+  private Ran run(String op, Path file, String... options) {
     List<Object> words = new ArrayList<>(List.of("import", unit.path(), file, "--op", op));
     words.addAll(List.of("--kind any --key k --value v --wait 0s --json".split(" ")));
     words.addAll(List.of(options));

@@ -56,6 +56,23 @@ class RandomSheetsTest {
   }
 
   @RepeatedTest(3)
+  void anUnclosedQuoteAndAnInchMarkNeverSwallowARow(RepetitionInfo run) throws IOException {
+    Random random = new Random(run.getCurrentRepetition());
+    for (int sheet = 0; sheet < SHEETS; sheet++) {
+      Grid grid = new Grid(random);
+      for (int row = 0; row < 5; row++) {
+        grid.add(pick(List.of("K", "Ward "), random) + row, 100, () -> pick(SIZES, random));
+      }
+      grid.rows.get(1 + random.nextInt(2)).set(grid.anyNote(), "\"wet");
+      grid.rows.get(3 + random.nextInt(3)).set(grid.anyNote(), "pipe 2\"");
+      String delimiter = pick(List.of(",", ", ", ";", "\t"), random);
+      StringJoiner text = new StringJoiner("\n");
+      grid.rows.forEach(row -> text.add(String.join(delimiter, row)));
+      assertThat(read(text.toString(), "add")).as(text.toString()).startsWith("refused");
+    }
+  }
+
+  @RepeatedTest(3)
   void dittoMarksNeverSwallowARow(RepetitionInfo run) throws IOException {
     Random random = new Random(run.getCurrentRepetition());
     for (int sheet = 0; sheet < SHEETS; sheet++) {

@@ -58,6 +58,6 @@ class RowMarkTest {
     byte[] amount = "5".getBytes(UTF_8);
     return RowMark.of(
         FieldRecord.of("supply", "rice", Op.ADD, 0, "", List.of(), amount, new byte[0]),
-        "{\"k\":\"rice\",\"n\":\"5\",\"x\":\"" + cell + "\"}");
+        List.of("rice", "5", cell));
   }
 }

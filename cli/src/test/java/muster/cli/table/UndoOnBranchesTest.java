@@ -115,7 +115,7 @@ class UndoOnBranchesTest {
                 visitor.visit((Report) row);
               }
             });
-    try (ImportBook book = new ImportBook(Files.createTempDirectory(temp, ""), true);
+    try (ImportBook book = new ImportBook(Files.createTempDirectory(temp, ""), true, () -> {});
         Spool out = history.newSpool()) {
       Imports imports = new Imports(book, history);
       ImportEntry entry = ImportPlan.named(imports, id);
