@@ -9,8 +9,7 @@ Status: fixed
 **Cause.** A target named a position and no branch.
 
 **Fix.** A damaged record's target has its branch, and a stripe counts for it only if the hub's trees put the record
-in it (`Target.isIn`). Only one branch of a log is coded, as before, so such a record cannot be rebuilt from
-columns.
+in it (`Target`). That left the other branch uncoded: see [overtaking-branch-never-coded](overtaking-branch-never-coded.md).
 
 **Test.** `SamplingTest.theColumnsOfOneBranchDoNotVouchForALostRecordOfAnother`. The script
 `other-branch-vouches-for-lost-records` now exits with 0.

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Whether some stripes still exist among the hubs that one hub can reach. It is not signed.
  *
- * @param verdict the worst of the stripes' verdicts
+ * @param verdict the worst of the stripes' verdicts; at best {@code at_risk} if a log that gave
+ *     nothing to sample is not known to be empty
  * @param errorBound if available: the most that the chance of this verdict is, were one of the
  *     sampled stripes lost
  * @param totalStripes how many there were to choose from; those not yet coded are estimated

@@ -57,6 +57,11 @@ public final class SampleCommand implements Callable<Integer> {
           ? "Nothing to sample: no hub in reach lists any such record."
           : "at_risk: this hub has no such record, and hears too few hubs to know that none was saved.";
     }
+    if (found.verdict().equals(Availability.AT_RISK)
+        && found.stripes().stream()
+            .allMatch(stripe -> stripe.verdict().equals(Availability.AVAILABLE))) {
+      return "AT RISK: this hub has no record of some units, and hears too few hubs with all their data to know that none was saved.";
+    }
     String sampled =
         String.format(
             Locale.ROOT,

@@ -8,13 +8,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.hub.HubFolder;
 import muster.hub.sample.ColumnFiles;
 import muster.io.disk.FolderDisk;
+import muster.protocol.replica.Branch;
+import muster.protocol.stripe.Certificate;
+import muster.protocol.stripe.Column;
 import muster.protocol.stripe.Custody;
+import muster.protocol.stripe.Grid;
+import muster.protocol.stripe.Stripe;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -69,11 +75,15 @@ class SampleTest {
   void aColumnFileWithAnyByteWrongOrCutShortIsThrownAway(@TempDir Path copy) throws Exception {
     long unit = cluster.hub(0).view().roster().unitNamed("u0").id();
     ColumnFiles real = shelf(HubFolder.open(hub).columns());
-    Custody custody = eventually(() -> real.read(unit, 0), found -> found != null);
+    Custody custody =
+        eventually(
+            () -> real.stripes(unit).stream().findAny().map(real::read).orElse(null),
+            found -> found != null);
+    Stripe stripe = custody.stripe();
     ColumnFiles shelf = shelf(copy);
-    assertThat(shelf.put(custody)).isTrue();
-    assertThat(shelf.read(unit, 0).column().root()).isEqualTo(custody.column().root());
-    assertThat(shelf.certificate(unit, 0)).isEqualTo(custody.certificate());
+    assertThat(shelf.put(custody, null)).isTrue();
+    assertThat(shelf.read(stripe).column().root()).isEqualTo(custody.column().root());
+    assertThat(shelf.certificate(stripe)).isEqualTo(custody.certificate());
     Path file;
     try (Stream<Path> files = Files.walk(copy)) {
       file = files.filter(Files::isRegularFile).findAny().orElseThrow();
@@ -84,10 +94,37 @@ class SampleTest {
       flipped[at] ^= 1;
       for (byte[] bad : List.of(flipped, Arrays.copyOf(good, at))) {
         Files.write(file, bad);
-        assertThat(shelf.read(unit, 0)).isNull();
-        assertThat(shelf.starts(unit)).isEmpty();
-        assertThat(shelf.certificate(unit, 0)).isNull();
+        assertThat(shelf.read(stripe)).isNull();
+        assertThat(shelf.stripes(unit)).allMatch(named -> shelf.read(named) == null);
+        assertThat(shelf.stripes(unit)).isEmpty();
+        assertThat(shelf.certificate(stripe)).isNull();
       }
+    }
+  }
+
+  @Test
+  void columnsWithOneStartAreKeptSideBySideUntilOneIsReplaced(@TempDir Path copy) throws Exception {
+    long unit = cluster.hub(0).view().roster().unitNamed("u0").id();
+    Branch branch = cluster.hub(0).view().holdings().branches(unit).getFirst();
+    List<Custody> three = new ArrayList<>();
+    for (int needed = 1; needed <= 3; needed++) {
+      Grid grid = Grid.cut(branch, 0, 1, needed);
+      three.add(
+          new Custody(
+              new Certificate(grid.stripe(), 0, grid.columnRoots(needed), List.of()),
+              branch.seal().at(branch, 1),
+              Column.of(branch, grid.stripe(), 0)));
+    }
+    ColumnFiles shelf = shelf(copy);
+
+    shelf.put(three.get(0), null);
+    shelf.put(three.get(1), null);
+    shelf.put(three.get(2), three.get(0).stripe());
+
+    for (ColumnFiles files : List.of(shelf, shelf(copy))) {
+      assertThat(files.stripes(unit))
+          .map(files::certificate)
+          .containsExactlyInAnyOrder(three.get(1).certificate(), three.get(2).certificate());
     }
   }
 

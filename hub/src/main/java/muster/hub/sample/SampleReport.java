@@ -3,6 +3,7 @@ package muster.hub.sample;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BinaryOperator;
 import muster.client.read.Availability;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
@@ -31,8 +32,9 @@ final class SampleReport {
     Verdict worst =
         findings.stream()
             .map(Finding::verdict)
-            .max(Comparator.naturalOrder())
-            .orElse(result.shownEmpty() ? Verdict.AVAILABLE : Verdict.AT_RISK);
+            .reduce(
+                result.shownEmpty() ? Verdict.AVAILABLE : Verdict.AT_RISK,
+                BinaryOperator.maxBy(Comparator.<Verdict>naturalOrder()));
     return new Availability(
         word(worst),
         names.hub(view.hub()),

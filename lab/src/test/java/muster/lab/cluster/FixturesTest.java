@@ -134,8 +134,8 @@ class FixturesTest {
   void theColumnsAreCertifiedAndGiveTheirRecordsBack() throws IOException {
     Roster roster = NodeFolder.open(files.resolve("h0")).roster();
     Path folder = files.resolve("h0/data/columns");
-    Custody custody =
-        new ColumnFiles(folder, FolderDisk.at(folder)).read(roster.unitNamed("u0").id(), 0);
+    ColumnFiles columns = new ColumnFiles(folder, FolderDisk.at(folder));
+    Custody custody = columns.read(columns.stripes(roster.unitNamed("u0").id()).getFirst());
     List<Cell> parity =
         IntStream.range(custody.stripe().rows(), custody.stripe().cells())
             .mapToObj(custody.column()::cell)

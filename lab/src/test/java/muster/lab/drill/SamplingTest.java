@@ -38,7 +38,7 @@ class SamplingTest {
   void everyHubKeepsItsOwnColumnOfEachStripeThatTheRuleCuts() {
     MadeLog log = coded(Stripe.FULL_BYTES + SMALL);
     for (RigHub hub : hubs) {
-      Custody full = hub.shelf.read(log.entry().unit(), 0);
+      Custody full = hub.shelf.first(log);
       assertThat(full.stripe().bytes()).isBetween(Stripe.FULL_BYTES, Stripe.FULL_BYTES + 1_400);
       assertThat(full.column().root()).isEqualTo(full.certificate().columns().get(hub.id));
       assertThat(full.certificate().signers(rig.roster)).hasSize(2);
@@ -305,6 +305,7 @@ class SamplingTest {
     MadeLog longest = coded(SMALL);
     for (RigHub hub : hubs) {
       hub.stop();
+      hub.shelf.lose(shorter);
       rot(hub, shorter.run().records().get(50));
       hub.store.scrub(Long.MAX_VALUE / 2);
     }

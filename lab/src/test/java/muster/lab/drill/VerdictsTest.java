@@ -14,6 +14,8 @@ import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sample says nothing of what it has not looked at. The first of five hubs asks. */
 class VerdictsTest {
@@ -69,6 +71,45 @@ class VerdictsTest {
     assertThat(result.findings().stream().mapToLong(found -> found.to() - found.from()).sum())
         .isEqualTo(10);
     assertThat(result.stripes()).isEqualTo(3);
+  }
+
+  @Test
+  void aShorterBranchThatTheHubLacksIsSampledFirst() {
+    MadeLog log = rig.preload(0, 10_000, rig.hubs);
+    MadeLog shorter = MadeLog.of(rig.plan, 0, 5_000, 99);
+    others.forEach(hub -> shorter.writeTo(hub.store));
+    asker.start(Conduct.HONEST);
+    asker.disk.setFreeBytes(1 << 20);
+    asker.store.maintain();
+    others.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.runUntil(() -> others.stream().allMatch(hub -> hub.shelf.last(shorter) != null));
+    assertThat(asker.holds(shorter)).isFalse();
+
+    assertThat(survey(log, 4).findings())
+        .allMatch(found -> found.verdict() == Finding.Verdict.AVAILABLE)
+        .map(Finding::branch)
+        .containsExactly(shorter.entry(), log.entry());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logsAreNotShownEmptyByHubsThatHaveLostTheirData(boolean lost) {
+    rig.preload(0, 10_000, rig.hubs);
+    rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    rig.run(5_000);
+    if (lost) {
+      rig.hubs.forEach(RigHub::wipe);
+      rig.hubs.forEach(hub -> hub.shelf.clear());
+      rig.hubs.forEach(hub -> hub.start(Conduct.HONEST));
+    }
+    rig.run(5_000);
+
+    List<Survey.Result> results = new ArrayList<>();
+    asker.sampler().survey(null, 4, results::add);
+    rig.runUntil(() -> !results.isEmpty());
+
+    assertThat(results.getFirst().findings()).hasSize(lost ? 1 : 2);
+    assertThat(results.getFirst().shownEmpty()).isEqualTo(!lost);
   }
 
   private void startWithNoRoomAtTheAsker(MadeLog log) {

@@ -1,61 +1,72 @@
 package muster.protocol.sample;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.random.RandomGenerator;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import muster.protocol.replica.Branch;
-import muster.protocol.replica.DamagedException;
 import muster.protocol.stripe.Custody;
 import muster.protocol.stripe.Stripe;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
 
-/** How far this hub's columns of one log reach without a gap, and whether another is due. */
+/** Which stripes of one log this hub has a sound column of, and which branches they are on. */
 final class CodedLog {
-  /** A tail is coded once its log has not grown for this long. */
-  static final long IDLE_MILLIS = 20_000;
-
   private static final long RECOUNT_MILLIS = 30_000;
   private static final long SCRUB_MILLIS = 3_600_000;
-  private static final int PROBES = 8;
 
   final long unit;
 
-  /** Before this, the log is left alone. */
-  long restUntilMillis;
-
   private final ColumnStore columnStore;
+  private final SampleContext sampleContext;
+  private final Map<Integer, CodedBranch> branches = new TreeMap<>();
+
+  /** The stripes of this epoch, by their starts. */
+  private final Map<Long, List<Stripe>> kept = new HashMap<>();
+
+  /** Those of them whose records the replica does not have. */
+  private final List<Stripe> unheld = new ArrayList<>();
+
+  private final Deque<Stripe> unread = new ArrayDeque<>();
   private int epoch = -1;
-  private long boundary;
-  private int fullStripes;
-  private long tailTo;
   private long heardTo;
-  private boolean walked;
-  private int files;
   private long recountAtMillis;
   private long scrubAtMillis;
   private long size;
-  private long grewAtMillis;
-  private double recordBytes = 700;
-  private long probedRecords;
 
-  CodedLog(long unit, ColumnStore columnStore, long nowMillis) {
+  CodedLog(long unit, ColumnStore columnStore, SampleContext sampleContext) {
     this.unit = unit;
     this.columnStore = columnStore;
-    this.restUntilMillis = nowMillis;
-    this.grewAtMillis = nowMillis;
+    this.sampleContext = sampleContext;
   }
 
-  /** Where the first stripe starts of which this hub has no full column. */
-  long boundary() {
-    return boundary;
+  /** Those that the hub lists. */
+  Collection<CodedBranch> branches() {
+    return branches.values();
   }
 
-  /** The first position that no column here covers. */
-  long codedTo() {
-    return Math.max(boundary, tailTo);
+  /** The stripes with a column here whose records the replica lacks. */
+  List<Stripe> unheld() {
+    return unheld;
   }
 
   /** How long the log has been, going by certificates. */
   long certifiedTo() {
-    return Math.max(codedTo(), heardTo);
+    long most = heardTo;
+    for (Stripe stripe : unheld) {
+      most = Math.max(most, stripe.to());
+    }
+    for (CodedBranch branch : branches()) {
+      most = Math.max(most, branch.codedTo());
+    }
+    return most;
   }
 
   /** A certificate shows that the log has had this many records. */
@@ -63,115 +74,80 @@ final class CodedLog {
     heardTo = Math.max(heardTo, records);
   }
 
-  int codedStripes() {
-    return fullStripes + (tailTo > boundary ? 1 : 0);
-  }
-
-  /** A position before {@link #codedTo}, each stripe being as likely however few its records. */
-  long anyCodedStripe(RandomGenerator random) {
-    List<Long> starts = columnStore.starts(unit).stream().filter(from -> from < codedTo()).toList();
-    return starts.isEmpty()
-        ? random.nextLong(codedTo())
-        : starts.get(random.nextInt(starts.size()));
-  }
-
-  /** How many stripes a log of this size has; those that are not yet coded are estimated. */
-  long stripes(long records) {
-    double bytes = Math.max(0, records - boundary) * recordBytes;
-    return fullStripes + (long) Math.ceil(bytes / Stripe.FULL_BYTES);
-  }
-
+  /** That of its longest branch here. */
   long size() {
     return size;
   }
 
-  long unchangedMillis(long nowMillis) {
-    return nowMillis - grewAtMillis;
-  }
-
-  void observe(long heldSize, long nowMillis) {
-    if (heldSize != size) {
-      size = heldSize;
-      grewAtMillis = nowMillis;
+  /** Takes in what the hub holds now of the log, which has that ordinal. */
+  void observe(int ordinal) {
+    Holdings held = sampleContext.held();
+    size = held.sizeAt(ordinal);
+    List<Branch> listed = held.listedAt(ordinal);
+    boolean news = unheld.removeIf(stripe -> held.holds(stripe.entry()));
+    for (Branch branch : listed) {
+      news |= !branches.containsKey(branch.id());
+      branches
+          .computeIfAbsent(branch.id(), _ -> new CodedBranch(branch, sampleContext.millis()))
+          .observe(branch, listed, sampleContext.millis());
+    }
+    if (branches.size() > listed.size()) {
+      branches.keySet().retainAll(listed.stream().map(Branch::id).toList());
+    }
+    if (news) {
+      branches().forEach(branch -> branch.advance(kept));
     }
   }
 
-  /** The column store has a new column of this log. */
-  void stored(long from) {
-    if (from < boundary) {
-      rewind();
-    }
-    walked = false;
+  /** The column store has a new column of this log, in place of another or of none. */
+  void stored(Stripe stripe, @Nullable Stripe replaced) {
+    keep(stripe, replaced);
+    branches().forEach(branch -> branch.restUntilMillis = sampleContext.millis());
   }
 
   /** Reads the next column, if there is one that has not been checked. False when there is none. */
-  boolean walk(int currentEpoch, long nowMillis) {
+  boolean walk() {
+    int currentEpoch = sampleContext.layout().epoch();
+    long nowMillis = sampleContext.millis();
     if (epoch != currentEpoch || nowMillis >= scrubAtMillis || hasLostFiles(nowMillis)) {
       epoch = currentEpoch;
       scrubAtMillis = nowMillis + SCRUB_MILLIS;
       rewind();
     }
-    if (walked) {
-      return false;
+    Stripe next = unread.poll();
+    Custody custody = next == null ? null : columnStore.read(next);
+    if (custody != null && custody.certificate().epoch() == epoch) {
+      keep(custody.stripe(), null);
     }
-    Custody custody = columnStore.read(unit, boundary);
-    Stripe stripe =
-        custody != null && custody.certificate().epoch() == epoch ? custody.stripe() : null;
-    tailTo = stripe == null ? boundary : stripe.to();
-    if (stripe != null && stripe.isFull()) {
-      boundary = stripe.to();
-      fullStripes++;
-      probedRecords = 0;
-    } else {
-      walked = true;
-      files = codedStripes() == 0 ? 0 : columnStore.starts(unit).size();
-      recountAtMillis = nowMillis + RECOUNT_MILLIS;
-    }
-    return true;
+    return next != null;
   }
 
-  /** Whether a full stripe seems to lie past the boundary, going by the sizes of a few records. */
-  boolean hasFullStripe(Branch branch, RandomGenerator random) {
-    long records = branch.size() - boundary;
-    if (records >= Math.max(4, 4 * probedRecords)) {
-      probedRecords = records;
-      try {
-        recordBytes =
-            random
-                .longs(PROBES, boundary, branch.size())
-                .map(at -> branch.recordBytes(at) + 2)
-                .average()
-                .orElseThrow();
-      } catch (DamagedException _) {
-        return false;
-      }
+  private void keep(Stripe stripe, @Nullable Stripe replaced) {
+    List<Stripe> sameStart = kept.computeIfAbsent(stripe.from(), _ -> new ArrayList<>(1));
+    sameStart.removeIf(old -> old.equals(replaced) || old.equals(stripe));
+    sameStart.add(stripe);
+    if (!sampleContext.held().holds(stripe.entry())) {
+      unheld.add(stripe);
     }
-    return records * recordBytes >= Stripe.FULL_BYTES;
-  }
-
-  /** Corrects the estimate with a stripe that has been read. */
-  void measured(Stripe stripe) {
-    probedRecords = stripe.to() - stripe.from();
-    // Erring low saves reading the stripe again only to find it a few records short.
-    recordBytes = 0.98 * stripe.bytes() / probedRecords;
-  }
-
-  boolean hasIdleTail(long nowMillis) {
-    return size > codedTo() && unchangedMillis(nowMillis) >= IDLE_MILLIS;
+    branches().forEach(branch -> branch.advance(kept));
   }
 
   private boolean hasLostFiles(long nowMillis) {
-    if (!walked || files == 0 || nowMillis < recountAtMillis) {
+    if (kept.isEmpty() || nowMillis < recountAtMillis) {
       return false;
     }
     recountAtMillis = nowMillis + RECOUNT_MILLIS;
-    return columnStore.starts(unit).size() < files;
+    Set<Stripe> stored = new HashSet<>(columnStore.stripes(unit));
+    return !kept.values().stream().allMatch(stored::containsAll);
   }
 
   private void rewind() {
-    boundary = 0;
-    fullStripes = 0;
-    tailTo = 0;
-    walked = false;
+    kept.clear();
+    unheld.clear();
+    unread.clear();
+    columnStore.stripes(unit).stream()
+        .sorted(Comparator.comparingLong(Stripe::from))
+        .forEach(unread::add);
+    branches().forEach(CodedBranch::rewind);
   }
 }

@@ -1,6 +1,7 @@
 package muster.protocol.sample;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -82,11 +83,11 @@ final class ColumnMaintainer {
     for (int ordinal = 0; ordinal < held.count(); ordinal++) {
       long unit = held.unitAt(ordinal);
       if (ordinal == logs.size()) {
-        logs.add(new CodedLog(unit, columnStore, sampleContext.millis()));
+        logs.add(new CodedLog(unit, columnStore, sampleContext));
       } else if (logs.get(ordinal).unit != unit) {
-        logs.set(ordinal, new CodedLog(unit, columnStore, sampleContext.millis()));
+        logs.set(ordinal, new CodedLog(unit, columnStore, sampleContext));
       }
-      logs.get(ordinal).observe(held.sizeAt(ordinal), sampleContext.millis());
+      logs.get(ordinal).observe(ordinal);
     }
     return logs;
   }
@@ -103,10 +104,10 @@ final class ColumnMaintainer {
     boolean spare = cpuBudget.isSpare();
     for (int visited = 0; visited < count && spare; ) {
       CodedLog log = logs.get(cursor % count);
-      if (log.walk(layout.epoch(), sampleContext.millis())) {
+      if (log.walk()) {
         spare = cpuBudget.isSpare();
       } else {
-        visit(log, layout);
+        List.copyOf(log.branches()).forEach(branch -> visit(branch, layout));
         visited++;
         cursor = (cursor + 1) % count;
       }
@@ -153,9 +154,11 @@ final class ColumnMaintainer {
     CodedLog log = logs().get(ordinal);
     log.heard(stripe.to());
     int index = sampleContext.layout().columnOf(sampleContext.self());
-    boolean wanted =
-        index >= 0 && certificate.epoch() == sampleContext.layout().epoch() && isNews(certificate);
-    Columns.Sealed made = wanted ? columns.computed(stripe, index) : null;
+    if (index < 0 || certificate.epoch() != sampleContext.layout().epoch()) {
+      return;
+    }
+    Stripe old = rivalOf(stripe);
+    Columns.Sealed made = isNews(certificate, old) ? columns.computed(stripe, index) : null;
     if (made == null) {
       return;
     }
@@ -163,20 +166,30 @@ final class ColumnMaintainer {
       certificate
           .signers(sampleContext.roster())
           .forEach(hub -> host.suspect(hub, StripeCertifier.WRONG_CODING));
-    } else if (columnStore.put(new Custody(certificate, made.seal(), made.column()))) {
-      log.stored(stripe.from());
+    } else if (columnStore.put(new Custody(certificate, made.seal(), made.column()), old)) {
       // Sampling goes by how far the columns reach, and a busy hub seldom goes round the logs.
-      log.walk(sampleContext.layout().epoch(), sampleContext.millis());
-      log.restUntilMillis = sampleContext.millis();
+      log.walk();
+      log.stored(stripe, old);
     }
   }
 
+  /** The longest stripe here that has the same start, and is on the same branch. */
+  private @Nullable Stripe rivalOf(Stripe stripe) {
+    return columnStore.stripes(stripe.unit()).stream()
+        .filter(old ->
+            old.from() == stripe.from()
+                && Kinship.of(old.entry(), stripe.entry(), sampleContext.held())
+                    == Kinship.ONE_BRANCH)
+        .max(Comparator.comparingLong(Stripe::to))
+        .orElse(null);
+  }
+
   /** A column is never replaced by one that covers less, whatever its epoch. */
-  private boolean isNews(Certificate certificate) {
+  private boolean isNews(Certificate certificate, @Nullable Stripe rival) {
     Stripe stripe = certificate.stripe();
-    Certificate old = columnStore.certificate(stripe.unit(), stripe.from());
+    Certificate old = rival == null ? null : columnStore.certificate(rival);
     if (old == null) {
-      return columnStore.isBoundary(stripe.unit(), stripe.from());
+      return columnStore.startsAtBoundary(stripe, sampleContext.held());
     }
     long gain = stripe.to() - old.stripe().to();
     return old.epoch() == certificate.epoch()
@@ -184,20 +197,19 @@ final class ColumnMaintainer {
         : gain >= 0 || stripe.isFull();
   }
 
-  private void visit(CodedLog log, ColumnAssignment layout) {
-    boolean uncoded = log.size() > log.codedTo() && sampleContext.millis() >= log.restUntilMillis;
-    Branch branch = uncoded ? sampleContext.longest(log.unit) : null;
-    if (branch == null) {
+  private void visit(CodedBranch coded, ColumnAssignment layout) {
+    if (coded.branch().size() <= coded.codedTo()
+        || sampleContext.millis() < coded.restUntilMillis) {
       return;
     }
-    boolean full = log.hasFullStripe(branch, sampleContext.random());
-    if (!full && !log.hasIdleTail(sampleContext.millis())) {
-      log.restUntilMillis = sampleContext.millis() + 1_000;
-    } else if (!leading && isOwnTurn(log, layout) && (full || take(tails))) {
+    boolean full = coded.hasFullStripe(sampleContext.random());
+    if (!full && !coded.hasIdleTail(sampleContext.millis())) {
+      coded.restUntilMillis = sampleContext.millis() + 1_000;
+    } else if (!leading && isOwnTurn(coded, layout) && (full || take(tails))) {
       leading = true;
-      inquire(log, true, full);
+      inquire(coded, true, full);
     } else if (take(full ? inquiries : tailInquiries)) {
-      inquire(log, false, full);
+      inquire(coded, false, full);
     }
   }
 
@@ -208,9 +220,10 @@ final class ColumnMaintainer {
   }
 
   /** Hubs that disagree on who is up, or on the time, cause only a repeat or a delay. */
-  private boolean isOwnTurn(CodedLog log, ColumnAssignment layout) {
+  private boolean isOwnTurn(CodedBranch coded, ColumnAssignment layout) {
     List<Integer> keepers = layout.keepers();
-    long first = log.unit + log.boundary() + sampleContext.now().wallMillis() / TURN_MILLIS;
+    long unit = coded.branch().unit();
+    long first = unit + coded.boundary() + sampleContext.now().wallMillis() / TURN_MILLIS;
     for (int step = 0; step < keepers.size(); step++) {
       int hub = keepers.get(Math.floorMod(first + step, keepers.size()));
       if (hub == sampleContext.self()) {
@@ -218,24 +231,25 @@ final class ColumnMaintainer {
       }
       if (sampleContext.reaches(hub)
           && !sampleContext.isSuspect(hub)
-          && sampleContext.lists(hub, log.unit, log.codedTo())) {
+          && sampleContext.lists(hub, unit, coded.codedTo())) {
         return false;
       }
     }
     return false;
   }
 
-  private void inquire(CodedLog log, boolean lead, boolean full) {
-    log.restUntilMillis = sampleContext.millis() + REST_MILLIS;
-    long position = log.codedTo();
+  private void inquire(CodedBranch coded, boolean lead, boolean full) {
+    coded.restUntilMillis = sampleContext.millis() + REST_MILLIS;
+    long unit = coded.branch().unit();
+    long position = coded.codedTo();
     calls.call(
-        sampleContext.holders(log.unit, position).stream().findFirst().orElse(sampleContext.self()),
+        sampleContext.holders(unit, position).stream().findFirst().orElse(sampleContext.self()),
         PendingRequests.PROMPT_MILLIS,
-        id -> new Locate(id, log.unit, position, 0, false),
+        id -> new Locate(id, unit, position, 0, false, coded.prefixWith(position)),
         reply -> {
           Certificate found = reply instanceof Located located ? located.certificate() : null;
           if (!cpuBudget.offer(
-                  sampleContext.self(), false, () -> proceed(log, position, found, lead, full))
+                  sampleContext.self(), false, () -> proceed(coded, position, found, lead, full))
               && lead) {
             leading = false;
           }
@@ -243,17 +257,16 @@ final class ColumnMaintainer {
   }
 
   private void proceed(
-      CodedLog log, long position, @Nullable Certificate found, boolean lead, boolean full) {
+      CodedBranch coded, long position, @Nullable Certificate found, boolean lead, boolean full) {
     if (found != null) {
       adopt(found);
     }
-    Certificate own = columnStore.covering(log.unit, position);
-    boolean covered = own != null && own.epoch() == sampleContext.layout().epoch();
+    boolean covered = coded.codedTo() > position;
     if (!lead) {
       inquiries.spend(covered && full ? -0.75 : 0, sampleContext.millis());
       return;
     }
-    Grid grid = covered ? null : dueStripe(log);
+    Grid grid = covered ? null : dueStripe(coded);
     if (grid != null) {
       stripeCertifier.certify(grid, false, _ -> leading = false);
     } else {
@@ -261,16 +274,17 @@ final class ColumnMaintainer {
     }
   }
 
-  private @Nullable Grid dueStripe(CodedLog log) {
-    Branch branch = sampleContext.longest(log.unit);
-    if (branch == null || branch.size() <= log.codedTo()) {
+  private @Nullable Grid dueStripe(CodedBranch coded) {
+    Branch branch = coded.branch();
+    if (branch.size() <= coded.codedTo()) {
       return null;
     }
-    Grid grid = columns.cut(branch, log.boundary(), branch.size(), sampleContext.layout().needed());
+    Grid grid =
+        columns.cut(branch, coded.boundary(), branch.size(), sampleContext.layout().needed());
     if (grid == null) {
       return null;
     }
-    log.measured(grid.stripe());
-    return grid.stripe().isFull() || log.hasIdleTail(sampleContext.millis()) ? grid : null;
+    coded.measured(grid.stripe());
+    return grid.stripe().isFull() || coded.hasIdleTail(sampleContext.millis()) ? grid : null;
   }
 }

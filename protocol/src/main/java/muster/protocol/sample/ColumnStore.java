@@ -1,45 +1,58 @@
 package muster.protocol.sample;
 
+import java.util.Comparator;
 import java.util.List;
+import muster.proof.log.Entry;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
+import muster.protocol.stripe.Stripe;
+import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
-/** Where a hub keeps its columns: at most one for each log and starting position. */
+/** Where a hub keeps its columns. Stripes of different branches may start at the same position. */
 public interface ColumnStore {
-  /** The first positions of a log's stripes here, ascending. */
-  List<Long> starts(long unit);
+  /** The stripes of a log that have a column here, in no order. Any may prove to be damaged. */
+  List<Stripe> stripes(long unit);
 
   /** Null if there is none. One that is damaged is thrown away. */
-  @Nullable Custody read(long unit, long from);
+  @Nullable Custody read(Stripe stripe);
 
   /**
-   * Stores a column in place of any with the same start. False if it cannot. A power cut soon
-   * afterwards may lose both, and the column is then made again from the replica.
+   * Stores a column, in place of that of {@code replaced}, which has the same start. False if it
+   * cannot. A power cut soon afterwards may lose both, and the column is then made again from the
+   * replica.
    */
-  boolean put(Custody custody);
+  boolean put(Custody custody, @Nullable Stripe replaced);
 
   /** The certificate of that column. The column itself may have been damaged since it was read. */
-  default @Nullable Certificate certificate(long unit, long from) {
-    Custody custody = read(unit, from);
+  default @Nullable Certificate certificate(Stripe stripe) {
+    Custody custody = read(stripe);
     return custody == null ? null : custody.certificate();
   }
 
-  /** That of the last stripe that starts at or before the position, if it reaches that far. */
-  default @Nullable Certificate covering(long unit, long position) {
-    for (long from : starts(unit).reversed()) {
-      if (from <= position) {
-        Certificate found = certificate(unit, from);
-        return found != null && found.stripe().covers(position) ? found : null;
-      }
-    }
-    return null;
+  /**
+   * That of a stripe that has the position, and may be on the branch with that prefix. One that is
+   * known to be on it comes first, and then the longest.
+   */
+  default @Nullable Certificate covering(
+      long unit, long position, @Nullable Entry branch, Holdings held) {
+    return stripes(unit).stream()
+        .filter(stripe -> stripe.covers(position))
+        .filter(stripe -> Kinship.of(stripe.entry(), branch, held) != Kinship.FORKED)
+        .min(
+            Comparator.comparing((Stripe stripe) -> Kinship.of(stripe.entry(), branch, held))
+                .thenComparingLong(stripe -> -stripe.to()))
+        .map(this::certificate)
+        .orElse(null);
   }
 
-  /** Whether the fixed rule starts a stripe here, as far as the columns in this store show. */
-  default boolean isBoundary(long unit, long position) {
-    Certificate before = covering(unit, position - 1);
-    return position == 0
-        || (before != null && before.stripe().isFull() && before.stripe().to() == position);
+  /** Whether the fixed rule starts a stripe where this one starts, going by the columns here. */
+  default boolean startsAtBoundary(Stripe stripe, Holdings held) {
+    return stripe.from() == 0
+        || stripes(stripe.unit()).stream()
+            .anyMatch(before ->
+                before.isFull()
+                    && before.to() == stripe.from()
+                    && Kinship.of(before.entry(), stripe.entry(), held) == Kinship.ONE_BRANCH);
   }
 }

@@ -7,7 +7,6 @@ import muster.proof.log.Seal;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.stripe.Cell;
-import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Column;
 import muster.protocol.stripe.Custody;
 import muster.protocol.stripe.Grid;
@@ -107,12 +106,7 @@ final class Columns {
   }
 
   private @Nullable Sealed stored(Ask ask) {
-    Stripe stripe = ask.stripe();
-    Certificate own = columnStore.certificate(stripe.unit(), stripe.from());
-    Custody custody =
-        own != null && own.stripe().equals(stripe)
-            ? columnStore.read(stripe.unit(), stripe.from())
-            : null;
+    Custody custody = columnStore.read(ask.stripe());
     return custody != null && custody.column().root().equals(ask.root())
         ? new Sealed(custody.column(), custody.seal())
         : null;

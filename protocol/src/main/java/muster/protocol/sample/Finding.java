@@ -1,11 +1,14 @@
 package muster.protocol.sample;
 
+import muster.proof.log.Entry;
 import muster.protocol.Moment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdict on one stripe.
  *
  * @param to one past the stripe's last record; {@code from + 1} if no stripe could be found
+ * @param branch a prefix of the branch that the verdict is about; null if none is known
  * @param stripeBytes 0 if no stripe could be found
  * @param rebuilt whether a rebuild was tried, and worked
  * @param errorBound if available, the most that the chance of this verdict is for a lost stripe
@@ -14,6 +17,7 @@ public record Finding(
     long unit,
     long from,
     long to,
+    @Nullable Entry branch,
     int stripeBytes,
     int needed,
     Verdict verdict,

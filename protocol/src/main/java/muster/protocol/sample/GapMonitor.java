@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
+import muster.proof.log.Entry;
 import muster.protocol.sample.Finding.Verdict;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.wire.SampleMessage.Certified;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches what this hub lacks. Now and then it samples some of it, to tell whether it still exists.
@@ -35,9 +37,9 @@ final class GapMonitor {
   private static final int MAX_FINDINGS = 16;
 
   /** A gap's first record. */
-  private record Place(long unit, long position) {
+  private record Place(long unit, long position, @Nullable Entry branch) {
     static Place of(Target gap) {
-      return new Place(gap.unit(), gap.position());
+      return new Place(gap.unit(), gap.position(), gap.branch());
     }
   }
 
@@ -171,7 +173,8 @@ final class GapMonitor {
 
   /** Hubs with no column of a lost stripe may not know that it ever existed. */
   private void tellOf(Finding lost) {
-    Certificate own = columnStore.covering(lost.unit(), lost.from());
+    Certificate own =
+        columnStore.covering(lost.unit(), lost.from(), lost.branch(), sampleContext.held());
     if (own != null && sampleContext.millis() >= tellAtMillis) {
       tellAtMillis = sampleContext.millis() + MAX_RETRY_MILLIS;
       sampleContext.neighbours().forEach(hub -> tools.calls().send(hub, new Certified(own)));

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.protocol.sample.Finding.Tally;
 import muster.protocol.sample.Finding.Verdict;
@@ -110,7 +111,12 @@ final class Inquiry {
                 PendingRequests.PATIENT_MILLIS,
                 own ->
                     new Locate(
-                        own, target.unit(), target.position(), lead.codeUpTo(), target.missing()),
+                        own,
+                        target.unit(),
+                        target.position(),
+                        lead.codeUpTo(),
+                        target.missing(),
+                        target.branch()),
                 reply -> {
                   waiting--;
                   timeouts += reply == null ? 1 : 0;
@@ -155,7 +161,7 @@ final class Inquiry {
   }
 
   private boolean isNew(Certificate next) {
-    return target.isIn(next.stripe(), sampleContext.held())
+    return target.mayBeIn(next.stripe(), sampleContext.held())
         && !next.signers(sampleContext.roster()).isEmpty()
         && tried.stream().noneMatch(old -> old.columns().equals(next.columns()));
   }
@@ -220,14 +226,19 @@ final class Inquiry {
     conclude(verdict, true);
   }
 
-  private void conclude(Verdict verdict, boolean rebuilt) {
+  private void conclude(Verdict reached, boolean rebuilt) {
     over = true;
     Stripe stripe = tried.isEmpty() ? null : tried.getLast().stripe();
+    Entry end = stripe == null ? null : stripe.entry();
+    boolean answers = end != null && target.isAnsweredBy(end, sampleContext.held());
+    // The stripe that passed may be of another branch.
+    Verdict verdict = reached == Verdict.AVAILABLE && !answers ? Verdict.AT_RISK : reached;
     then.accept(
         new Finding(
             target.unit(),
             stripe == null ? target.position() : stripe.from(),
             stripe == null ? target.position() + 1 : stripe.to(),
+            answers ? end : target.branch(),
             stripe == null ? 0 : stripe.bytes(),
             stripe == null ? sampleContext.layout().needed() : stripe.needed(),
             verdict,

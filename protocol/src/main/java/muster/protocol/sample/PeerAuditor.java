@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import muster.protocol.Moment;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
+import muster.protocol.stripe.Stripe;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.Message;
@@ -248,12 +249,12 @@ final class PeerAuditor {
   private void sampleColumn(int hub) {
     long unit =
         sampleContext.held().unitAt(sampleContext.random().nextInt(sampleContext.held().count()));
-    List<Long> starts = columnStore.starts(unit);
+    List<Stripe> stripes = columnStore.stripes(unit);
     int column = sampleContext.layout().columnOf(hub);
     Custody own =
-        starts.isEmpty()
+        stripes.isEmpty()
             ? null
-            : columnStore.read(unit, starts.get(sampleContext.random().nextInt(starts.size())));
+            : columnStore.read(stripes.get(sampleContext.random().nextInt(stripes.size())));
     if (own == null || column < 0 || own.certificate().epoch() != sampleContext.layout().epoch()) {
       return;
     }

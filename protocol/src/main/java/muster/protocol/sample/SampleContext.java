@@ -77,7 +77,7 @@ final class SampleContext {
     return ColumnAssignment.of(roster().quorum());
   }
 
-  /** The branch that is coded. Every hub that holds the same branches picks the same one. */
+  /** Every hub that holds the same branches picks the same one. */
   @Nullable Branch longest(long unit) {
     return held().branches(unit).stream()
         .max(Comparator.comparingLong(Branch::size).thenComparing(Branch::root))
@@ -106,6 +106,19 @@ final class SampleContext {
         >= quorum.witnesses();
   }
 
+  /** Whether so many that have lost nothing are heard that one of them lists each saved record. */
+  boolean hearsSoundQuorum() {
+    Quorum quorum = roster().quorum();
+    return quorum.hubs().stream()
+            .map(hub -> inventory(hub, 0))
+            .filter(listed ->
+                listed != null
+                    && !listed.standing().lost()
+                    && (reaches(listed.hub()) || isFresh(listed)))
+            .count()
+        >= quorum.witnesses();
+  }
+
   /** Whether so many have lately listed a log as empty that none of it can have been saved. */
   boolean isShownEmpty(long unit) {
     Quorum quorum = roster().quorum();
@@ -114,7 +127,7 @@ final class SampleContext {
             .filter(listed ->
                 listed != null
                     && !listed.standing().lost()
-                    && now.millisSince(listed.arrivedAt()) <= roster().maxAgeMillis()
+                    && isFresh(listed)
                     && listed.sizeAt(UnitId.ordinal(unit)) == 0)
             .count()
         >= quorum.witnesses();
@@ -178,6 +191,10 @@ final class SampleContext {
     Collections.shuffle(order, random);
     order.sort(Comparator.comparing(this::isSuspect));
     return order;
+  }
+
+  private boolean isFresh(ReceivedInventory listed) {
+    return now.millisSince(listed.arrivedAt()) <= roster().maxAgeMillis();
   }
 
   private void findNeighbours() {

@@ -1,5 +1,6 @@
 package muster.protocol.sample;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -118,8 +119,9 @@ public final class SampleNode {
   /** Samples up to that many stripes, of one log or of all. */
   public void survey(@Nullable Long unit, int stripes, Consumer<Survey.Result> then) {
     List<CodedLog> logs = columnMaintainer.logs();
-    new Survey(tools, gapInquiries, logs, Gaps.find(sampleContext, host, logs), unit, stripes, then)
-        .advance();
+    List<Target> gaps = new ArrayList<>(Gaps.find(sampleContext, host, logs));
+    gaps.addAll(Gaps.ofShorterBranches(sampleContext));
+    new Survey(tools, gapInquiries, logs, gaps, unit, stripes, then).advance();
   }
 
   /** Does the next piece of work that is due, and says how many milliseconds it can then rest. */
@@ -185,8 +187,12 @@ public final class SampleNode {
     long stripes = 0;
     long coded = 0;
     for (CodedLog log : logs) {
-      stripes += Math.max(log.codedStripes(), log.stripes(log.size()));
-      coded += log.codedStripes();
+      stripes += log.unheld().size();
+      coded += log.unheld().size();
+      for (CodedBranch branch : log.branches()) {
+        stripes += Math.max(branch.codedStripes(), branch.stripes(branch.branch().size()));
+        coded += branch.codedStripes();
+      }
     }
     status =
         new SampleStatus(

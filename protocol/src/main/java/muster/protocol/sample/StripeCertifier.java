@@ -1,6 +1,7 @@
 package muster.protocol.sample;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -53,7 +54,9 @@ final class StripeCertifier {
    * Answers with the certificate in the column store, or else with a new one if that is asked for.
    */
   void locate(int asker, Locate locate) {
-    Certificate stored = columnStore.covering(locate.unit(), locate.position());
+    Certificate stored =
+        columnStore.covering(
+            locate.unit(), locate.position(), locate.branch(), sampleContext.held());
     Grid grid = stored == null ? cutAround(locate) : null;
     if (stored != null) {
       calls.send(asker, new Located(locate.id(), stored));
@@ -94,13 +97,15 @@ final class StripeCertifier {
    * position: as good for sampling and draining, but kept by nobody.
    */
   private @Nullable Grid cutAround(Locate locate) {
-    Branch branch = sampleContext.longest(locate.unit());
+    Branch branch =
+        locate.branch() == null
+            ? sampleContext.longest(locate.unit())
+            : sampleContext.held().branchWith(locate.branch());
     long limit = branch == null ? 0 : Math.min(locate.codeUpTo(), branch.size());
     if (branch == null || limit <= locate.position()) {
       return null;
     }
-    long from =
-        locate.lacking() ? locate.position() : boundaryBefore(locate.unit(), locate.position());
+    long from = locate.lacking() ? locate.position() : boundaryBefore(branch, locate.position());
     int needed = sampleContext.layout().needed();
     Grid grid = columns.cut(branch, from, limit, needed);
     return from == locate.position() || (grid != null && grid.stripe().covers(locate.position()))
@@ -108,14 +113,14 @@ final class StripeCertifier {
         : columns.cut(branch, locate.position(), limit, needed);
   }
 
-  private long boundaryBefore(long unit, long position) {
-    for (long from : columnStore.starts(unit).reversed()) {
-      Certificate last = from <= position ? columnStore.certificate(unit, from) : null;
-      if (last != null) {
-        return last.stripe().isFull() ? Math.min(position, last.stripe().to()) : from;
-      }
-    }
-    return 0;
+  private long boundaryBefore(Branch branch, long position) {
+    return columnStore.stripes(branch.unit()).stream()
+        .filter(stripe -> stripe.isFull() && stripe.to() <= position)
+        .sorted(Comparator.comparingLong(Stripe::to).reversed())
+        .filter(stripe -> branch.holds(stripe.to(), stripe.root()))
+        .findFirst()
+        .map(Stripe::to)
+        .orElse(0L);
   }
 
   /** Asks as many hubs at once as must still sign, and another for each that fails or is late. */
@@ -190,7 +195,7 @@ final class StripeCertifier {
   }
 
   private void announce(Certificate certificate) {
-    if (columnStore.isBoundary(certificate.stripe().unit(), certificate.stripe().from())) {
+    if (columnStore.startsAtBoundary(certificate.stripe(), sampleContext.held())) {
       for (int hub : certificate.layout(sampleContext.roster()).keepers()) {
         if (sampleContext.reaches(hub)) {
           calls.send(hub, new Certified(certificate));

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
 import org.jspecify.annotations.Nullable;
 
@@ -22,19 +23,18 @@ public final class Survey {
    * What a survey found.
    *
    * @param stripes how many there are to choose from; those not yet coded are estimated
-   * @param shownEmpty with no findings, whether that is because there is nothing to find
+   * @param shownEmpty whether each log that gave nothing to sample is known to have nothing
    */
   public record Result(List<Finding> findings, long stripes, boolean shownEmpty) {}
 
   private final Inquiry.Tools tools;
   private final GapInquiries gapInquiries;
   private final SampleContext sampleContext;
-  private final List<CodedLog> logs;
   private final List<Target> gaps;
   private final @Nullable Long unit;
   private final int wanted;
   private final Consumer<Result> then;
-  private final long[] extents;
+  private final List<SurveyRange> ranges;
   private final long[] weights;
   private final List<Finding> findings = new ArrayList<>();
 
@@ -49,14 +49,11 @@ public final class Survey {
     this.tools = tools;
     this.gapInquiries = gapInquiries;
     this.sampleContext = tools.sampleContext();
-    this.logs = List.copyOf(logs);
     this.unit = unit;
     this.wanted = wanted;
     this.then = then;
     this.gaps =
         gaps.stream().filter(gap -> gap.certain() && (unit == null || unit == gap.unit())).toList();
-    this.extents = new long[logs.size()];
-    this.weights = new long[logs.size()];
     List<ReceivedInventory> listed = new ArrayList<>();
     for (int hub : sampleContext.neighbours()) {
       ReceivedInventory newest = sampleContext.inventory(hub, 0);
@@ -64,32 +61,20 @@ public final class Survey {
         listed.add(newest);
       }
     }
-    for (int ordinal = 0; ordinal < logs.size(); ordinal++) {
-      CodedLog log = logs.get(ordinal);
-      if (unit == null || unit == log.unit) {
-        long spread = Math.max(log.certifiedTo(), medianSize(listed, ordinal, log.size()));
-        extents[ordinal] = spread == 0 && unit != null ? log.size() : spread;
-        weights[ordinal] = log.stripes(extents[ordinal]);
-      }
-    }
-  }
-
-  /** Records that most hubs do not list yet are still spreading, and would look at risk. */
-  private static long medianSize(List<ReceivedInventory> listed, int ordinal, long own) {
-    long[] sizes = new long[listed.size() + 1];
-    Arrays.setAll(sizes, i -> i < listed.size() ? listed.get(i).sizeAt(ordinal) : own);
-    Arrays.sort(sizes);
-    return sizes[sizes.length / 2];
+    this.ranges =
+        logs.stream()
+            .filter(log -> unit == null || unit == log.unit)
+            .flatMap(
+                log -> SurveyRange.of(log, listed, unit != null, sampleContext.held()).stream())
+            .toList();
+    this.weights = ranges.stream().mapToLong(SurveyRange::stripes).toArray();
   }
 
   /** Samples the next stripe, or reports. */
   void advance() {
     Target target = findings.size() < wanted ? next() : null;
     if (target == null) {
-      long stripes = IntStream.range(0, logs.size()).mapToLong(this::stripesOf).sum();
-      then.accept(
-          new Result(
-              List.copyOf(findings), stripes, unit == null || sampleContext.isShownEmpty(unit)));
+      then.accept(new Result(List.copyOf(findings), stripes(), isShownEmpty()));
       return;
     }
     Consumer<Finding> goOn =
@@ -105,50 +90,52 @@ public final class Survey {
     }
   }
 
-  /** The stripes that were sampled show better than any guess how many the rest make. */
-  private long stripesOf(int ordinal) {
+  /** Of all logs, some may have just been begun, so it is enough that none could be hidden. */
+  private boolean isShownEmpty() {
+    return unit != null
+        ? !findings.isEmpty() || sampleContext.isShownEmpty(unit)
+        : ranges.stream().allMatch(range -> range.to() > 0) || sampleContext.hearsSoundQuorum();
+  }
+
+  private long stripes() {
+    return ranges.stream().collect(Collectors.groupingBy(SurveyRange::unit)).values().stream()
+        .mapToLong(this::stripesOf)
+        .sum();
+  }
+
+  /** The stripes that were sampled show better than any guess how many the rest of a log make. */
+  private long stripesOf(List<SurveyRange> log) {
+    Holdings held = sampleContext.held();
     List<Finding> found =
-        findings.stream().filter(finding -> finding.unit() == logs.get(ordinal).unit).toList();
+        findings.stream().filter(finding -> finding.unit() == log.getFirst().unit()).toList();
     long covered = found.stream().mapToLong(finding -> finding.to() - finding.from()).sum();
-    long rest = Math.max(0, extents[ordinal] - covered);
+    long rest = log.stream().mapToLong(range -> range.unsampled(found, held)).sum();
     long shown = covered == 0 ? 0 : found.size() + Math.ceilDiv(rest * found.size(), covered);
-    return Math.max(weights[ordinal], shown);
+    return Math.max(log.stream().mapToLong(SurveyRange::stripes).sum(), shown);
   }
 
   private @Nullable Target next() {
     for (Target gap : gaps) {
-      if (isNew(gap.unit(), gap.position())) {
+      if (isNew(gap)) {
         return gap;
       }
     }
     long total = Arrays.stream(weights).sum();
     for (int draw = 0; total > 0 && draw < DRAWS_FOR_EACH_STRIPE * wanted; draw++) {
-      int ordinal = 0;
-      for (long left = sampleContext.random().nextLong(total);
-          left >= weights[ordinal];
-          ordinal++) {
-        left -= weights[ordinal];
+      int index = 0;
+      long place = sampleContext.random().nextLong(total);
+      for (; place >= weights[index]; index++) {
+        place -= weights[index];
       }
-      CodedLog log = logs.get(ordinal);
-      boolean coded = sampleContext.random().nextLong(weights[ordinal]) < log.codedStripes();
-      long position = coded ? log.anyCodedStripe(sampleContext.random()) : firstUncoded(log);
-      if (position < extents[ordinal] && isNew(log.unit, position)) {
-        return new Target(log.unit, position, extents[ordinal], position >= log.size(), true);
+      Target target = ranges.get(index).draw(place, findings, sampleContext.held());
+      if (target != null && isNew(target)) {
+        return target;
       }
     }
     return null;
   }
 
-  /** Where stripes are not yet cut, going in order gives the ones that the rule would. */
-  private long firstUncoded(CodedLog log) {
-    return findings.stream()
-        .filter(old -> old.unit() == log.unit)
-        .mapToLong(Finding::to)
-        .reduce(log.codedTo(), Math::max);
-  }
-
-  private boolean isNew(long unit, long position) {
-    return findings.stream()
-        .noneMatch(old -> old.unit() == unit && old.from() <= position && position < old.to());
+  private boolean isNew(Target target) {
+    return findings.stream().noneMatch(old -> target.isAnsweredBy(old, sampleContext.held()));
   }
 }

@@ -1,7 +1,6 @@
 package muster.protocol.sample;
 
 import muster.proof.log.Entry;
-import muster.protocol.replica.Branch;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param limit where that stripe should end at the latest, if it has yet to be coded
  * @param missing whether this hub lacks the record, or cannot read it
  * @param certain whether the record must have existed; a few liars can list what never did
- * @param branch the id of the branch whose record is damaged; null for any other
+ * @param branch a prefix of the log that has the record; null if it lies past all that is held
  */
 record Target(
     long unit,
@@ -20,28 +19,27 @@ record Target(
     long limit,
     boolean missing,
     boolean certain,
-    @Nullable Integer branch) {
-  /** The record at that position of whichever branch is coded. */
-  Target(long unit, long position, long limit, boolean missing, boolean certain) {
-    this(unit, position, limit, missing, certain, null);
+    @Nullable Entry branch) {
+  /** Whether the stripe is worth examining for this record. */
+  boolean mayBeIn(Stripe stripe, Holdings held) {
+    return stripe.unit() == unit
+        && stripe.covers(position)
+        && Kinship.of(stripe.entry(), branch, held) != Kinship.FORKED;
   }
 
-  /** Whether the stripe has this very record, as far as the hub's own trees can tell. */
-  boolean isIn(Stripe stripe, Holdings held) {
-    if (stripe.unit() != unit || !stripe.covers(position)) {
-      return false;
-    }
-    Branch own =
-        held.branches(unit).stream()
-            .filter(each -> branch != null && each.id() == branch)
-            .findAny()
-            .orElse(null);
-    if (own == null) {
-      return true;
-    }
-    Branch coded = held.branchWith(new Entry(unit, stripe.to(), stripe.root()));
-    return coded == null
-        ? stripe.to() > own.size()
-        : own.sharedSize(coded, position + 1) > position;
+  /**
+   * Whether a verdict on a stripe that ends that prefix stands for this record. Only one that the
+   * hub has itself gets the benefit of the doubt.
+   */
+  boolean isAnsweredBy(@Nullable Entry prefix, Holdings held) {
+    Kinship kinship = Kinship.of(prefix, branch, held);
+    return missing ? kinship == Kinship.ONE_BRANCH : kinship != Kinship.FORKED;
+  }
+
+  boolean isAnsweredBy(Finding finding, Holdings held) {
+    return finding.unit() == unit
+        && finding.from() <= position
+        && position < finding.to()
+        && isAnsweredBy(finding.branch(), held);
   }
 }

@@ -13,7 +13,21 @@ import muster.proof.log.Seal;
  * @param seal ties the stripe's end to a head, so that it can be checked when no full copy is left
  */
 public record Custody(Certificate certificate, Seal seal, Column column) {
+  /** So many first bytes are enough for {@link #stripeOf}. */
+  public static final int STRIPE_NAME_BYTES = 128;
+
   private static final int VERSION = 1;
+
+  /**
+   * The stripe that the first bytes of {@link #toBytes} name, unchecked.
+   *
+   * @throws MalformedException if they name none
+   */
+  public static Stripe stripeOf(byte[] start) {
+    Decoder in = new Decoder(start);
+    in.version(VERSION, "a column");
+    return Stripe.read(in);
+  }
 
   /**
    * Parses what {@link #toBytes} gives.

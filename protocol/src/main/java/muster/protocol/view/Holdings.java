@@ -164,6 +164,11 @@ public final class Holdings {
     return logs.get(ordinal);
   }
 
+  /** The branches that {@link #entriesAt} lists. */
+  public List<Branch> listedAt(int ordinal) {
+    return listed(logs.get(ordinal));
+  }
+
   public List<Branch> branches(long unit) {
     int ordinal = ordinalOf(unit);
     return ordinal < 0 ? List.of() : logs.get(ordinal);

@@ -3,7 +3,9 @@ package muster.protocol.wire;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
 import muster.proof.log.Seal;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Certificate;
@@ -37,12 +39,24 @@ public sealed interface SampleMessage extends Message {
    *
    * @param codeUpTo if past the position: code a stripe now if there is none, ending no later
    * @param lacking whether the asker has the records before the position and wants only the rest
+   * @param branch a prefix of the log that has the record; null if any branch will do
    */
-  record Locate(long id, long unit, long position, long codeUpTo, boolean lacking)
+  record Locate(
+      long id, long unit, long position, long codeUpTo, boolean lacking, @Nullable Entry branch)
       implements SampleMessage {
+    static Locate read(Decoder in) {
+      Locate locate =
+          new Locate(
+              in.varint(), in.i64(), in.varint(), in.varint(), in.bool(), in.optional(Entry::read));
+      MalformedException.require(
+          locate.branch == null || locate.branch.unit() == locate.unit, "a branch of another log");
+      return locate;
+    }
+
     @Override
     public void write(Encoder out) {
       out.varint(id).i64(unit).varint(position).varint(codeUpTo).bool(lacking);
+      out.optional(branch, Entry::write);
     }
   }
 

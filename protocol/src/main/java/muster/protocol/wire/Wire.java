@@ -163,7 +163,7 @@ public final class Wire {
       case 29 -> new HubMessage.Reserved(in.varint());
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));
 
-      case 32 -> new Locate(in.varint(), in.i64(), in.varint(), in.varint(), in.bool());
+      case 32 -> Locate.read(in);
       case 33 -> new Located(in.varint(), Certificate.read(in));
       case 34 -> new Propose(in.varint(), Certificate.read(in), in.bool());
       case 35 -> new Endorsed(in.varint(), Certificate.Endorsement.read(in));

@@ -112,7 +112,7 @@ final class Examples {
     Certificate.Endorsement endorsement = new Certificate.Endorsement(5, SIGNATURE);
     Certificate certificate = new Certificate(stripe, 1, PATH, List.of(endorsement));
     return List.of(
-        new SampleMessage.Locate(1, UNIT, 2, 3, true),
+        new SampleMessage.Locate(1, UNIT, 2, 3, true, Entry.empty(UNIT)),
         new SampleMessage.Located(1, certificate),
         new SampleMessage.Propose(1, certificate, true),
         new SampleMessage.Endorsed(1, endorsement),
