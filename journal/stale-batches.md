@@ -35,7 +35,7 @@ The rule as first written passed the four reported cases, and failed the model:
 | 56, 86, 2,240 | [Parts of imports and undos](bugs/correction-saw-part-of-an-import.md) |
 | 64 | A cut-off that is lowered after a carry drops an undo, and keeps the replacement's copies |
 | 293 | The new unit imports the sheet that a carried import had replaced |
-| 3,549 | The same after the undo between them was excluded, and that doubt resolved. No counted record links the two files then, so the random days leave it out. It is [an open bug](bugs/sheet-doubles-after-its-undo-is-excluded.md) |
+| 3,549 | The same after the undo between them was excluded, and that doubt resolved. No counted record links the two files then, so [the excluded ones are asked](bugs/sheet-doubles-after-its-undo-is-excluded.md) |
 | 10,427 | Lost records come back only up to a cut-off |
 
 ## What it costs

@@ -43,7 +43,6 @@ import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeded days at a depot whose units are revoked, have their cut-offs moved, lose saved records and
@@ -179,7 +178,6 @@ class CarriedStockModelTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/sheet-doubles-after-its-undo-is-excluded.md")
   void aReplacedSheetCountsOnceOrIsInDoubtThoughItsUndoIsExcluded() throws IOException {
     begin(0);
     Log old = holder(0);
@@ -324,25 +322,9 @@ class CarriedStockModelTest {
   /** A unit knows the imports in its own log, and not those of earlier holders of its name. */
   private void importSheet(Log log, int sheet) {
     String id = "%016x".formatted(sheet);
-    if (log.records.stream().noneMatch(record -> record.requestId().contains(id))
-        && !hasNamelessVersion(sheet)) {
+    if (log.records.stream().noneMatch(record -> record.requestId().contains(id))) {
       appendRows(log, id, sheet, 100);
     }
-  }
-
-  /** With the undo that linked them excluded, two versions are as any two files. */
-  private boolean hasNamelessVersion(int sheet) {
-    List<Fact> counted = counted();
-    return facts.values().stream()
-        .filter(fact -> fact instanceof TakenBack(Row row) && row.sheet() == sheet)
-        .anyMatch(undoing ->
-            !counted.contains(undoing)
-                && logs.values().stream()
-                    .filter(log ->
-                        info(log).revoked()
-                            && !info(log).equals(roster.unitNamed(info(log).name())))
-                    .flatMap(log -> factsIn(log.records))
-                    .anyMatch(undoing::equals));
   }
 
   private void appendRows(Log log, String id, int sheet, long amount) {

@@ -26,6 +26,7 @@ final class SumDoubts {
   private final StoreView view;
   private final Succession succession;
   private final Map<BatchStart, Spot> starts = new HashMap<>();
+  private final Map<UnitBatch, NotedStart> evenExcluded = new HashMap<>();
   private final Map<UnitBatch, BatchEnd> lastStarts = new HashMap<>();
   private final Map<BatchStart, BatchEnd> ends = new HashMap<>();
 
@@ -45,8 +46,11 @@ final class SumDoubts {
         key != null && IndexKeys.startsWith(key, prefix);
         key = notes.step()) {
       NotedStart noted = NotedStart.decode(notes.value());
+      UnitBatch batch = new UnitBatch(noted.start().unit(), noted.start().batch());
+      if (noted.start().position() < source.scope().end(noted.strand())) {
+        evenExcluded.merge(batch, noted, BinaryOperator.minBy(idOrder));
+      }
       if (source.stands(noted.spot())) {
-        UnitBatch batch = new UnitBatch(noted.start().unit(), noted.start().batch());
         firsts.merge(batch, noted, BinaryOperator.minBy(idOrder));
         if (counts(noted)) {
           lastStarts.merge(
@@ -69,6 +73,7 @@ final class SumDoubts {
   List<Spot> doubleCounts() {
     return DoubleCounts.among(
             starts.keySet(),
+            evenExcluded.values().stream().map(NotedStart::start).toList(),
             start -> source.marks().superseded(source.idAt(spotOf(start))),
             start ->
                 source.scope().isAlone(spotOf(start).strand())

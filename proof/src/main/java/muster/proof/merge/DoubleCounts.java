@@ -31,6 +31,10 @@ public final class DoubleCounts {
   private final Succession succession;
   private final Map<Role, List<BatchStart>> byRole;
   private final Sheets sheets;
+
+  /** Excluded starts that stood when a counted import was carried, and so tell what it replaced. */
+  private final List<BatchStart> leadUp;
+
   private final SumPieces pieces;
 
   /** The corrections that supersede each record. */
@@ -43,6 +47,7 @@ public final class DoubleCounts {
 
   private DoubleCounts(
       Collection<BatchStart> starts,
+      Collection<BatchStart> firsts,
       Predicate<BatchStart> superseded,
       Predicate<BatchStart> afterCarry,
       Function<BatchStart, List<Integer>> branches,
@@ -55,7 +60,12 @@ public final class DoubleCounts {
     this.ends = ends;
     this.succession = succession;
     byRole = starts.stream().collect(Collectors.groupingBy(start -> start.batch().role()));
-    sheets = new Sheets(all(Role.IMPORT), all(Role.UNDO), ends, succession);
+    List<Long> importers = all(Role.IMPORT).stream().map(BatchStart::unit).distinct().toList();
+    leadUp =
+        firsts.stream()
+            .filter(first -> succession.isLostLeadUp(first.unit(), first.position(), importers))
+            .toList();
+    sheets = new Sheets(all(Role.IMPORT), all(Role.UNDO), leadUp, ends, succession);
     Map<BatchStart, SeenSum> seenBy = new HashMap<>();
     for (BatchStart correction : all(Role.CORRECTION)) {
       for (RecordId id : correction.supersedes()) {
@@ -79,6 +89,7 @@ public final class DoubleCounts {
   /**
    * The doubted ones among the counted starts of one sum. Some may be superseded.
    *
+   * @param firsts each unit's lowest record of each batch in the sum, counted or not
    * @param afterCarry whether a start's own branch begins with a carry; asked only if some branch
    *     does
    * @param branches the indexes of its unit's standing branches that have a start
@@ -87,6 +98,7 @@ public final class DoubleCounts {
    */
   public static Set<BatchStart> among(
       Collection<BatchStart> starts,
+      Collection<BatchStart> firsts,
       Predicate<BatchStart> superseded,
       Predicate<BatchStart> afterCarry,
       Function<BatchStart, List<Integer>> branches,
@@ -94,7 +106,8 @@ public final class DoubleCounts {
       Consumer<SumPieces> records,
       Succession succession) {
     DoubleCounts counts =
-        new DoubleCounts(starts, superseded, afterCarry, branches, ends, records, succession);
+        new DoubleCounts(
+            starts, firsts, superseded, afterCarry, branches, ends, records, succession);
     if (counts.areApart(counts.all(Role.IMPORT))) {
       List<BatchStart> imports = counts.sheets.live();
       counts.findSameSheets(imports);
@@ -114,7 +127,7 @@ public final class DoubleCounts {
 
   private void findSameSheets(List<BatchStart> imports) {
     Map<String, Set<SheetSample>> samples = new HashMap<>();
-    for (BatchStart rows : all(Role.IMPORT)) {
+    for (BatchStart rows : Stream.concat(all(Role.IMPORT).stream(), leadUp.stream()).toList()) {
       if (rows.sample() != null) {
         samples.computeIfAbsent(rows.batch().content(), _ -> new HashSet<>()).add(rows.sample());
       }

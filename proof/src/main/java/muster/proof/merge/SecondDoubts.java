@@ -36,6 +36,7 @@ final class SecondDoubts implements DoubtedRecords {
 
   private final Map<BranchOf, List<Mention>> branches = new HashMap<>();
   private final Map<Series, Map<UnitBatch, Selected>> firstOfBatch = new HashMap<>();
+  private final Map<Series, Map<UnitBatch, BatchStart>> evenExcluded = new HashMap<>();
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
   private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
   private final Map<Series, Map<Long, PackedAdditions>> additions = new HashMap<>();
@@ -60,10 +61,12 @@ final class SecondDoubts implements DoubtedRecords {
       outranked.add(report);
     }
     BatchStart start = record.start();
-    if (examined && start != null && report.status() != Status.EXCLUDED) {
-      firstOfBatch
-          .computeIfAbsent(series, _ -> new HashMap<>())
-          .putIfAbsent(new UnitBatch(start.unit(), start.batch()), record);
+    if (examined && start != null) {
+      UnitBatch batch = new UnitBatch(start.unit(), start.batch());
+      evenExcluded.computeIfAbsent(series, _ -> new HashMap<>()).putIfAbsent(batch, start);
+      if (report.status() != Status.EXCLUDED) {
+        firstOfBatch.computeIfAbsent(series, _ -> new HashMap<>()).putIfAbsent(batch, record);
+      }
     }
     if (counted && start != null && start.batch().hasRows()) {
       ends.merge(
@@ -117,6 +120,7 @@ final class SecondDoubts implements DoubtedRecords {
       Map<BatchStart, Report> starts = countedStarts(series);
       DoubleCounts.among(
               starts.keySet(),
+              evenExcluded.getOrDefault(series, Map.of()).values(),
               start -> supersessions.contains(Objects.requireNonNull(starts.get(start)).id()),
               start -> selected(series, start).afterCarry(),
               start -> selected(series, start).branches(),

@@ -36,6 +36,7 @@ final class Sheets {
   Sheets(
       List<BatchStart> imports,
       List<BatchStart> undos,
+      List<BatchStart> leadUp,
       Function<BatchStart, BatchEnd> ends,
       Succession succession) {
     this.succession = succession;
@@ -49,15 +50,21 @@ final class Sheets {
       if (rows != null) {
         undosOf.computeIfAbsent(origin(rows), _ -> new ArrayList<>()).add(undo);
       }
-      String mark =
-          undo.blobHash().equals(Hash.ZERO)
-              ? SharedIds.suffixOf(undo.batch().name())
-              : undo.blobHash().hex();
-      replaced
-          .computeIfAbsent(
-              new Successor(succession.firstHolder(undo.unit()), mark), _ -> new ArrayList<>())
-          .add(undo.batch());
     }
+    Stream.concat(undos.stream(), leadUp.stream())
+        .filter(start -> start.batch().role() == BatchName.Role.UNDO)
+        .forEach(this::noteSuccessor);
+  }
+
+  private void noteSuccessor(BatchStart undo) {
+    String mark =
+        undo.blobHash().equals(Hash.ZERO)
+            ? SharedIds.suffixOf(undo.batch().name())
+            : undo.blobHash().hex();
+    replaced
+        .computeIfAbsent(
+            new Successor(succession.firstHolder(undo.unit()), mark), _ -> new ArrayList<>())
+        .add(undo.batch());
   }
 
   /** The first start of each import whose last row has no opposite. */

@@ -74,6 +74,14 @@ public final class Succession {
     return stepsTo(unit).stream().anyMatch(step -> isCutOff(step.fromUnit(), step.cutOff() - 1));
   }
 
+  /** Whether a record is now excluded, but stood before those that were carried to one of these. */
+  boolean isLostLeadUp(long unit, long position, List<Long> heirs) {
+    return isCutOff(unit, position)
+        && heirs.stream()
+            .flatMap(heir -> stepsTo(heir).stream())
+            .anyMatch(step -> step.fromUnit() == unit && position < step.cutOff());
+  }
+
   private List<Step> stepsTo(long unit) {
     return steps.computeIfAbsent(unit, this::findSteps);
   }

@@ -56,6 +56,7 @@ class AlikeImportsTest {
             .toList();
     return DoubleCounts.among(
         starts,
+        List.of(),
         _ -> false,
         _ -> false,
         _ -> List.of(0),
