@@ -35,7 +35,7 @@ from reading the changes and the journal. No test was run against an undone fix.
 | J69, limits in the manual | Sizing now says that both runs missed, and the README lists it | The wording is mended. The limit of eight branches [stays open](bugs/j30-ninth-branch.md), with a test that is expected to fail |
 | J68, the judge | A proof whose evidence is from before hubs met after a forced change owes only the records that were safe | Justified. At 16052c4 without the excuse, seed 83927 fails on a record saved at 6 s, whose loss was declared at 21 s. C14 exempts that. At 1da3a062 that seed and 1 to 200 pass without the excuse, so they no longer test it. The 100,000 seeds were not run again |
 | J70, `PortTest` | Still between 32 and 36 MiB | Justified: the port drops these packets past 32 MiB, so a lower bound of 36 was wrong. Both limits are the port's own. Without the check at 32 the test fails. It can pass without the check at 36, so that has a case of its own, which fails without it |
-| J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Still weakened** |
+| J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Weakened.** The bounds have since been put back to 300, 450 and 1,000 ms, and the medians are 289, 431 and 995. They are still on the median of nine seeds, of which four are over each bound |
 | J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Open.** Only the cases named below were run on two cores, and none on 0.1 |
 
 **Not reached.** The commits behind J71, and the retired keys of J69. `launch/build`, and the helpers that moved to

@@ -26,12 +26,12 @@ class LatencyGateTest {
       textBlock =
           """
           # scenario  | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
-          peak        |    205 |    328 |        345 |       1.56 |          0
+          peak        |    205 |    300 |        345 |       1.56 |          0
           thin-links  |    900 |   2280 |       2140 |        2.3 |          0
           overload    |   5300 |  17800 |      17850 |       1.85 |          0
           rejoin      |    187 |    265 |        270 |       2.65 |        8.3
-          sole-holder |    212 |    455 |        469 |        5.6 |        3.1
-          longer-path |    208 |   1100 |       1060 |        1.8 |          0
+          sole-holder |    212 |    450 |        469 |        5.6 |        3.1
+          longer-path |    208 |   1000 |       1060 |        1.8 |          0
           hub-dies    |    200 |    310 |        300 |       1.47 |          0
           """)
   void reportToProofStaysWithinItsBounds(
