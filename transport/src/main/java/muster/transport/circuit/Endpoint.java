@@ -303,7 +303,10 @@ public final class Endpoint {
 
   /** A link that grows longer mostly does so both ways. */
   private void lengthenOutward() {
-    circuits.values().forEach(circuit -> circuit.sender.outward.forget());
+    for (Circuit circuit : circuits.values()) {
+      circuit.sender.outward.forget();
+      circuit.sender.bothWays.forget();
+    }
     lengthenInward();
   }
 

@@ -69,17 +69,16 @@ final class Receiver {
     }
     heardAtMicros = nowMicros;
     endpoint.received(bytes);
-    int queueMillis = inward.sample(delayMillis, nowMicros);
-    if (sender.setup.betweenHubs()) {
-      endpoint.downlink.sample(slot, queueMillis, nowMicros);
-    }
     boolean newest = number == arrivals.newest();
     if (newest) {
       sender.path.cameBy(from, nowMicros);
       clock.heard(stamp);
     }
-    if ((flags & Packet.ACK) != 0) {
-      sender.acknowledged(in, flags, delayMillis, nowMicros);
+    QueueDelay.RoundTrip roundTrip =
+        (flags & Packet.ACK) == 0 ? null : sender.acknowledged(in, flags, delayMillis, nowMicros);
+    int queueMillis = inward.sample(delayMillis, roundTrip, nowMicros);
+    if (sender.setup.betweenHubs()) {
+      endpoint.downlink.sample(slot, queueMillis, nowMicros);
     }
     if ((flags & Packet.STATUS) != 0) {
       long told = in.getLong();

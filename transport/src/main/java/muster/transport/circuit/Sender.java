@@ -3,6 +3,7 @@ package muster.transport.circuit;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import muster.transport.circuit.QueueDelay.RoundTrip;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a circuit's packets, and sends again what is lost. */
@@ -29,6 +30,7 @@ final class Sender {
 
   final RttEstimator rtt = new RttEstimator();
   final QueueDelay outward = new QueueDelay();
+  final QueueDelay bothWays = new QueueDelay();
   final Arrivals arrivals = new Arrivals();
   final PathFinder path;
   private final Endpoint endpoint;
@@ -173,31 +175,36 @@ final class Sender {
     }
   }
 
-  void acknowledged(ByteBuffer in, int flags, int inwardMillis, long nowMicros) {
+  /** Returns the round trip that this ends, if it tells of a new packet. */
+  @Nullable RoundTrip acknowledged(ByteBuffer in, int flags, int inwardMillis, long nowMicros) {
     Ack ack = Ack.read(in, flags, lastNumber);
     lossAtNumber = ack.gaps() == 0 ? lossAtNumber : lastNumber;
-    if (flight.acknowledged(ack)) {
-      long roundTripMicros =
-          1000L * Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
-      int queueMillis = outward.sample(ack.delayMillis(), nowMicros);
-      rtt.sample(roundTripMicros);
-      window.review(
-          Math.max(0, roundTripMicros - 1000L * queueMillis),
-          queueMillis,
-          endpoint.uplink.isDraining(),
-          nowMicros);
-      long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
-      if (setup.betweenHubs() || endpoint.isUnit) {
-        // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
-        // queue.
-        int jitterMillis =
-            endpoint.isUnit
-                ? HUB_PAUSE_MILLIS + 3 * outward.jitterMillis() / 2
-                : outward.jitterMillis() / 2;
-        endpoint.uplink.sample(
-            uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
-      }
+    if (!flight.acknowledged(ack)) {
+      return null;
     }
+    int roundTripMillis = Math.max(0, Packet.wrap((long) ack.delayMillis() + inwardMillis));
+    RoundTrip roundTrip =
+        new RoundTrip(roundTripMillis, bothWays.sample(roundTripMillis, null, nowMicros));
+    int queueMillis = outward.sample(ack.delayMillis(), roundTrip, nowMicros);
+    long roundTripMicros = 1000L * roundTripMillis;
+    rtt.sample(roundTripMicros);
+    window.review(
+        Math.max(0, roundTripMicros - 1000L * queueMillis),
+        queueMillis,
+        endpoint.uplink.isDraining(),
+        nowMicros);
+    long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
+    if (setup.betweenHubs() || endpoint.isUnit) {
+      // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
+      // queue.
+      int jitterMillis =
+          endpoint.isUnit
+              ? HUB_PAUSE_MILLIS + 3 * outward.jitterMillis() / 2
+              : outward.jitterMillis() / 2;
+      endpoint.uplink.sample(
+          uplinkPath, Math.max(0, queueMillis - jitterMillis), sentAtMicros, nowMicros);
+    }
+    return roundTrip;
   }
 
   private boolean gainsByParity() {

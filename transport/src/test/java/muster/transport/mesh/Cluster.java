@@ -39,6 +39,7 @@ final class Cluster {
     final List<String> breaks = new ArrayList<>();
     final long clockMicros = random.nextLong(-(1L << 50), 1L << 50);
     final Mesh mesh = new Mesh(MAX_MESSAGE_BYTES, tally, random.split(), this, now());
+    double clockRate = 1;
     double upBytesPerSecond = 1e9;
     double downBytesPerSecond = 1e9;
     long delayMicros = 40_000;
@@ -65,7 +66,7 @@ final class Cluster {
     private long downFreeAtMicros;
 
     long now() {
-      return nowMicros + clockMicros;
+      return (long) (nowMicros * clockRate) + clockMicros;
     }
 
     void send(int hub, TrafficClass trafficClass, byte[] message, boolean guarded) {

@@ -119,6 +119,21 @@ class PacingTest {
     assertThat(sender.mesh.state().uplinkBytesPerSecond()).isGreaterThan(2.5 * used);
   }
 
+  /** As while a time service slews them. On the longest path that takes 30 s to show. */
+  @ParameterizedTest
+  @CsvSource({"0.92, 1, 500", "0.98, 1, 300000", "1, 1.08, 40000", "0.92, 1.08, 40000"})
+  void clocksThatRunApartAreNoQueue(double rate, double peersRate, long delayMicros) {
+    for (Cluster.Hub hub : cluster.hubs) {
+      hub.clockRate = hub.equals(sender) ? rate : peersRate;
+      hub.delayMicros = delayMicros;
+    }
+    sender.upBytesPerSecond = 1e6;
+    flood(45_000);
+
+    assertThat(flood(30_000)).isGreaterThan(0.85 * sender.upBytesPerSecond);
+    assertThat(cluster.hub(1).circuits.get(sender.id).queueMillis()).isLessThan(300);
+  }
+
   @Test
   void aLongerPathIsNotTakenForAQueue() {
     sender.upBytesPerSecond = 2e6;
