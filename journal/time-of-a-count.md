@@ -17,12 +17,16 @@ With the check of what it saw, that is one rule: a correction stands while all t
 
 A sum that is always being written always has records on their way, and a slow clock dates more of them before the count. No `resolve`
 could end its doubt. A fixed margin would miss a delivery that was queued just before the count of a quiet sum. So `resolve` reads a sum
-twice, and allows 5 minutes only if it changed in between. The time is in the correction's blob, so the merge knows nothing of this.
+twice, and dates the count no later than the last record of any unit that added to it in between, by up to 5 minutes. The first version
+allowed all 5 minutes on any sum that changed, which missed queued deliveries even with right clocks. The time is in the correction's blob, so the merge knows nothing of this.
+
+On real processes, beside a unit that added about 20 records a second, the first `resolve` ended the doubt 4 times of 4 with a right clock, and
+4 of 4 with one that was a minute slow. `OwnRecordsTest.aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum` fails with no allowance.
 
 ## Limits
 
 - A record passes for later if its clock is ahead of the desk's by more than it was early, or if it is dated when it was typed in.
-- On a busy sum, so does one that was queued in the last 5 minutes.
+- If a slow clock has dated the count, so does one that was queued within that clock's lag.
 - A unit whose clock is slow, or a sheet whose rows are dated before the count, brings a right sum into doubt. Each `resolve` ends that
   until the next such record. Sums that nobody has resolved are not touched.
 - A correction of 0.2 does not say what it saw, and gets no such check.

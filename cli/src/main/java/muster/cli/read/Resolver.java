@@ -31,7 +31,9 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Part;
 import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 
 /**
@@ -42,11 +44,8 @@ public final class Resolver {
   private static final int MAX_READS = 3;
   private static final int MAX_NAMED = 20;
 
-  /**
-   * A sum that changes while it is read always has records on their way, from clocks that may be
-   * slow. Those of this last stretch pass for later than the count, or no doubt on it could end.
-   */
-  private static final Duration BUSY_MARGIN = Duration.ofMinutes(5);
+  /** A record that comes later than this has waited in an outbox, and shows no slow clock. */
+  private static final Duration MAX_LAG = Duration.ofMinutes(5);
 
   /** The records {@code [from, to)} are queued, and rest on that read. */
   public record Resolution(Reading reading, List<RecordId> superseded, long from, long to) {}
@@ -84,8 +83,7 @@ public final class Resolver {
       if (settlement.op() == Op.ADD && draft.reading.complete()) {
         Answer before = draft.values;
         draft = read(hub, fresh, known);
-        boolean busy = !draft.values.hash().equals(before.hash());
-        settlement = settle(draft, startMillis - (busy ? BUSY_MARGIN.toMillis() : 0));
+        settlement = settle(draft, countMillis(startMillis, before, draft.values));
       }
       Outbox.Span span = known.appendUnless(known::bearsOn, records(draft.reading, settlement));
       if (span != null) {
@@ -95,6 +93,20 @@ public final class Resolver {
     throw CommandFailure.failed(
         "This unit keeps writing to the key. Nothing was written.",
         "Try again once it has stopped.");
+  }
+
+  /**
+   * A unit that adds to the sum between two reads may never stop, and its clock may be slow. Its
+   * next records must pass for later than the count, or no doubt on the sum could end.
+   */
+  private long countMillis(long startMillis, Answer before, Answer after) {
+    Series sum = new Series(keys.kind(), keys.text(), Op.ADD);
+    Set<Part> earlier = Set.copyOf(Settlement.sumOf(sum, before).parts());
+    return Settlement.sumOf(sum, after).parts().stream()
+        .filter(part -> !earlier.contains(part))
+        .mapToLong(Part::timeMillis)
+        .filter(timeMillis -> timeMillis >= startMillis - MAX_LAG.toMillis())
+        .reduce(startMillis, Math::min);
   }
 
   private Draft read(HubClient hub, Duration fresh, OwnKnowledge known) throws IOException {

@@ -393,7 +393,7 @@ class OwnRecordsTest {
 
     resolve("supply", "water", "100").exitedWith(0);
     decide("T1", "60s", TAKE).exitedWith(0);
-    cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 3_600_000)));
+    cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 61_000)));
     assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
   }
 
