@@ -17,6 +17,7 @@ choice: see [healed-split-stops-saving](healed-split-stops-saving.md).
 records, and with it all. The script exited with 0.
 
 For a while the script then gave no verdict: it waits for all three hubs to have a *direct* link to the far hub, whose uplink was
-full for 20 s, so that its links were passed over. That was [a bug of its own](short-outage-clogs-thin-link.md).
+full for 20 s, so that its links were passed over. That was [a bug of its own](short-outage-clogs-thin-link.md). It still
+happened now and then, since such a link [stayed unused for two minutes](healthy-link-passed-over-after-outage.md).
 
 **Cost.** None seen. `status` still counts what hubs out of reach hold.

@@ -27,5 +27,17 @@ below 100.
 simulator a hub of 20 behind that link catches up in 1.5 times its least time. Behind 64 kbit/s, of which idle reports alone need
 45, it stored nothing in 400 s. That needs a sender that can wait several round trips between packets, or a hub that links with few peers.
 
+**A second attempt, dropped.** A full path's window could fall to 400 bytes, in packets of half its size. That gives less than one whole packet for each round trip, with no timer.
+
+| Share of bytes that were resends | 19 senders, 10 Mbit/s | 19, 512 kbit/s | A hub of 20 catches up at 128 kbit/s | At 64 |
+|---|---|---|---|---|
+| As it is | 9% | 76% | Not in 300 s | Not in 300 s |
+| Small windows while the queue is over 150 ms | 14% | 72% | In 328 s, where the link needs 63 | Not in 300 s |
+| Also under any heavy loss, with resends held to the window | 19% | 64% | Not in 300 s | Not in 300 s |
+
+The first failed because a standing queue is taken for distance: most senders saw about 90 ms of 250, and kept their windows. The second brought the loss down to about 3% by the end of
+its minute, but it cannot tell a full link from one that loses a quarter at random, which it would slow fourteenfold. Both break the bound at 10 Mbit/s, and neither helps the hub at 64 kbit/s.
+There the peers' reports fill the link, so it takes fewer links for each hub, and no window. Every hub links with every other by design.
+
 **Test.** `DownlinkTest.sendersThatAlwaysHaveMoreLoseLittleOfItToTheLink`, whose bound of 13% the first row misses.
 `norToOneThatHoldsLessThanTheirLeastWindows` is expected to fail.

@@ -37,6 +37,9 @@ public final class Routes {
   /** Both ends pass a link over at about the same time, and so try it again together. */
   private static final long RETRY_LINK_MILLIS = 120_000;
 
+  /** The first time it may only have been clearing what an outage had left in it. */
+  private static final long FIRST_RETRY_MILLIS = 30_000;
+
   /** For so long after that it gets a third of the patience, since saving may be waiting for it. */
   private static final long TRIAL_MILLIS = 60_000;
 
@@ -106,9 +109,11 @@ public final class Routes {
 
   /** Whether a link that was passed over is to be used again. */
   private boolean isLinkDue(Peer peer) {
+    boolean failedAgain = peer.routedAtMillis - peer.retriedAtMillis < RETRY_LINK_MILLIS;
+    long retryMillis = failedAgain ? RETRY_LINK_MILLIS : FIRST_RETRY_MILLIS;
     return peer.linked
         && !peer.direct
-        && (isUseless(peer) || turn.millis() - peer.routedAtMillis > RETRY_LINK_MILLIS);
+        && (isUseless(peer) || turn.millis() - peer.routedAtMillis > retryMillis);
   }
 
   public void answer(Peer asker, RouteQuery query) {

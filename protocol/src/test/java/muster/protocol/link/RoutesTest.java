@@ -1,0 +1,57 @@
+package muster.protocol.link;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import muster.protocol.Moment;
+import muster.protocol.node.Turn;
+import muster.protocol.wire.PeerMessage.RouteOffer;
+import org.junit.jupiter.api.Test;
+
+/** Hub 0 has links with hubs 1 and 2, and hub 1 always offers a way to hub 2. */
+class RoutesTest {
+  private final Turn turn = new Turn(new Moment(0, 0));
+  private final Peers peers = new Peers(0, turn);
+  private final Routes routes = new Routes(peers, turn);
+  private final Peer relay = link(1);
+  private final Peer far = link(2);
+
+  @Test
+  void aLinkThatWasOnlyCloggedIsBackInHalfAMinute() {
+    run(20, false);
+    assertThat(far.direct()).isFalse();
+
+    run(30, true);
+
+    assertThat(far.direct()).isTrue();
+  }
+
+  @Test
+  void oneThatStaysUselessIsThenTriedOnlyEveryTwoMinutes() {
+    run(60, false);
+
+    assertThat(run(250, false)).isBetween(5, 12);
+  }
+
+  /** Returns for how many of those seconds the link with hub 2 was in use. */
+  private int run(int seconds, boolean linkWorks) {
+    int directSeconds = 0;
+    for (int second = 0; second < seconds; second++) {
+      long millis = turn.millis() + 1_000;
+      turn.begin(new Moment(millis * 1_000_000, millis));
+      relay.echoedAtMillis = millis;
+      far.echoedAtMillis = linkWorks || !far.direct() ? millis : far.echoedAtMillis;
+      routes.tick(0);
+      routes.offered(relay, new RouteOffer(List.of(List.of(2))));
+      directSeconds += far.direct() ? 1 : 0;
+    }
+    return directSeconds;
+  }
+
+  private Peer link(int hub) {
+    peers.enrol(List.of(1, 2), List.of(1, 2));
+    peers.linked(hub, true);
+    return requireNonNull(peers.get(hub));
+  }
+}
