@@ -19,4 +19,11 @@ would then put the whole cluster at risk.
 **Cost.** With a unit that has never written, a hub that hears fewer than `W` sound hubs no longer says `available` for
 the whole cluster. Each stripe still has its own verdict.
 
-**Test.** `VerdictsTest.logsAreNotShownEmptyByHubsThatHaveLostTheirData`.
+**The same mistake elsewhere,** found by reading.
+
+- The console said "Nothing to sample" whenever there were no stripes, even if the verdict was `at_risk`.
+- A hub keeps one verdict for each log with a gap. Good news of one gap displaced the loss of another, so `status` and
+  provisional answers said that what the hub lacks is available. A worse verdict now stays while its own gap does.
+
+**Tests.** In `VerdictsTest`, `logsAreNotShownEmptyByHubsThatHaveLostTheirData` and `goodNewsOfOneGapDoesNotHideALossInTheSameLog`.
+In `console.test.mjs`, "a sample of nothing is at risk if the hub says so".

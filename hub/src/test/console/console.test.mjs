@@ -369,6 +369,14 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#sample-verdict', /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
     await shows(page, '#stripes', 'Available u1, records 0');
   });
+
+  test('a sample of nothing is at risk if the hub says so', async (t) => {
+    const page = await open(t, {});
+    await alter(page, 'sample', (found) => Object.assign(found, { verdict: 'at_risk', stripes: [], sampled_stripes: 0 }));
+    await page.fill('#sample-unit', 'u3');
+    await page.press('#sample-unit', 'Enter');
+    await shows(page, '#sample-verdict', /At risk.*hears too few hubs/);
+  });
 });
 
 test('a declared loss shows on the page and with each result', async (t) => {

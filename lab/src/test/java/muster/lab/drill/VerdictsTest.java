@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.log.FieldRecord;
@@ -71,6 +72,29 @@ class VerdictsTest {
     assertThat(result.findings().stream().mapToLong(found -> found.to() - found.from()).sum())
         .isEqualTo(10);
     assertThat(result.stripes()).isEqualTo(3);
+  }
+
+  @Test
+  void goodNewsOfOneGapDoesNotHideALossInTheSameLog() {
+    MadeLog log = rig.preload(0, 10_000, rig.hubs);
+    MadeLog longer = MadeLog.of(rig.plan, 0, 20_000, 99);
+    others.forEach(hub -> longer.writeTo(hub.store));
+    rig.hubs.forEach(hub -> rot(hub, log, 2));
+    asker.start(Conduct.HONEST);
+    asker.disk.setFreeBytes(1 << 20);
+    asker.store.maintain();
+    others.forEach(hub -> hub.start(Conduct.HONEST));
+    BooleanSupplier reportsLoss =
+        () ->
+            asker.sampler().status().findings().stream()
+                .anyMatch(found -> covers(found, 2) && found.verdict() == UNAVAILABLE);
+    rig.runUntil(reportsLoss);
+
+    for (int second = 0; second < 90; second++) {
+      rig.run(1_000);
+      assertThat(reportsLoss.getAsBoolean()).as("after %d s", second).isTrue();
+    }
+    assertThat(asker.holds(longer)).isFalse();
   }
 
   @Test

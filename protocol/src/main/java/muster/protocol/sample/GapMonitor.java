@@ -119,9 +119,10 @@ final class GapMonitor {
   }
 
   /** Good news stands for its log while that is behind; bad news only while it is still true. */
-  private static boolean bearsOn(Finding finding, Target gap) {
+  private boolean bearsOn(Finding finding, Target gap) {
     return gap.unit() == finding.unit()
-        && (finding.verdict() == Verdict.AVAILABLE || gap.position() < finding.to());
+        && (finding.verdict() == Verdict.AVAILABLE
+            || gap.isAnsweredBy(finding, sampleContext.held()));
   }
 
   private boolean isStuck(Target gap, Watch watch) {
@@ -152,14 +153,21 @@ final class GapMonitor {
     if (finding.rebuilt()) {
       rebuilt++;
       tools.host().log("rebuilt " + describe(finding) + " from columns");
-      note(finding);
+      note(gap, finding);
     } else if (gap.certain()) {
-      note(finding);
+      note(gap, finding);
     }
   }
 
-  private void note(Finding finding) {
-    Finding old = findings.putLast(finding.unit(), finding);
+  /** A verdict on one gap does not displace a worse one on another of the same log. */
+  private void note(Target gap, Finding finding) {
+    Finding old = findings.get(finding.unit());
+    if (old != null
+        && old.verdict().compareTo(finding.verdict()) > 0
+        && !gap.isAnsweredBy(old, sampleContext.held())) {
+      return;
+    }
+    findings.putLast(finding.unit(), finding);
     if (findings.size() > MAX_FINDINGS) {
       findings.pollFirstEntry();
     }
@@ -205,7 +213,7 @@ final class GapMonitor {
             finding -> {
               checking = false;
               checkAtMillis = sampleContext.millis() + CHECK_MILLIS;
-              note(finding);
+              note(gap, finding);
             })
         .advance();
   }

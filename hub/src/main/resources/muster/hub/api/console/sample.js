@@ -21,6 +21,11 @@ function row(stripe) {
 }
 
 function show(found) {
+  byId("stripes").replaceChildren(...found.stripes.map(row));
+  if (found.verdict === "at_risk" && found.stripes.every((stripe) => stripe.verdict === "available")) {
+    label("wait", "At risk: this hub hears too few hubs with all their data to know whether it has missed a unit's records.");
+    return;
+  }
   if (!found.stripes.length) {
     label("quiet", "Nothing to sample: no hub in reach lists any such record.");
     return;
@@ -29,7 +34,6 @@ function show(found) {
   const bound = found.error_bound ? `A lost stripe would pass at most 1 time in ${count(1 / found.error_bound)}.` : "";
   const sampled = `${found.sampled_stripes} of ${count(found.total_stripes)} stripes sampled`;
   label(tone, `${word} at ${new Date().toLocaleTimeString()}: ${sampled}. ${advice || bound}`);
-  byId("stripes").replaceChildren(...found.stripes.map(row));
 }
 
 export function sampleUnit(unit) {
