@@ -142,8 +142,10 @@ public final class Hub implements AutoCloseable {
       commitLostMark();
     }
     prepareKeys(roster);
+    firstView.completeOnTimeout(null, FIRST_VIEW_SECONDS, TimeUnit.SECONDS).join();
+    boolean lost = view != null && view.standing().lost();
     RosterPort listener =
-        own(new RosterPort(network, options.listen(), folder.enrolled(), roster, () -> view));
+        own(new RosterPort(network, options.listen(), folder.enrolled(), roster, lost, () -> view));
     sampler.start(
         node.key(),
         new ColumnFiles(folder.columns(), parts.disk()),
@@ -163,7 +165,6 @@ public final class Hub implements AutoCloseable {
                 new SampledReads(parts.reads().apply(reads), sampler),
                 more.toArray(Route[]::new)))
             .access();
-    firstView.completeOnTimeout(null, FIRST_VIEW_SECONDS, TimeUnit.SECONDS).join();
     LOG.log(
         Logger.Level.INFO,
         "Listening on port " + listener.port() + "; the API is at " + access.url());

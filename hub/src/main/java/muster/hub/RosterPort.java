@@ -29,18 +29,30 @@ final class RosterPort implements AutoCloseable {
   private volatile InetSocketAddress address;
   private @Nullable InetSocketAddress refused;
 
-  /** With a {@code fixed} address, the roster has no say. */
+  /**
+   * With a {@code fixed} address, the roster has no say. A hub that is {@code lost} starts though
+   * its port is taken, since that may no longer be its own.
+   */
   RosterPort(
       Network network,
       @Nullable InetSocketAddress fixed,
       HubInfo enrolled,
       Roster first,
+      boolean lost,
       Supplier<@Nullable HubView> views)
       throws IOException {
     this.network = network;
     this.enrolled = enrolled;
     address = fixed == null ? addressOf(selfIn(first)) : fixed;
-    listening = network.listen(address);
+    try {
+      listening = network.listen(address);
+    } catch (IOException e) {
+      if (fixed != null || !lost) {
+        throw e;
+      }
+      address = anyPort();
+      listening = network.listen(address);
+    }
     if (fixed == null) {
       var _ = timer.scheduleWithFixedDelay(() -> follow(views.get()), 1, 1, TimeUnit.SECONDS);
     }
@@ -58,7 +70,7 @@ final class RosterPort implements AutoCloseable {
     try {
       // The old address may overlap the new one, or be the one that another hub here is to take.
       if (address.getPort() != 0) {
-        moveTo(new InetSocketAddress(address.getAddress(), 0));
+        moveTo(anyPort());
       }
       moveTo(wanted);
       Hub.LOG.log(Level.INFO, "Listening on port " + port() + ", as the roster now says");
@@ -68,6 +80,10 @@ final class RosterPort implements AutoCloseable {
         Hub.LOG.log(Level.WARNING, e.getMessage() + " Until then it can only dial others.");
       }
     }
+  }
+
+  private InetSocketAddress anyPort() {
+    return new InetSocketAddress(address.getAddress(), 0);
   }
 
   private void moveTo(InetSocketAddress next) throws IOException {

@@ -140,6 +140,12 @@ class OperatorTrustTest extends OnAFreshCluster {
       site.add("u0", "0s", 1);
       muster("flush", site.dir("u0"), "--via", hub, "--wait", "30s").exitedWith(0);
     }
+
+    // Its port of enrolment is now another hub's.
+    site.stop("h1");
+    Files.move(site.dir("h1").resolve("data"), root.resolve("aside"));
+    site.start("h1").add("u0", "0s", 1);
+    muster("flush", site.dir("u0"), "--via", "h1", "--wait", "60s").exitedWith(0);
   }
 
   @Test
