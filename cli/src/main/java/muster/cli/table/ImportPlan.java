@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
@@ -72,7 +73,7 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     boolean isNews =
         same == null
             || (sheet.isReport() && sheet.isNewerThan(same, imports.book()))
-            || (separate && !sheet.isSavingOf(same, imports.book()));
+            || (separate && !same.id().equals(old.id()) && isAnotherFile(imports, sheet, same));
     if (same != null && (old.replacedBy() != null || same.id().equals(old.id())) && !isNews) {
       return again(imports, same);
     }
@@ -95,15 +96,32 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     return new ImportPlan(old.undo(), false, old);
   }
 
-  /** The last import of this file, or else of its rows, if that stands. */
+  /** The last import of this file, or the only one of its rows, if that stands. */
   static @Nullable ImportEntry standing(Imports imports, Sheet sheet) throws IOException {
-    List<ImportEntry> all = importsOf(imports, sheet);
-    List<ImportEntry> ofPath = all.stream().filter(one -> one.file().equals(sheet.path())).toList();
-    return (ofPath.isEmpty() ? all : ofPath)
-        .stream()
-            .max(Comparator.comparingLong(ImportEntry::to))
-            .filter(last -> last.replacedBy() == null)
-            .orElse(null);
+    List<ImportEntry> found = narrowed(importsOf(imports, sheet), sheet::hasNameOf);
+    found = narrowed(found, one -> one.file().equals(sheet.path()));
+    // An import whose file is not known may be of any.
+    long files =
+        found.stream()
+            .map(one -> one.content().isEmpty() ? one.id() : one.file())
+            .distinct()
+            .count();
+    if (files > 1 && found.stream().anyMatch(one -> one.replacedBy() == null)) {
+      throw CommandFailure.badInput(
+          "Several imports have these rows, and the unit cannot tell which is of this file.",
+          "Nothing was written. Give its id with --replaces. The newest comes first:\n"
+              + listing(found));
+    }
+    return found.stream()
+        .max(Comparator.comparingLong(ImportEntry::to))
+        .filter(last -> last.replacedBy() == null)
+        .orElse(null);
+  }
+
+  /** Those that pass the test, or all if none does. */
+  private static List<ImportEntry> narrowed(
+      List<ImportEntry> entries, Predicate<ImportEntry> test) {
+    return entries.stream().anyMatch(test) ? entries.stream().filter(test).toList() : entries;
   }
 
   /** The import of this id, which must not be a correction that never took effect. */
@@ -172,16 +190,19 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     if (sheet.isReport() && sheet.isSiblingOf(same)) {
       return fresh(sheet, sheet.occasion(), null);
     }
-    if (separate && !sheet.isSavingOf(same, imports.book())) {
-      requireNewName(imports, sheet);
+    if (separate && isAnotherFile(imports, sheet, same)) {
       return fresh(sheet, sheet.occasion(), null);
     }
     requireNotUndone(imports, same);
     return again(imports, same);
   }
 
-  /** A retry may have fetched or copied its file again, which changes the file's time. */
-  private static void requireNewName(Imports imports, Sheet sheet) throws IOException {
+  /** Refuses if it cannot tell: a retry may have fetched its file again, with a new time. */
+  private static boolean isAnotherFile(Imports imports, Sheet sheet, ImportEntry same)
+      throws IOException {
+    if (sheet.isSavingOf(same, imports.book())) {
+      return false;
+    }
     for (ImportEntry entry : importsOf(imports, sheet)) {
       if (sheet.hasNameOf(entry) || entry.content().isEmpty()) {
         throw CommandFailure.badInput(
@@ -194,6 +215,7 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
                         : "another name"));
       }
     }
+    return true;
   }
 
   /** Once an undo has come after these rows, no later version counts for them. */

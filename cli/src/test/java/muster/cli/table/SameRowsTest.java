@@ -131,6 +131,28 @@ class SameRowsTest {
   }
 
   @Test
+  void anUndoGoesByTheNameOfACopiedFileAndAsksIfThatDoesNotTell() throws IOException {
+    String monday = idOf(run(save("monday", 0, "R1,closed,"), "set"));
+    String tuesday = idOf(run(save("tuesday", 1, "R1,closed,"), "set"));
+    assertThat(run(save("unknown", 2, "R1,closed,"), "set --undo").exitedWith(2).err())
+        .contains(monday, tuesday);
+
+    Files.createDirectory(temp.resolve("archive"));
+    Ran undo = run(save("archive/monday", 2, "R1,closed,"), "set --undo");
+    assertThat(undo.exitedWith(3).json().path("replaced").asText()).isEqualTo(monday);
+  }
+
+  @Test
+  void aFileThatWasFetchedAgainDoesNotCountTwiceInPlaceOfAnother() throws IOException {
+    String first = idOf(run(save("one", 0, "rice,90,"), "add --separate"));
+    run(save("two", 1, "rice,100,"), "add --separate").exitedWith(3);
+    Path again = save("two", 2, "rice,100,");
+    run(again, "add --separate --replaces " + first).exitedWith(2);
+    run(again, "add --replaces " + first).exitedWith(3);
+    assertThat(sum()).isEqualTo(100);
+  }
+
+  @Test
   void aFileThatWasUndoneCanBeMendedAndImported() throws IOException {
     Path file = save("stock", 0, "water,1000,");
     run(file, "add").exitedWith(3);
