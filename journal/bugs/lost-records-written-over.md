@@ -11,7 +11,7 @@ then in doubt, as it should be. If nobody resolved that, and the unit wrote more
 records and went further passed for one that grew. So did any forked unit with enough records.
 
 **Fix.** Each unit's records are added up as far as the correction saw, and the exception for a part that grew is gone. A forked unit
-with more records there must still have the last one that was seen. The merge must hold the records of a sum for this, which had been
+with more records there must have [a set of them that adds up](fork-hides-older-delivery.md). The merge must hold the records of a sum for this, which had been
 judged too dear. [The time of a count](../time-of-a-count.md) needs them too, and gives the cost.
 
 **Test.** `DoubtRulesTest.aCorrectionStaysInDoubtWhenOtherRecordsTakeThePlaceOfLostOnes` and `alsoOnAForkThatHasMoreRecordsThanItSaw` fail

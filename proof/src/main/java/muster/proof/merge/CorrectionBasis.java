@@ -1,6 +1,8 @@
 package muster.proof.merge;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -77,9 +79,13 @@ final class CorrectionBasis {
     if (lacking + itself < 0) {
       mixed.add(unit);
     }
-    boolean branchedSince = lacking < 0 && pieces.isOpenFork(unit);
-    missedOlder |= branchedSince && found.stream().filter(this::isOlder).count() > part.count();
-    boolean whole = branchedSince ? hasLastOf(part, found) : addsUpTo(part, found);
+    List<Part> likely = found;
+    if (lacking < 0 && pieces.isOpenFork(unit)) {
+      found.sort(likeliestSeenFirst(part));
+      likely = found.subList(0, (int) part.count());
+      missedOlder |= found.stream().skip(part.count()).anyMatch(this::isOlder);
+    }
+    boolean whole = addsUpTo(part, likely);
     holds &= whole;
     if (whole || succession.isRevoked(unit)) {
       found.forEach(piece -> confirmed.merge(piece.unit(), piece.position(), Math::max));
@@ -96,10 +102,19 @@ final class CorrectionBasis {
             .isPresent();
   }
 
-  private static boolean hasLastOf(Part part, List<Part> found) {
-    return found.stream()
-        .anyMatch(
-            one -> one.position() == part.position() && one.timeMillis() == part.timeMillis());
+  /** Another branch has added records since. The part names its last, and the rest came first. */
+  private Comparator<Part> likeliestSeenFirst(Part part) {
+    return Comparator.comparing(this::mayBeItself)
+        .thenComparing(
+            one -> one.position() != part.position() || one.timeMillis() != part.timeMillis())
+        .thenComparingLong(Part::timeMillis)
+        .thenComparing(SumPieces.IN_ORDER);
+  }
+
+  private boolean mayBeItself(Part record) {
+    return record.unit() == correction.unit()
+        && record.position() == correction.position()
+        && record.sum().equals(new BigInteger(correction.amount()));
   }
 
   private boolean isOlder(Part record) {

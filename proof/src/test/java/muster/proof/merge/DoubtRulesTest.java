@@ -423,6 +423,16 @@ class DoubtRulesTest {
   }
 
   @Test
+  void alsoOnAnotherBranchIfItSawRecordsThatAreNotOlder() {
+    TestLog ahead = log(U0, added(10, 1), added(10, 900));
+    TestLog desk = log(U1, seeing(1, 70, ahead));
+
+    expect(NONE, "70", ahead, log(U0, added(500, 2)), desk);
+    expect(NONE, "70", ahead, log(U0, added(10, 0)), desk);
+    expect(NONE, NONE, ahead, log(U0, added(500, 8)), desk);
+  }
+
+  @Test
   void butNotIfALaterCorrectionHasTakenItsPlace() {
     TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), 900)));
 
