@@ -7,6 +7,7 @@ import static muster.lab.unit.ScriptedHubs.receipts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.cli.cluster.ClusterPlan;
 import muster.proof.claim.LossNotice;
@@ -18,6 +19,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.unit.UnitEvent;
@@ -167,6 +169,27 @@ class SavingTest {
     assertThat(rig.storedRosters)
         .extracting(Run::records)
         .containsExactly(rig.node.roster().records());
+  }
+
+  @Test
+  void aUnitFindsHubsThatHaveGoneBackFromPortsThatItCouldNotReach() {
+    rig.saveOne();
+    rig.scripts.forEach(script -> script.firewalled = true);
+    Roster moved = ROSTER;
+    List<FieldRecord> moves = new ArrayList<>();
+    for (HubInfo hub : ROSTER.hubs()) {
+      moves.add(
+          new RosterChange.SetHub(
+                  hub.id(), hub.name(), hub.region(), hub.host(), hub.port() + 1_000)
+              .toRecord(0));
+      moved = moved.apply(moves.getLast());
+    }
+    Head head = Head.sign(ROSTER.cluster(), PLAN.keyOf(ClusterPlan.AUTHORITY), moved.entry(), 0);
+    rig.deliver(new RosterUpdate(new Run(ROSTER.size(), null, moves, Seal.of(head))));
+    assertThat(rig.node.roster().entry()).isEqualTo(moved.entry());
+    assertThat(rig.node.hub()).isNull();
+
+    assertThat(rig.saveOne()).isLessThan(30_000);
   }
 
   @Test

@@ -17,6 +17,7 @@ import muster.lab.disk.MemoryDisk;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.proof.roster.HubInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.unit.SharedChecks;
@@ -42,6 +43,10 @@ final class UnitRig {
   static final class Script {
     boolean down;
     boolean paused;
+
+    /** Whether a dial of any port but its first meets silence. */
+    boolean firewalled;
+
     boolean refuses;
     boolean crowded;
 
@@ -191,7 +196,7 @@ final class UnitRig {
   void handle(UnitEvent event) {
     for (UnitEffect effect : node.handle(event, new Moment(nowMillis * 1_000_000, nowMillis))) {
       switch (effect) {
-        case UnitEffect.Dial dial -> dial(dial.link(), dial.hub().id());
+        case UnitEffect.Dial dial -> dial(dial.link(), dial.hub());
         case UnitEffect.Send send -> send(send.link(), Wire.encode(send.message()));
         case UnitEffect.HangUp hangUp -> links.remove(hangUp.link());
         case UnitEffect.StoreRoster store -> storedRosters.add(store.run());
@@ -201,8 +206,12 @@ final class UnitRig {
     }
   }
 
-  private void dial(long id, int hub) {
+  private void dial(long id, HubInfo at) {
+    int hub = at.id();
     dials.add(hub);
+    if (scripts.get(hub).firewalled && at.port() != ScriptedHubs.ROSTER.hub(hub).port()) {
+      return;
+    }
     if (scripts.get(hub).down) {
       at(nowMillis + 2 * oneWayMillis, () -> handle(new UnitEvent.Closed(id, "is down")));
       return;

@@ -2,7 +2,9 @@ package muster.protocol.unit;
 
 import static muster.protocol.unit.SendWindow.NEVER;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,6 +59,11 @@ final class Failover {
   private final Set<HubInfo> fruitless = new HashSet<>();
 
   private List<HubInfo> hubs = List.of();
+
+  /** The same hubs where they were before they moved, in turn. A move may be taken back. */
+  private Deque<HubInfo> former = new ArrayDeque<>();
+
+  private long formerAtMillis = -NEVER;
   private @Nullable HubSession active;
   private @Nullable HubSession parting;
 
@@ -94,8 +101,13 @@ final class Failover {
     return failedLinks >= hubs.size();
   }
 
-  /** Uses these hubs, home first. */
-  void use(List<HubInfo> chosen, Moment now) {
+  boolean isAtFormerAddress(HubSession session) {
+    return !hubs.contains(session.hub);
+  }
+
+  /** Uses these hubs, home first, and their former addresses only while all of them fail. */
+  void use(List<HubInfo> chosen, List<HubInfo> beforeMoves, Moment now) {
+    former = new ArrayDeque<>(beforeMoves);
     if (chosen.equals(hubs)) {
       return;
     }
@@ -196,7 +208,7 @@ final class Failover {
       noteFailure(session, nowMillis);
     }
     quotes.askAgainBy(nowMillis + HubBackoff.MIN_MILLIS);
-    if (session != parting) {
+    if (session != parting && !isAtFormerAddress(session)) {
       failedLinks++;
       dialAtMillis = nowMillis + pauseMillis();
     }
@@ -291,6 +303,11 @@ final class Failover {
                 : dialEveryMillis);
     if (dialling.stream().anyMatch(session -> session.download.isUnderWay(now.millis()))) {
       return;
+    }
+    if (exhausted() && !former.isEmpty() && now.millis() >= formerAtMillis) {
+      formerAtMillis = now.millis() + dialEveryMillis;
+      former.addLast(former.removeFirst());
+      dial(former.getLast(), now);
     }
     for (int tried = 0; tried < hubs.size(); tried++) {
       if (dial(nextHub(), now)) {

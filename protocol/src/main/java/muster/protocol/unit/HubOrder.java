@@ -36,6 +36,16 @@ final class HubOrder {
     return ids.stream().map(roster::hub).filter(Objects::nonNull).toList();
   }
 
+  /** Those hubs at the addresses that they had before, the latest first. */
+  static List<HubInfo> beforeMoves(Roster roster, List<HubInfo> hubs) {
+    return roster.hubsBeforeMoves().reversed().stream()
+        .filter(old ->
+            hubs.stream()
+                .anyMatch(hub -> hub.id() == old.id() && !hub.address().equals(old.address())))
+        .distinct()
+        .toList();
+  }
+
   /** Home first. Units take the rest in different turns, so that no one hub inherits them all. */
   private static List<Integer> inTurn(List<Integer> homes, long unit) {
     List<Integer> turned = new ArrayList<>(homes);

@@ -187,7 +187,8 @@ public final class UnitNode {
 
   private void advance(Moment now) {
     if (hubsStale) {
-      failover.use(HubOrder.of(roster(), signer.unit(), chosenHubs), now);
+      List<HubInfo> hubs = HubOrder.of(roster(), signer.unit(), chosenHubs);
+      failover.use(hubs, HubOrder.beforeMoves(roster(), hubs), now);
       hubsStale = false;
     }
     if (ahead != null && ahead.fromSize != log.queued().size()) {
@@ -267,7 +268,7 @@ public final class UnitNode {
 
   private void fail(@Nullable HubSession session, String reason, Moment now) {
     if (session != null) {
-      trouble = session.hub.name() + " " + reason;
+      trouble = failover.isAtFormerAddress(session) ? trouble : session.hub.name() + " " + reason;
       failover.failed(session, now.millis());
     }
   }
