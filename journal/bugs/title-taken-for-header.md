@@ -8,7 +8,10 @@ Status: fixed
 
 **Cause.** The header was the first row with all the named columns. With one named column, a title is such a row.
 
-**Fix.** If a later row also has them, is wider than every row from that one down, and holds no amount, the file is refused with both lines.
+**Fix.** If a later row also has them and has more cells, the file is refused with both lines. A row with an amount is taken for data, unless the first has only one cell.
+The first version wanted the later row to be wider than all above it, and the test of that fix got past it with a subtitle (`title-with-subtitle-taken-for-header`).
+
+**What cannot be told.** A title as wide as its header, such as `SHELTER,5 Jan` above `No,Shelter`, has the shape of the plain file `Road,Type` above `A1,road`. The first row is the header.
 
 | Option | Why not |
 |---|---|

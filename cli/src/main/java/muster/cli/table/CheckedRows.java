@@ -171,7 +171,7 @@ final class CheckedRows {
       return;
     }
     if (mapping.canOnlyBeATotal(row)) {
-      totals.add(row, mapping.keyOfTotal(row), mapping.amount(row));
+      totals.addTotal(row, mapping.keyOfTotal(row), mapping.amount(row));
       return;
     }
     FieldRecord record = mapping.record(row);

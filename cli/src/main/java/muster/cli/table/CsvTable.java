@@ -181,21 +181,23 @@ final class CsvTable implements Table {
     return best;
   }
 
-  /** A title may be the key's heading. The header is then wider than every row above it. */
+  /** A title may be the key's heading. The header below it then has more cells. */
   private static void refuseTitle(List<Line> top, int index, List<String> wanted) {
-    long widest = 0;
-    for (Line line : top.subList(index, top.size())) {
-      List<String> filled = line.cells().stream().filter(cell -> !cell.isEmpty()).toList();
-      if (widest > 0
-          && filled.size() > widest
-          && wanted.stream().allMatch(new CsvHeader(filled, List.of())::has)
-          && filled.stream().noneMatch(CsvTable::isAmount)) {
+    int width = filled(top.get(index)).size();
+    for (Line line : top.subList(index + 1, top.size())) {
+      List<String> cells = filled(line);
+      if (cells.size() > width
+          && wanted.stream().allMatch(new CsvHeader(cells, List.of())::has)
+          && (width == 1 || cells.stream().noneMatch(CsvTable::isAmount))) {
         throw new MalformedException(
             "lines %d and %d could each be the header; delete the first if it is a title, or give each column a heading"
                 .formatted(top.get(index).number(), line.number()));
       }
-      widest = Math.max(widest, filled.size());
     }
+  }
+
+  private static List<String> filled(Line line) {
+    return line.cells().stream().filter(cell -> !cell.isEmpty()).toList();
   }
 
   /** Whether it is a number, and no year or date, which may be a heading. */

@@ -184,10 +184,12 @@ final class RowMapping {
     if (op != Op.ADD || totals == Totals.Treatment.KEEP || !totalsAt.isEmpty() || isBlank(row)) {
       return false;
     }
-    boolean timeless =
-        timeColumn != null
-            && (row.text(timeColumn).isEmpty() || TotalLabel.isIn(row.text(timeColumn)));
-    return (timeless || keyParts(row).contains("")) && !TotalLabel.cellIn(row).isEmpty();
+    if (timeColumn != null && TotalLabel.isIn(row.text(timeColumn))) {
+      return true;
+    }
+    List<String> key = keyParts(row);
+    return (key.contains("") || (timeColumn != null && row.text(timeColumn).isEmpty()))
+        && (key.stream().anyMatch(TotalLabel::isIn) || TotalLabel.namesOnly(row, row));
   }
 
   /** The parts of its key that such a row has, and its label. */

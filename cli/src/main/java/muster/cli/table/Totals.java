@@ -80,17 +80,12 @@ final class Totals {
       asRows.addRow(new Entry(row, key, amount, ""));
       return Role.ROW;
     }
-    Entry entry = new Entry(row, key, amount, TotalLabel.cellIn(row));
-    asRows.moveTo(key);
-    asTotals.moveTo(key);
     if (TotalLabel.isIn(key) || TotalLabel.isOutrightIn(row)) {
-      MalformedException.require(treatment == Treatment.SKIP, LOOKS_LIKE.formatted(key));
-      asRows.addTotal(entry);
-      asTotals.addTotal(entry);
-      totals.add(row.number());
+      addTotal(row, key, amount);
       return Role.TOTAL;
     }
 
+    Entry entry = moveTo(row, key, amount);
     if (!entry.label().isEmpty()) {
       firstLabelled = firstLabelled == null ? entry : firstLabelled;
       if (asRows.repeatsLabel(entry) && asRows.isBelowLastRow(entry)) {
@@ -113,6 +108,21 @@ final class Totals {
     }
     asRows.addRow(entry);
     return match == null ? Role.ROW : Role.SUSPECT;
+  }
+
+  /** Takes a row that is no suspect but a total, and must add up. */
+  void addTotal(Row row, String key, BigInteger amount) {
+    MalformedException.require(treatment == Treatment.SKIP, LOOKS_LIKE.formatted(key));
+    Entry entry = moveTo(row, key, amount);
+    asRows.addTotal(entry);
+    asTotals.addTotal(entry);
+    totals.add(row.number());
+  }
+
+  private Entry moveTo(Row row, String key, BigInteger amount) {
+    asRows.moveTo(key);
+    asTotals.moveTo(key);
+    return new Entry(row, key, amount, TotalLabel.cellIn(row));
   }
 
   /** Once all rows are added. A total that adds up in only one of the two ways settles it. */

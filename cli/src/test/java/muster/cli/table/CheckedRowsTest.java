@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
@@ -75,6 +76,8 @@ class CheckedRowsTest {
           t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,,4 | add --time t --totals skip | line 4: "Total" is labelled
           t,k,n~2027-01-05,A,1~2027-01-05,B,2~Total,,3 | add --time t --totals keep | line 4: the key (k) is blank
           k,n~a,1~b,2~c,3~d,4~A yht.,10~e,5~f,6~g,7~h,8~B yht.,26~Kaikki,36 | add --totals skip | line 12: "Kaikki" is the sum
+          t,k,n,x~2027-01-05,A,1,sum~,B,2,sum | add --time t | line 3:
+          t,k,n,x~2027-01-05,A,2,~,B,2,total loss | add --time t --totals skip | line 3: t is blank
           k,n~A,1~B,2                      | add --totals-at 1 | names line 1, where no row starts
           """)
   void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
@@ -180,12 +183,13 @@ class CheckedRowsTest {
     assertThat(read(temp, new GeoJsonTable(file, UTF_8), mapping(options))).isEqualTo(result);
   }
 
-  @Test
-  void aTitleThatIsAHeadingIsNotTakenForTheHeader() throws IOException {
-    Path file =
-        Files.writeString(temp.resolve("sheet"), "SHELTER,,\nNo,Shelter,Beds\n1,School,40\n");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"No,Shelter,Beds", "North,5 Jan,Form B\nNo,Shelter,Beds", "No,Shelter,12"})
+  void aTitleThatIsAHeadingIsNotTakenForTheHeader(String below) throws IOException {
+    Path file = Files.writeString(temp.resolve("sheet"), "SHELTER,,\n" + below + "\n1,School,40\n");
     assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), null, false).close())
-        .hasMessageContaining("lines 1 and 2 could each be the header");
+        .hasMessageContaining("could each be the header");
   }
 
   @Test
