@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cells the fingerprint of its cells alone, or ""
  * @param someRows the lowest of its {@link CheckedRows#timedRows}, if they are known
  * @param timed whether its times came from a column
- * @param fileMillis the time that its file had, or 0 if that is not known
+ * @param fileMillis the time that its file last had, or 0 if that is not known
  * @param from no row lies before this position
  * @param to the position after its records, or 0 if their append was not seen to end
  */
@@ -107,6 +107,24 @@ record ImportEntry(
         rows,
         newFrom,
         newTo,
+        replacedBy);
+  }
+
+  ImportEntry savedAt(long millis) {
+    return new ImportEntry(
+        version,
+        id,
+        content,
+        cells,
+        someRows,
+        file,
+        kind,
+        op,
+        timed,
+        millis,
+        rows,
+        from,
+        to,
         replacedBy);
   }
 

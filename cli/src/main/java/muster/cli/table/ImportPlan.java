@@ -181,11 +181,11 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
       if (!overtaken && imports.wasCutShort(same)) {
-        return new ImportPlan(same, true, null);
+        return new ImportPlan(imports.noteSaving(same, sheet), true, null);
       }
-      if (overtaken || separate || !sheet.hasNameOf(same)) {
-        return fresh(sheet, sheet.occasion(), null);
-      }
+      return overtaken || separate || !sheet.hasNameOf(same)
+          ? fresh(sheet, sheet.occasion(), null)
+          : again(imports, imports.noteSaving(same, sheet));
     }
     if (sheet.isReport() && sheet.isSiblingOf(same)) {
       return fresh(sheet, sheet.occasion(), null);

@@ -98,6 +98,14 @@ final class Imports {
     return cutShort.contains(entry.id());
   }
 
+  /**
+   * Has an import stand for a later saving of its rows, which is then no news if it comes again.
+   */
+  ImportEntry noteSaving(ImportEntry entry, Sheet sheet) throws IOException {
+    note(noted.getOrDefault(entry.id(), entry).savedAt(sheet.fileMillis()));
+    return entry.savedAt(sheet.fileMillis());
+  }
+
   private boolean isSeen(ImportEntry entry) {
     return traceOf(entry).endsWithRow(entry.rows());
   }

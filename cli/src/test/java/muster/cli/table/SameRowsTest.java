@@ -54,6 +54,18 @@ class SameRowsTest {
   }
 
   @Test
+  void norDoesOneWithASheetThatOnlyRepeatsYesterdays() throws IOException {
+    run(save("morning", 0, "R1,open,"), "set").exitedWith(3);
+    List<Path> files = List.of(save("morning", 1, "R1,open,"), save("noon", 1, "R1,closed,"));
+    for (int round = 0; round < 2; round++) {
+      files.forEach(file -> run(file, "set").exitedWith(3));
+      assertThat(kept())
+          .extracting(FieldRecord::valueText)
+          .containsExactly("\"open\"", "\"closed\"");
+    }
+  }
+
+  @Test
   void aSecondEqualLoadCountsOnceUnderSeparateAndIsUndoneByItself() throws IOException {
     run(save("one", 0, "water,100,"), "add").exitedWith(3);
     Path second = save("two", 1, "water,100,");
