@@ -46,11 +46,11 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
           "This unit was restored or copied, and cannot tell whether its other copy imported these rows.",
           "Nothing was written. Give --hub once, so that it reads its log there. If all the rows are new, give --separate.");
     }
-    // A new report must count even if the same rows lie in a part of the log that cannot be seen.
-    boolean mayReturn = sheet.isReport() && imports.hasUnreadHole();
-    String plainId = ImportEntry.idOf(sheet.content());
-    String suffix = imports.hasUndone(plainId) ? ImportEntry.suffixOf(plainId) : "";
-    return fresh(sheet, mayReturn ? sheet.occasion() : suffix, null);
+    // New rows must count even if the same lie in a part of the log that cannot be seen.
+    boolean mayReturn = separate || (sheet.isReport() && imports.hasUnreadHole());
+    String suffix = mayReturn ? sheet.occasion() : "";
+    String id = ImportEntry.idOf(sheet.content()) + suffix;
+    return fresh(sheet, imports.hasUndone(id) ? ImportEntry.suffixOf(id) : suffix, null);
   }
 
   /** The file's order may have changed, so all its rows come in place of those that are left. */
@@ -193,7 +193,7 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
     if (separate && isAnotherFile(imports, sheet, same)) {
       return fresh(sheet, sheet.occasion(), null);
     }
-    requireNotUndone(imports, same);
+    requireNotUndone(imports, sheet, same);
     return again(imports, same);
   }
 
@@ -219,18 +219,26 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   }
 
   /** Once an undo has come after these rows, no later version counts for them. */
-  private static void requireNotUndone(Imports imports, ImportEntry same) {
+  private static void requireNotUndone(Imports imports, Sheet sheet, ImportEntry same) {
     List<ImportEntry> entries = imports.entries();
     List<ImportEntry> line =
         Stream.iterate(same, Objects::nonNull, entry -> successorOf(entries, entry))
             .limit(entries.size())
             .toList();
-    if (line.stream().anyMatch(entry -> entry.rows() == 0)) {
+    if (line.reversed().stream()
+        .takeWhile(entry -> !entry.has(sheet.content()))
+        .anyMatch(entry -> entry.rows() == 0)) {
+      String when =
+          entries.stream()
+              .filter(entry -> entry.replacedBy() == null && entry.has(sheet.content()))
+              .findFirst()
+              .map(twin -> "Import " + twin.id() + " has the same rows, and counts. To add them once more")
+              .orElse("To have them count again");
       throw CommandFailure.badInput(
           "These rows were import " + same.id() + ", which was taken back. Nothing was written.",
           line.getLast().rows() == 0
-              ? "To have them count again, give --replaces " + line.getLast().id() + "."
-              : "To have them count again, import a copy under another name with --separate.");
+              ? when + ", give --replaces " + line.getLast().id() + "."
+              : when + ", import a copy under another name with --separate.");
     }
   }
 

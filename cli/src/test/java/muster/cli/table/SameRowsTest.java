@@ -16,9 +16,11 @@ import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.outbox.KeptRecords;
+import muster.client.outbox.Outbox;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.proof.log.FieldRecord;
+import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -78,7 +80,7 @@ class SameRowsTest {
 
     run(second, "add --undo").exitedWith(3);
     run(second, "add --undo").exitedWith(2);
-    run(second, "add --separate").exitedWith(2);
+    assertThat(run(second, "add --separate").exitedWith(2).err()).contains("same rows, and counts");
     assertThat(sum()).isEqualTo(100);
   }
 
@@ -92,9 +94,29 @@ class SameRowsTest {
   @Test
   void norDoesOneOfWhichTheUnitHasLostItsNote() throws IOException {
     Path file = save("load", 0, "water,100,");
-    run(file, "add --separate").exitedWith(3);
+    run(file, "add").exitedWith(3);
     Files.move(unit.path().resolve("imports"), temp.resolve("lost"));
     run(file, "add --separate").exitedWith(2);
+    assertThat(sum()).isEqualTo(100);
+  }
+
+  @Test
+  void afterARestoreAnEqualLoadHasIdsOfItsOwnAndARetryHasItsOldOnes() throws IOException {
+    Path first = save("one", 0, "rice,100,");
+    String id = idOf(run(first, "add --separate"));
+    restoreFromBeforeAllRecords();
+    assertThat(idOf(run(save("two", 1, "rice,100,"), "add --separate"))).isNotEqualTo(id);
+    restoreFromBeforeAllRecords();
+    assertThat(idOf(run(first, "add --separate"))).isEqualTo(id);
+  }
+
+  @Test
+  void rowsThatACopyHasBroughtBackAreNotCalledTakenBack() throws IOException {
+    Path file = save("load", 0, "rice,100,");
+    run(file, "add").exitedWith(3);
+    String undo = idOf(run(file, "add --undo"));
+    run(save("copy", 1, "rice,100,"), "add --replaces " + undo).exitedWith(3);
+    run(file, "add").exitedWith(3);
     assertThat(sum()).isEqualTo(100);
   }
 
@@ -181,6 +203,16 @@ class SameRowsTest {
     assertThat(run(grown, "add --time day --zone Asia/Kathmandu").exitedWith(2).err())
         .contains("--replaces " + id);
     run(save("may1", 2, "water,100,2025-05-01"), "add --time day").exitedWith(3);
+  }
+
+  /** It goes on at the end of its log, as when it has met a hub. */
+  private void restoreFromBeforeAllRecords() throws IOException {
+    Peaks log = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(kept()));
+    Path aside = Files.createTempDirectory(temp, "lost");
+    Files.move(unit.path().resolve("data"), aside.resolve("data"));
+    Files.move(unit.path().resolve("imports"), aside.resolve("imports"));
+    unit = UnitFolder.read(unit.path(), UnitOptions.defaults());
+    Outbox.startAt(unit.disk(), unit.self().id(), log);
   }
 
   private Path save(String name, int minute, String rows) throws IOException {
