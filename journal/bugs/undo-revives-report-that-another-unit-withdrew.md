@@ -1,32 +1,30 @@
 # With no `--hub`, an undo brings back a report that another unit had superseded
 
-Status: open
+Status: fixed
 
 **Found by** the fixing of `undo-revives-withdrawn-report`.
 
 **How it showed.** u1 reports R1 open, u0 supersedes that, u1 imports R1 closed and undoes it. R1 is open again,
 with its old time.
 
-**Cause.** A unit holds only its own log. The earlier report is said again under a new record id, which nothing
-supersedes.
+**Cause.** A unit holds only its own log. The earlier report was said again under a new record id, which nothing
+superseded. The unit's folder is the same whether or not another unit has superseded the report, so only hubs can tell.
 
-**Why the unit cannot fix it.** Its folder is the same whether or not another unit has superseded the report, and the two cases
-need different records. So with no hub it can only be wrong in one of them, or refuse both. Refusing would end every undo of a
-`set` sheet in the field that has an earlier report to bring back. `--hub` gives the right result.
+**First step.** A value whose newest candidate only repeats a settled report got the doubt `hidden_report`. It goes by time and content, so it
+covers undos of 0.2. But the value was still there, and a read of a whole kind had no doubt.
 
-**What hubs could do.** A restatement could name its original, and share its fate. This was laid out against `Supersessions` and
-`Verdicts`, and not built. It changes which records stand, so every query that returns a `set` value or a record's marks would need
-a second version, with both kept for auditors. A restatement can itself be restated, so the index would follow chains whose
-length a unit chooses.
+**Fix.** A restatement names its original in its request id, and whatever supersedes the original supersedes it too. The index notes the original
+among the restatement's own superseders, so other records cost no more to look up.
 
-**What was built.** Readers are now told. If the other unit superseded the report with a value of the same key, as `resolve` does, the
-key was already contested, or both agreed. Otherwise the old value came back unmarked, and a go could rest on it. A value whose
-newest candidate only repeats a settled report now has the doubt `hidden_report`, so `decide` refuses it until someone runs `resolve`. The rule
-goes by time and content, so it covers undos of 0.2 too. The index keeps the first record with a unit's highest time in place of the
-last, which costs one more lookup where times tie.
+**Wrong guess.** We held that this needed a second version of every query. The version is in the record instead, as `restate1:`. The rule
+does nothing at a frontier with no such record. The undos of 0.1 and 0.2 gave restatements no request id, and an app's would have to spell that word and the
+hash of an earlier record of its own. So no root, answer or decision of theirs changes. A full audit by their `verify` can reject a new answer in which the rule has
+removed a value. The checker in JavaScript reads no answers.
 
-**What stays.** The value itself is still there. A read of a whole kind does not have this doubt, nor does a key whose unit gave an
-earlier report the very same time.
+**Options,** weighed on paper. Naming the original in `supersedes` would settle it, and so end doubts about the reports before it. Naming only the first
+original of a chain would miss a unit that superseded a later link.
 
-**Test.** `ImportHistoryTest.norWithNoHubOneThatAnotherUnitWithdrew`, expected to fail. `butThatOneIsInDoubt` beside it, and
-`DoubtRulesTest.aReportThatIsSaidAgainAfterAnotherUnitSupersededItIsInDoubt`, were seen to fail without the doubt.
+**Limits.** Restatements of 0.2 name nothing, a carried one names another unit's record, and chains are followed for 64 links. Those keep only the doubt.
+
+**Test.** `ImportHistoryTest.norWithNoHubOneThatAnotherUnitWithdrew`, which was expected to fail, and `norDoesTheUndoOfTheNextSheet`.
+`CarriedSumsTest.andTheSameReportsWhereUndosHaveSaidSomeAgain` holds the index to the merge, and `NaiveMergeTest` the history checker.

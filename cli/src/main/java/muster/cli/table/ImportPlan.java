@@ -232,7 +232,8 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
           entries.stream()
               .filter(entry -> entry.replacedBy() == null && entry.has(sheet.content()))
               .findFirst()
-              .map(twin -> "Import " + twin.id() + " has the same rows, and counts. To add them once more")
+              .map(twin ->
+                  "Import " + twin.id() + " has the same rows, and counts. To add them once more")
               .orElse("To have them count again");
       throw CommandFailure.badInput(
           "These rows were import " + same.id() + ", which was taken back. Nothing was written.",

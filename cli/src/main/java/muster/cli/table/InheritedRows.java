@@ -63,7 +63,8 @@ final class InheritedRows {
         carriedRows.add(Restatements.hashOf(record));
       } else if (!superseded
           && isReport(record)
-          && !carriedRows.contains(record.withoutMarks().leafHash().w0())) {
+          && !(Restatements.mayBeOne(record)
+              && carriedRows.contains(Restatements.hashOf(record)))) {
         orphans.remove(CheckedRows.keyHash(record));
       }
     });
@@ -74,22 +75,22 @@ final class InheritedRows {
       }
     }
     for (OwnHistory.Saved log : logs) {
-      for (FieldRecord word : hiddenIn(log, orphans)) {
-        out.add(Restatements.of(word));
+      for (Report word : hiddenIn(log, orphans)) {
+        out.add(Restatements.of(word.toRecord(), word.id(), entry));
       }
     }
   }
 
-  private List<FieldRecord> hiddenIn(OwnHistory.Saved log, Set<Long> keys) throws IOException {
+  private List<Report> hiddenIn(OwnHistory.Saved log, Set<Long> keys) throws IOException {
     Map<Long, Report> last = new LinkedHashMap<>();
-    List<FieldRecord> hidden = new ArrayList<>();
+    List<Report> hidden = new ArrayList<>();
     log.visit(report -> {
       FieldRecord record = report.toRecord();
       long key = CheckedRows.keyHash(record);
       if (report.status() == Report.Status.COUNTED && isReport(record) && keys.contains(key)) {
         Report before = isRow(report) ? last.remove(key) : last.put(key, report);
         if (isRow(report) && before != null && !before.superseded()) {
-          hidden.add(before.toRecord());
+          hidden.add(before);
         }
       }
     });

@@ -9,10 +9,12 @@ import java.util.Set;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Restatement;
 
 /**
  * Knows a {@code set} row again when {@link RestoredReports} has said it a second time: it is the
- * same record, time included, with no request id, and does not come before the row on its branch.
+ * same record, time included, but for its request id, and does not come before the row on its
+ * branch.
  */
 final class Restatements {
   private record Placed(RecordId id, UnitBranch branch) {}
@@ -29,21 +31,29 @@ final class Restatements {
     this.branches = branches;
   }
 
-  static FieldRecord of(FieldRecord said) {
+  static FieldRecord of(FieldRecord said, RecordId original, ImportEntry undone) {
+    return under(Restatement.requestId(undone.id(), original), said);
+  }
+
+  static boolean mayBeOne(FieldRecord record) {
+    return record.supersedes().isEmpty() && Restatement.mayHaveId(record.requestId());
+  }
+
+  /** The same for a record and its restatements. */
+  static long hashOf(FieldRecord said) {
+    return under("", said).leafHash().w0();
+  }
+
+  private static FieldRecord under(String requestId, FieldRecord said) {
     return FieldRecord.of(
         said.kind(),
         said.key(),
         Op.SET,
         said.timeMillis(),
-        "",
+        requestId,
         List.of(),
         said.value(),
         said.blob());
-  }
-
-  /** The same for a record and its restatements. */
-  static long hashOf(FieldRecord said) {
-    return of(said).leafHash().w0();
   }
 
   /**
@@ -67,15 +77,15 @@ final class Restatements {
       }
       return shown;
     }
-    long hash = record.withoutMarks().leafHash().w0();
-    if (rows.contains(hash)) {
+    long hash = hashOf(record);
+    if (mayBeOne(record) && rows.contains(hash)) {
       return List.of(id);
     }
     if (branches.all().size() == 1) {
       // Whatever came before this record is on every branch.
       early.clear();
     }
-    if (record.requestId().isEmpty()) {
+    if (mayBeOne(record)) {
       early.computeIfAbsent(hash, _ -> new ArrayList<>()).add(new Placed(id, branch));
     }
     return List.of();

@@ -127,7 +127,7 @@ final class RestoredReports {
       for (List<Word> words : wordsByKey.values()) {
         Word word = returning(words);
         if (word != null) {
-          out.add(Restatements.of(held.at(word.offset)));
+          out.add(Restatements.of(held.at(word.offset), word.id, withdrawn));
         }
       }
     }
@@ -187,7 +187,8 @@ final class RestoredReports {
       return;
     }
     String origin = RowId.importOf(record);
-    boolean hasAppsId = origin.isEmpty() && !record.requestId().isEmpty();
+    boolean hasAppsId =
+        origin.isEmpty() && !record.requestId().isEmpty() && !Restatements.mayBeOne(record);
     if ((firstUsedInHole.contains(origin) && id.position() >= imports.reach().holeEnd())
         || (hasAppsId && imports.reach().from() > 0 && imports.history().isRepeat(record, id))) {
       return;

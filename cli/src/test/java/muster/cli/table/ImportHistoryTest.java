@@ -366,16 +366,18 @@ class ImportHistoryTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undo-revives-report-that-another-unit-withdrew.md")
   void norWithNoHubOneThatAnotherUnitWithdrew() throws IOException {
     undoOverWithdrawnReport(false, false);
     assertThat(values()).isEqualTo(Map.of("R2", "open"));
   }
 
   @Test
-  void butThatOneIsInDoubt() throws IOException {
+  void norDoesTheUndoOfTheNextSheet() throws IOException {
     undoOverWithdrawnReport(false, false);
-    assertThat(read("--key", "R1").at("/doubts/0/cause").asText()).isEqualTo("hidden_report");
+    Path next = sheet("R1,flooded");
+    set(next).exitedWith(0);
+    set(next, "--undo").exitedWith(0);
+    assertThat(values()).isEqualTo(Map.of("R2", "open"));
   }
 
   @Test

@@ -32,6 +32,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Result;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,8 +65,8 @@ class PartOfTheLogTest {
 
     run("set", "R1,typo", "--undo").exitedWith(3);
     assertThat(kept().stream().filter(record -> record.op() == Op.SET).toList().getLast())
-        .extracting(FieldRecord::valueText, FieldRecord::requestId)
-        .containsExactly("\"closed\"", "");
+        .returns("\"closed\"", FieldRecord::valueText)
+        .returns(5L, said -> Restatement.originalOf(said).position());
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Retries;
 import muster.proof.merge.SharedIds;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,9 @@ final class IdCheck implements Closeable {
    */
   static boolean isChecked(FieldRecord record) {
     String id = record.requestId();
-    return !id.isEmpty() && !(id.startsWith("import:") && SharedIds.isShared(id));
+    return !id.isEmpty()
+        && !(id.startsWith("import:") && SharedIds.isShared(id))
+        && Restatement.originalOf(record) == null;
   }
 
   /** The table has no checksums, and a retry that was refused might be sent under a new id. */

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * r roster batch series the first unit to add such a batch; one key for its content, one for its name
  * r roster carry unit   a branch of the unit starts with a carry
  * s record-id spot      the record at the spot supersedes that id; holds its series
+ * s record-id own-spot  the record restates another; holds the start of that one's keys
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
  * </pre>
@@ -217,6 +218,10 @@ final class IndexKeys {
   static byte[] superseded(RecordId id) {
     Encoder out = new Encoder(49).u8(SUPERSEDED);
     return out.i64(id.unit()).i64(id.position()).hash(id.root()).toByteArray();
+  }
+
+  static boolean isSuperseded(byte[] key) {
+    return key[0] == SUPERSEDED;
   }
 
   /** What the rival keys of a series start with. */

@@ -2,9 +2,11 @@ package muster.hub.index;
 
 import java.util.List;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Restatement;
 
 /**
  * Turns the next records of one strand into entries. Only request ids and takes make it read the
@@ -45,8 +47,21 @@ final class RunIndexer {
           entries.pairs().add(new Pair(key, series));
         }
       }
+      noteOriginal(item, position);
       position++;
     }
     return entries;
+  }
+
+  /** It lies among the record's superseders, so that a lookup needs no second seek. */
+  private void noteOriginal(ReadRun.Item item, long position) {
+    RecordId original = Restatement.originalOf(item.record());
+    if (original != null && original.unit() == gap.strand().unit()) {
+      RecordId id =
+          new RecordId(
+              original.unit(), position, Postings.Assigned.read(new Decoder(item.body())).root());
+      byte[] key = IndexKeys.spot(IndexKeys.superseded(id), gap.strand().id(), position);
+      entries.pairs().add(new Pair(key, IndexKeys.superseded(original)));
+    }
   }
 }

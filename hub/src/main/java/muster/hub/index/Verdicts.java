@@ -8,6 +8,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Fate;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Restatement;
 
 /** Decides what depends on the frontier: who is superseded, and which of two rivals counts. */
 final class Verdicts implements AutoCloseable {
@@ -60,20 +61,28 @@ final class Verdicts implements AutoCloseable {
 
   /** Whether a counted record does whose unit and series pass the test. */
   private boolean superseded(RecordId id, BiPredicate<Long, byte[]> by) {
-    byte[] prefix = IndexKeys.superseded(id);
+    return superseded(IndexKeys.superseded(id), by, Restatement.MAX_ORIGINALS);
+  }
+
+  private boolean superseded(byte[] prefix, BiPredicate<Long, byte[]> by, int originalsLeft) {
+    byte[] ofOriginal = null;
     for (byte[] key = superseders.moveTo(prefix);
         key != null && IndexKeys.startsWith(key, prefix);
         key = superseders.step()) {
       int strand = IndexKeys.strandAfter(prefix, key);
       long position = IndexKeys.positionAfter(prefix, key);
-      if (position < scope.standingEnd(strand)
-          && (heedsSuspects || !scope.lacksCutOff(strand))
+      if (position >= scope.standingEnd(strand)) {
+        continue;
+      }
+      if (IndexKeys.isSuperseded(superseders.value())) {
+        ofOriginal = superseders.value();
+      } else if ((heedsSuspects || !scope.lacksCutOff(strand))
           && by.test(scope.unitOf(strand), superseders.value())
           && !outranked(superseders.value(), strand, position)) {
         return true;
       }
     }
-    return false;
+    return ofOriginal != null && originalsLeft > 0 && superseded(ofOriginal, by, originalsLeft - 1);
   }
 
   /** Whether a standing record of another branch has this one's request id and a lower id. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
@@ -18,6 +19,8 @@ import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Result;
 import muster.proof.merge.SeenSum;
 import muster.proof.roster.Roster;
@@ -45,7 +48,7 @@ class CarriedSumsTest {
     int inDoubt = 0;
     int reads = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      write(seed);
+      write(seed, this::record);
       Index index = logs.index(new MemoryHome());
       IndexTest.catchUp(index, logs.holdings(cut(branches, roster(0))));
       for (int i = 0; i < 12; i++, reads++) {
@@ -58,7 +61,63 @@ class CarriedSumsTest {
     assertThat(inDoubt).isBetween(reads / 5, reads * 9 / 10);
   }
 
-  private void write(int seed) {
+  @Test
+  void andTheSameReportsWhereUndosHaveSaidSomeAgain() {
+    int inherited = 0;
+    for (int seed = 0; seed < SEEDS / 2; seed++) {
+      write(seed, this::report);
+      Index index = logs.index(new MemoryHome());
+      IndexTest.catchUp(index, logs.holdings(cut(branches, roster(0))));
+      for (int i = 0; i < 4; i++) {
+        Cut at = someCut(i % HOLDERS);
+        for (Query query :
+            List.of(
+                new Query.Values(KEY, Page.FIRST),
+                new Query.Values(Keys.all("road"), Page.FIRST),
+                new Query.History(KEY, Page.FIRST),
+                new Query.Overruled(KEY, Page.FIRST),
+                new Query.Doubts(KEY, Page.FIRST),
+                new Query.Unit(logs.pick(units).id(), 2, Page.FIRST))) {
+          IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
+        }
+        inherited += hasMarkByOriginal(at) ? 1 : 0;
+      }
+    }
+    assertThat(inherited).isGreaterThan(SEEDS / 10);
+  }
+
+  private static boolean hasMarkByOriginal(Cut at) {
+    List<Report> all =
+        at.merge(new Query.History(Keys.all("road"), Page.FIRST)).results().stream()
+            .map(Report.class::cast)
+            .toList();
+    return all.stream()
+        .filter(Report::superseded)
+        .anyMatch(one -> all.stream().noneMatch(other -> other.supersedes().contains(one.id())));
+  }
+
+  private FieldRecord report(Log own) {
+    List<RecordId> original = lastOf(random.nextInt(6) > 0 ? somePrefix(own) : somePrefix(0));
+    String id =
+        original.isEmpty() ? "" : Restatement.requestId("0".repeat(16), original.getFirst());
+    return FieldRecord.of(
+        "road",
+        random.nextInt(4) == 0 ? "b" : "a",
+        Op.SET,
+        random.nextInt(3),
+        id,
+        random.nextBoolean() ? List.of() : lastOf(somePrefix(random.nextInt(HOLDERS + 1))),
+        Integer.toString(random.nextInt(2)).getBytes(UTF_8),
+        new byte[0]);
+  }
+
+  private static List<RecordId> lastOf(Log log) {
+    return log.size() == 0
+        ? List.of()
+        : List.of(new RecordId(log.unit(), log.size() - 1, log.entry().root()));
+  }
+
+  private void write(int seed, Function<Log, FieldRecord> next) {
     logs = new RandomLogs(seed);
     random = logs.random;
     units = logs.all().roster().units();
@@ -73,7 +132,7 @@ class CarriedSumsTest {
         carry = new Carry(List.of(step));
       }
       for (int left = random.nextInt(5); left > 0; left--) {
-        FieldRecord record = record(log);
+        FieldRecord record = next.apply(log);
         log = plus(log, carry != null && log.size() == 0 ? carry.mark(record) : record);
       }
       branches.add(log);
@@ -87,12 +146,8 @@ class CarriedSumsTest {
       case 0, 1, 2 -> add("import:" + sheet + ":" + row, List.of(), new byte[0]);
       case 3 -> {
         Log rows = random.nextBoolean() ? own : somePrefix(random.nextInt(HOLDERS));
-        List<RecordId> last =
-            rows.size() == 0
-                ? List.of()
-                : List.of(new RecordId(rows.unit(), rows.size() - 1, rows.entry().root()));
         byte[] successor = DoubleCounts.undoBlob(sheet());
-        yield add("import:" + sheet + ":undo:" + row, last, successor);
+        yield add("import:" + sheet + ":undo:" + row, lastOf(rows), successor);
       }
       case 4 -> add("resolve:%016x:0".formatted(random.nextLong()), List.of(), seen().encode());
       default -> add("", List.of(), new byte[0]);

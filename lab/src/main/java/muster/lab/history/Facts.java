@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Series;
 
 /** The records of one unit that can bear on an answer that was given. */
@@ -15,6 +16,7 @@ final class Facts {
   private final Map<Series, List<List<Fact>>> bySeries = new HashMap<>();
   private final Map<String, List<Fact>> byRequestId = new HashMap<>();
   private final Map<RecordId, List<Fact>> bySuperseded = new HashMap<>();
+  private final Map<Fact, RecordId> originals = new HashMap<>();
 
   Facts(Set<Read.Key> asked) {
     this.asked = asked;
@@ -38,6 +40,10 @@ final class Facts {
       put(byRequestId, record.requestId(), fact);
     }
     record.supersedes().forEach(id -> put(bySuperseded, id, fact));
+    RecordId original = Restatement.originalOf(record);
+    if (original != null) {
+      originals.put(fact, original);
+    }
   }
 
   private static <K> void put(Map<K, List<Fact>> facts, K key, Fact fact) {
@@ -51,6 +57,11 @@ final class Facts {
 
   List<Fact> withRequestId(String requestId) {
     return byRequestId.getOrDefault(requestId, List.of());
+  }
+
+  /** What each restatement names. */
+  Map<Fact, RecordId> originals() {
+    return originals;
   }
 
   /** The records that supersede each id. */

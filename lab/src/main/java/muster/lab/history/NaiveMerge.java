@@ -7,11 +7,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
 
 /** The merge rules, applied afresh to the ledger for each answer. It keeps no running totals. */
 final class NaiveMerge {
@@ -30,6 +33,7 @@ final class NaiveMerge {
   private final Map<Series, List<List<Fact>>> runs = new HashMap<>();
 
   private final Map<RecordId, List<Fact>> superseders = new HashMap<>();
+  private final Map<RecordId, Map.Entry<Fact, RecordId>> restatements = new HashMap<>();
 
   NaiveMerge(ClusterFacts cluster, WrittenLogs ledger, RecordSource source) {
     this.cluster = cluster;
@@ -40,6 +44,7 @@ final class NaiveMerge {
       Facts facts = ledger.unit(unit).facts();
       facts.bySeries().forEach((series, own) -> addAll(runs, series, own));
       facts.bySuperseded().forEach((id, own) -> addAll(superseders, id, own));
+      facts.originals().entrySet().forEach(one -> restatements.put(one.getKey().id(cluster), one));
     }
   }
 
@@ -150,7 +155,16 @@ final class NaiveMerge {
 
   private boolean isSuperseded(Fact fact, Cut cut) {
     return !superseders.isEmpty()
-        && superseders.getOrDefault(fact.id(cluster), List.of()).stream()
+        && Stream.iterate(fact.id(cluster), Objects::nonNull, id -> originalOf(id, cut))
+            .limit(1 + Restatement.MAX_ORIGINALS)
+            .flatMap(id -> superseders.getOrDefault(id, List.of()).stream())
             .anyMatch(other -> cut.holds(other) && !isRepeat(other, cut));
+  }
+
+  private @Nullable RecordId originalOf(RecordId id, Cut cut) {
+    Map.Entry<Fact, RecordId> link = restatements.get(id);
+    return link != null && cut.holds(link.getKey()) && link.getValue().unit() == id.unit()
+        ? link.getValue()
+        : null;
   }
 }

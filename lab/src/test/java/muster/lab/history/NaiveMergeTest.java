@@ -12,15 +12,18 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import org.junit.jupiter.api.Test;
+import muster.proof.merge.Restatement;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checker's merge and the product's were written apart, and must agree. */
 class NaiveMergeTest {
   private static final int UNITS = 3;
   private static final int TRUNK = 12;
 
-  @Test
-  void agreesWithTheProductOnForksRepeatsAndSupersededRecords() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithTheProductOnForksRepeatsAndSupersededRecords(boolean restates) {
     for (int seed = 0; seed < 60; seed++) {
       Random random = new Random(seed);
       List<List<FieldRecord>> records =
@@ -31,8 +34,8 @@ class NaiveMergeTest {
       List<Log> tips = new ArrayList<>();
       for (int unit = 0; unit < UNITS; unit++) {
         int forkAt = random.nextInt(TRUNK - 2);
-        Log trunk = grow(story, Log.of(unit), TRUNK, records.get(unit), ids, random);
-        Log fork = grow(story, trunk.first(forkAt), 6, records.get(unit), ids, random);
+        Log trunk = grow(story, Log.of(unit), TRUNK, records.get(unit), ids, random, restates);
+        Log fork = grow(story, trunk.first(forkAt), 6, records.get(unit), ids, random, restates);
         story.wrote(0, trunk, 0);
         story.opened(1, trunk.first(forkAt), true);
         story.wrote(1, fork, forkAt);
@@ -66,7 +69,8 @@ class NaiveMergeTest {
       int count,
       List<FieldRecord> own,
       List<RecordId> ids,
-      Random random) {
+      Random random,
+      boolean restates) {
     List<Integer> serials = new ArrayList<>(from.serials());
     for (int i = 0; i < count; i++) {
       boolean supersedes = !ids.isEmpty() && random.nextInt(3) == 0;
@@ -77,7 +81,11 @@ class NaiveMergeTest {
               random.nextBoolean() ? "a" : "b",
               Op.fromCode(random.nextInt(3)),
               random.nextInt(4),
-              random.nextInt(3) == 0 ? "r" + random.nextInt(3) : "",
+              restates && !ids.isEmpty() && random.nextBoolean()
+                  ? Restatement.requestId(
+                      "0".repeat(16),
+                      ids.get(random.nextInt(Math.max(0, ids.size() - 6), ids.size())))
+                  : random.nextInt(3) == 0 ? "r" + random.nextInt(3) : "",
               supersedes ? List.of(ids.get(random.nextInt(ids.size()))) : List.of(),
               ("" + (own.size() - 5)).getBytes(UTF_8),
               new byte[random.nextInt(2)]));

@@ -31,7 +31,7 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
     return Stream.concat(hidden, misleading).toList();
   }
 
-  /** An undo with no hub says a report again, and cannot know that another unit has settled it. */
+  /** A restatement of Muster 0.2, or a carried one, does not share the fate of its original. */
   private boolean endsInRevival(List<Mention> branch) {
     Mention last = branch.getLast();
     List<Mention> since =
@@ -40,7 +40,7 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
       return false;
     }
     Report again = reportOf.apply(last);
-    return again.requestId().isEmpty()
+    return Restatement.mayHaveId(again.requestId())
         && again.supersedes().isEmpty()
         && sayTheSame(since.getFirst(), last)
         && since.stream()

@@ -27,7 +27,7 @@ public final class RecordBatch {
   /** The log before the batch, and after each record as far as anyone has asked. */
   private final List<Peaks> logs = new ArrayList<>();
 
-  /** The records that supersede others. */
+  /** The records that supersede or restate others. */
   private final BitSet referring = new BitSet();
 
   private final Map<DoubtRules, Map<Spelt, List<Integer>>> sorted = new EnumMap<>(DoubtRules.class);
@@ -82,7 +82,8 @@ public final class RecordBatch {
     Map<Spelt, List<Integer>> bySpelling = new HashMap<>();
     for (int index = 0; index < records.size(); index++) {
       FieldRecord record = records.get(index);
-      referring.set(index, !record.supersedes().isEmpty());
+      referring.set(
+          index, !record.supersedes().isEmpty() || Restatement.originalOf(record) != null);
       bySpelling
           .computeIfAbsent(Spelt.of(record.kind(), record.key(), rules), _ -> new ArrayList<>(1))
           .add(index);

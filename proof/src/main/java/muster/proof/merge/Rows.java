@@ -128,6 +128,11 @@ final class Rows {
     }
   }
 
+  /** Takes a {@link Restatement} that is not excluded. */
+  void restate(RecordId id, RecordId original) {
+    superseded.addRestatement(id, original);
+  }
+
   /** Those of one unit come in id order. */
   void add(Selected record) {
     Report report = record.report();
@@ -231,7 +236,7 @@ final class Rows {
         contents.keySet().stream()
             .filter(mention ->
                 query instanceof Query.Overruled
-                    ? overruled.contains(mention.id())
+                    ? superseded.withOriginals(mention.id()).anyMatch(overruled::contains)
                     : !superseded.contains(mention.id()))
             .sorted(Comparator.comparing(Mention::id))
             .toList();

@@ -28,6 +28,7 @@ final class UnitMerge {
       String requestId,
       long digest,
       List<RecordId> supersedes,
+      @Nullable RecordId original,
       @Nullable Report selected,
       @Nullable BatchStart start,
       List<Integer> branches) {}
@@ -119,7 +120,8 @@ final class UnitMerge {
 
   private void see(int branch, FieldRecord record, Peaks after, @Nullable String oldTakeId) {
     boolean selected = rows.selects(unit, after.size() - 1, record, oldTakeId);
-    if (!selected && record.supersedes().isEmpty()) {
+    RecordId original = Restatement.originalOf(record);
+    if (!selected && record.supersedes().isEmpty() && original == null) {
       return;
     }
     RecordId id = new RecordId(unit, after.size() - 1, after.root());
@@ -132,7 +134,14 @@ final class UnitMerge {
     }
     Seen seen =
         new Seen(
-            id, record.requestId(), digest, record.supersedes(), report, start, new ArrayList<>(1));
+            id,
+            record.requestId(),
+            digest,
+            record.supersedes(),
+            original,
+            report,
+            start,
+            new ArrayList<>(1));
     undecided.computeIfAbsent(id, _ -> seen).branches().add(branch);
     if (revocation == null && entries.size() == 1) {
       // Nothing that comes later can change what a lone, unrevoked branch has counted so far.
@@ -160,6 +169,9 @@ final class UnitMerge {
       Status status = statusOf(seen, standing);
       if (status == Status.COUNTED) {
         rows.supersede(unit, seen.selected() != null, suspect, seen.supersedes());
+      }
+      if (status != Status.EXCLUDED && seen.original() != null && seen.original().unit() == unit) {
+        rows.restate(seen.id(), seen.original());
       }
       if (seen.selected() != null) {
         boolean repeat = status == Status.REPEAT;
