@@ -46,7 +46,8 @@ final class RowMapping {
       required = true,
       split = ",",
       paramLabel = "COLUMN",
-      description = "The columns that make the key, joined by /. A name or an HXL hashtag.")
+      description =
+          "The columns that make the key, joined by /. A name or an HXL hashtag. Put a name that has a comma in \"quotes\".")
   private List<String> keyColumns;
 
   @Option(
@@ -100,6 +101,8 @@ final class RowMapping {
 
   /** Checks the options against each other. It must come before {@link #record}. */
   void prepare() {
+    // The parser splits at no comma between quotes, but leaves the quotes.
+    keyColumns = keyColumns.stream().map(name -> name.replaceAll("^\"(.*,.*)\"$", "$1")).toList();
     if (op == Op.ADD && valueColumn == null) {
       throw CommandFailure.badInput(
           "--op add needs a number from each row.", "Name its column with --value.");

@@ -19,6 +19,7 @@ import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.proof.claim.Standing;
+import muster.proof.roster.HubInfo;
 import muster.protocol.view.WitnessLog;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,20 @@ class OperatorTrustTest extends OnAFreshCluster {
 
     eventually(() -> status("h2"), now -> now.status().equals("complete"));
     eventually(() -> site.view("h0").formerHubs(), List::isEmpty);
+  }
+
+  @Test
+  void aHubThatHasMovedIsAlsoCalledAtItsOldPortOnItsNewHost() throws Exception {
+    site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
+    site.sign("set", "h2", "--address", site.address(3).replace("127.0.0.1", "127.0.0.2"))
+        .exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    eventually(
+        () -> site.view("h0").formerHubs().stream().map(HubInfo::address).toList(),
+        called ->
+            called.containsAll(
+                List.of(site.address(2), site.address(2).replace("127.0.0.1", "127.0.0.2"))));
   }
 
   @Test

@@ -137,6 +137,7 @@ class CheckedRowsTest {
           k,n~A,1~B,2~N Итог,3~C,4~S Итог,4~Общий итог,7 | add --totals skip | A=1 B=2 C=4
           k,n~A,1~B,2~N 集計,3~C,4~S 集計,4~総計,7 | add --totals skip | A=1 B=2 C=4
           k,n~A,1~B,2~N 요약,3~C,4~S 요약,4~총합계,7 | add --totals skip | A=1 B=2 C=4
+          k,"i,j",n~A,x,1                  | add --key "i,j" | A/x=1
           k,n~A,100~Total fuel station,900~,1000 | add --totals-at 4 | A=100 Total fuel station=900
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {

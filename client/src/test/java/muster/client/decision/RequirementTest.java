@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequirementTest {
   private static final Occasion NOW = new Occasion(Occasion.LATEST_VERSION, 0);
@@ -154,6 +155,13 @@ class RequirementTest {
     String found =
         Requirement.parse("road:R12:@age<=6h").objection(set("1"), new Occasion(2, nowMillis));
     assertThat(String.valueOf(found)).contains(String.valueOf(objection));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/colon-field-never-met.md")
+  void aFieldMayHaveAColon() {
+    Requirement quoted = Requirement.parse("road:R12:\"maxweight:hgv\">=18");
+    assertThat(quoted.objection(set("{\"maxweight:hgv\":40}"), NOW)).isNull();
   }
 
   private static Answer set(String... values) {

@@ -68,10 +68,20 @@ public record HubView(
             .map(HubInfo::key)
             .collect(Collectors.toSet());
     return Stream.concat(Stream.of(roster), holdings.rosterBranches().stream())
-        .flatMap(branch -> Stream.concat(branch.hubs().stream(), branch.hubsBeforeMoves().stream()))
+        .flatMap(branch -> Stream.concat(branch.hubs().stream(), whereMovedHubsMayListen(branch)))
         .filter(other -> !taken.contains(other.address()) && !inTouch.contains(other.key()))
         .distinct()
         .toList();
+  }
+
+  /** A hub with an old roster listens at its old port, whichever host it is now on. */
+  private static Stream<HubInfo> whereMovedHubsMayListen(Roster roster) {
+    return roster.hubsBeforeMoves().stream()
+        .flatMap(old -> {
+          String host = roster.hubs().get(old.id()).host();
+          return Stream.of(
+              old, new HubInfo(old.id(), old.name(), old.region(), old.key(), host, old.port()));
+        });
   }
 
   /**
