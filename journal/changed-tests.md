@@ -6,7 +6,7 @@ from reading the changes and the journal. No test was run against an undone fix.
 | Test or row | What changed | Verdict and why |
 |---|---|---|
 | `OperatorTrustTest`, forced change with lost hubs | The case that was expected to fail was deleted with the fix | **Weakened.** `HandOverTest` has the story in the simulator, but not through the commands and real disks. The case has since been put back as it was, without the mark |
-| `SimulationTest.ONCE_FAILED` | No seed is gone, and six more paths must be reached. `Faults` has five more kinds, and `SimWorkload` draws in another order | **Weakened in effect.** A seed now gives another history than the one that failed. Only scripted cases would keep those |
+| `SimulationTest.ONCE_FAILED` | No seed is gone, and six more paths must be reached. `Faults` has five more kinds, and `SimWorkload` draws in another order | **Weakened in effect.** A seed now gives another history than the one that failed. Only scripted cases keep those: see [the list](#the-seeds-that-once-failed) |
 | `OperatorTrustTest`, retired hubs | Only the mark is gone | As strict |
 | `ImportHistoryTest`, undo at a forked unit | The plain undo must exit with 2, and one with `--hub` must work. The whole answer is compared | Justified, though the first form would still fail: [the fix](bugs/undo-on-forked-unit-does-nothing.md) asks for a hub |
 | `ImportHistoryTest`, others | One undo no longer takes back two sheets. A restored unit imports with `--hub`. The model also reruns commands | Justified: [an undo takes back one sheet](bugs/undo-takes-back-later-sheet.md), and a restored unit reads its log first |
@@ -36,7 +36,7 @@ from reading the changes and the journal. No test was run against an undone fix.
 | J68, the judge | A proof whose evidence is from before hubs met after a forced change owes only the records that were safe | Justified. At 16052c4 without the excuse, seed 83927 fails on a record saved at 6 s, whose loss was declared at 21 s. C14 exempts that. At 1da3a062 that seed and 1 to 200 pass without the excuse, so they no longer test it. The 100,000 seeds were not run again |
 | J70, `PortTest` | Still between 32 and 36 MiB | Justified: the port drops these packets past 32 MiB, so a lower bound of 36 was wrong. Both limits are the port's own. Without the check at 32 the test fails. It can pass without the check at 36, so that has a case of its own, which fails without it |
 | J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Weakened.** The bounds have since been put back to 300, 450 and 1,000 ms, and the medians are 289, 431 and 995. They are still on the median of nine seeds, of which four are over each bound |
-| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Open.** Only the cases named below were run on two cores, and none on 0.1 |
+| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Open.** The cases named below were run on two cores, and later all tests of `transport`, `protocol` and the timed simulator, with no failure. The whole of CI was not, and no test was run on 0.1 |
 
 **Not reached.** The commits behind J71, and the retired keys of J69. `launch/build`, and the helpers that moved to
 `launch/upgrade/steps.mjs`. Added lines, which can soften a test's set-up too. Tests that were both added and changed since
@@ -67,3 +67,28 @@ A second independent review read every changed or deleted test, with its added l
 
 Thirteen new or changed classes of `cli`, with 102 cases, were run once on two cores, and none failed. No new wait is without an end.
 No fix in this range was undone to see its test fail.
+
+## The seeds that once failed
+
+A seed's history depends on all of the protocol's timing, so no seed can be made to give its old history again. `SimulationTest` keeps them as 58 more seeds.
+Each fault of the product that [the simulator's journal](simulator.md) or [the hand-over's](hand-over.md) ties to a seed has a scripted test. They were matched by reading, and no fix was undone.
+
+| Seeds | Test |
+|---|---|
+| 58 | `StandingTest.aHubGivesUpDamagedRecordsThatNobodyHolds` |
+| 90968 and 23 more | `RetirementTest.recordsThatAForcedChangeLeftBehindAreFetchedSoThatTheirUnitCanGoOn` |
+| 8423, 52091 | `SavingTest.receiptsThatCameBeforeTheirRosterSaveOnceItComes` |
+| 54317 | `StandingTest.aHubThatGivesUpRecordsStartsItsReportsToRetiredHubsAfresh` |
+| 41484 | `LossTest.lateWordOfAnEarlierLossDoesNotCostTheLastSoundHub` |
+| 1526, 2292 | `PullSourceTest.aDeclinedLogIsAskedForAgainOnAClockThatIsBelowZero` |
+| 9057 | `HandOverTest.aChangeThatWasForcedBeforeDoesNotSpeakForWhatAForkUndoes` |
+
+The causes of 43, 65, 88, 212, 217, 298, 370, 1785 and 1798 were not recorded. The others were faults of the simulator or its judge.
+
+## Tests of links, after d230d364
+
+| Test | What changed | Why |
+|---|---|---|
+| `DamagedLinksTest`, two regions of four | The case with two partitions is now two cases with one each | A scenario has one partition at a time, so only the second was ever in force. That case is kept, and the first is new |
+| `SamplingRig` | A peer with a path also has a load | A path with no load means a peer that is not answering, which is no longer asked for records |
+| `PeerSharesTest` | The case of four liars lost its mark | [It is fixed](bugs/j44-liars-spend-an-honest-share.md), and the test demands more |

@@ -2,13 +2,25 @@
 
 Status: open
 
-Recorded in the manual's figures for 0.2, from 60 machines of two cores. Nothing was lost or wrong.
+Recorded in the manual's figures for 0.2, from 60 machines of two cores that started cold. Nothing was lost or wrong.
 
-**What was tried.** In the timed simulator, 8 s of that load with 10,000 units had all 6,591 records saved and all 79 reads `complete`, in
-446 ms at worst, against 263 with 900 units. So the protocol does not stall. Real processes on one machine could not be tried: the
-units' outboxes passed its limit of 20,000 open files.
+**On real processes.** The same load and 10,000 units ran against four hubs on one machine, with the units in four processes. All 32,771 records were saved, and all 240 reads
+were `complete`. Each hub used 0.8 ms of CPU for each record, so about 0.8 of a core.
 
-**Cause.** Not established. The simulator leaves out TLS, HTTP and the checking of proofs, which here are 853 kB each. The real hubs also
-started cold, with 10,000 handshakes to make.
+**Cause: too little CPU.** The timed simulator shows it once each step is made slower, as it is in a JVM that is still compiling. Hubs have two cores.
 
-**Test.** None shows it, since it has been seen only on 60 machines.
+| Hubs | Units | Each step takes | Saved by the end | Report-to-proof p50 / p99 |
+|---|---|---|---|---|
+| 60 | 10,000 | 3 times as long | All | 1.3 / 6.0 s. The real median was 1.4 |
+| 3 | 10,000 | As measured | All | 0.5 / 2.3 s |
+| 3 | 900 | 4 times | All | 0.6 / 1.5 s |
+| 3 | 10,000 | 4 times | 1 of 4,718 | Never |
+| 6 | 10,000 | 4 times, with 90 s to settle | All | 11 / 23 s |
+| 6 | 10,000 | 8 times, with 90 s to settle | All | Never |
+
+So hubs that are short of CPU fall behind and then save everything, as in any overload. That the real machines were this much slower is inferred from the median, and was not measured.
+The simulator leaves out TLS, HTTP and the checking of proofs, which are about 1 MB each.
+
+**Why it stays.** The only cure is to spend less CPU on each unit, and no such work was done. With four cores the same scenario [kept up](../past-measurements.md#more-hubs-and-more-units), on an earlier build.
+
+**Test.** `ManyUnitsTest`, expected to fail. It is the fourth row.

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
   private static final long SEEDS = 200;
 
-  /** Add to this, and never take away. */
+  /** Any change of timing gives a seed another run, so each fault needs a scripted test too. */
   private static final long[] ONCE_FAILED = {
     43, 58, 65, 72, 189, 212, 217, 370, 387, 667, 1785, 1798, 2621, 88, 5306, 8423, 14089, 18354,
     18425, 18751, 25232, 25771, 28542, 28873, 35670, 35754, 36792, 39559, 45492, 48951, 51792,
