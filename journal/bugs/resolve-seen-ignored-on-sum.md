@@ -9,7 +9,7 @@ Found by the independent test of dispatch at f41f734.
 **Cause.** Only `set` candidates were checked.
 
 **Fix.** Each unit's last record in a sum that is corrected or zeroed must be among those seen. A sum gives only
-its position, so a record at that position on another branch would pass.
+its position, which [let another branch pass](seen-misses-forked-delivery.md).
 
 **Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It was not run without
 the fix. The script exits with 0.

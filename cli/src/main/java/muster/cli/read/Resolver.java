@@ -32,9 +32,9 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.roster.Roster;
 
 /**
  * Reads a key, and works out the records that settle it. What stops that is a {@link
@@ -50,7 +50,7 @@ public final class Resolver {
   /** The records {@code [from, to)} are queued, and rest on that read. */
   public record Resolution(Reading reading, List<RecordId> superseded, long from, long to) {}
 
-  private record Draft(Reading reading, Answer values, Answer doubts, Roster roster) {}
+  private record Draft(Reading reading, Answer values, Answer doubts, Verdict.Valid proof) {}
 
   private final Keys keys;
   private final String json;
@@ -84,6 +84,9 @@ public final class Resolver {
         Answer before = draft.values;
         draft = read(hub, fresh, known);
         settlement = settle(draft, countMillis(startMillis, before, draft.values));
+      }
+      if (!seen.isEmpty()) {
+        requireSeen(settlement, draft, hub);
       }
       Outbox.Span span = known.appendUnless(known::bearsOn, records(draft.reading, settlement));
       if (span != null) {
@@ -135,19 +138,12 @@ public final class Resolver {
     Answer doubted =
         new Answer(
             doubts.stream().flatMap(page -> page.decoded().results().stream()).toList(), null);
-    return new Draft(reading, signed.decoded(), doubted, proof.roster());
+    return new Draft(reading, signed.decoded(), doubted, proof);
   }
 
   private Settlement settle(Draft draft, long countMillis) {
-    Settlement settlement =
-        new Settlement(keys, draft.values, draft.doubts, draft.roster, json, countMillis);
-    if (!seen.isEmpty()) {
-      requireSeen(
-          settlement,
-          Stream.concat(draft.values.results().stream(), draft.doubts.results().stream()),
-          new Names(draft.roster));
-    }
-    return settlement;
+    return new Settlement(
+        keys, draft.values, draft.doubts, draft.proof.roster(), json, countMillis);
   }
 
   /** The first page brings the proof. */
@@ -178,25 +174,49 @@ public final class Resolver {
     }
   }
 
-  /** A unit's share of a sum has been seen if its last record has. */
-  private void requireSeen(Settlement settlement, Stream<Result> rows, Names names) {
-    Stream<String> reports =
-        settlement.superseded().stream().filter(id -> !seen.contains(id)).map(RecordId::text);
+  private void requireSeen(Settlement settlement, Draft draft, HubClient hub) throws IOException {
     boolean correctsSum = settlement.op() == Op.ADD;
-    Stream<String> additions =
-        rows.filter(row -> keys.contains(row.series()) ? correctsSum : KeyDoubt.isOpen(row))
-            .flatMap(row -> row instanceof Result.Sum sum ? sum.parts().stream() : Stream.empty())
-            .filter(part ->
-                seen.stream()
-                    .noneMatch(id -> id.unit() == part.unit() && id.position() == part.position()))
-            .map(part -> names.unit(part.unit()) + " #" + part.position());
-    List<String> unseen = Stream.concat(reports, additions).limit(MAX_NAMED).toList();
+    List<Series> sums =
+        Stream.concat(draft.values.results().stream(), draft.doubts.results().stream())
+            .filter(row -> row instanceof Result.Sum)
+            .filter(row -> keys.contains(row.series()) ? correctsSum : KeyDoubt.isOpen(row))
+            .map(Result::series)
+            .distinct()
+            .toList();
+    Names names = new Names(draft.proof.roster());
+    List<String> unseen = new ArrayList<>();
+    settlement.superseded().stream()
+        .filter(id -> !seen.contains(id))
+        .map(RecordId::text)
+        .forEach(unseen::add);
+    for (Series sum : sums) {
+      unseenIn(sum, draft, hub)
+          .forEach(id -> unseen.add(names.unit(id.unit()) + " #" + id.position()));
+    }
     if (!unseen.isEmpty()) {
       throw CommandFailure.badInput(
           "The key, or one that looks like it, has a report that is not among those seen: %s. Nothing was written."
-              .formatted(String.join(", ", unseen)),
-          "Read it again. `muster query --history` gives the ids of a sum's records.");
+              .formatted(String.join(", ", unseen.stream().limit(MAX_NAMED).toList())),
+          "Read it again. `muster query --history` gives the ids of a sum's records. Give all those of a unit whose log has forked.");
     }
+  }
+
+  private Stream<RecordId> unseenIn(Series sum, Draft draft, HubClient hub) throws IOException {
+    UnseenAdditions unseen = new UnseenAdditions(seen, draft.proof.frontier());
+    Question first =
+        Question.historyOf(sum.kind(), sum.key()).withLimit(Page.MAX_LIMIT).canonicalOnly();
+    ReadOptions citing =
+        ReadOptions.RECENT.citing(Hash.fromHex(evidenceIn(draft.reading).proofHash()));
+    for (Question question = first; question != null; ) {
+      Reading page = hub.query(question, citing);
+      for (Result row : evidenceIn(page).decoded().results()) {
+        if (row instanceof Report record && record.series().equals(sum)) {
+          unseen.add(record);
+        }
+      }
+      question = page.cursor() == null ? null : first.withCursor(page.cursor());
+    }
+    return unseen.ids();
   }
 
   private static Evidence evidenceIn(Reading reading) throws IOException {

@@ -359,6 +359,26 @@ class OwnRecordsTest {
   }
 
   @Test
+  void aRetryThatWasSeenVouchesForItsUnitAndNoRecordDoesForAnotherBranch() throws IOException {
+    Path backup = copy(desk);
+    cluster.save(0, WATER.formatted(20), WATER.formatted(30));
+    String retried = WATER.formatted("5,'id':'waybill'");
+    cluster.save(1, retried);
+    cluster.save(1, retried);
+    cluster.save(2, "{'kind':'supply','key':'Water','op':'add','value':5}");
+    String seen = seen("supply", "water").replaceFirst("--seen=\\S+ (--seen=\\S+)$", "$1");
+    String lookAlike = seen("supply", "Water");
+    desk = backup;
+    queue(WATER.formatted(1000));
+    muster("flush", desk, "--wait=60s").exitedWith(0);
+    desk = cluster.folder.unit(2);
+
+    assertThat(resolve("supply", "water", "60", seen, lookAlike).exitedWith(2).err())
+        .contains("those seen: u0 #0. Nothing");
+    resolve("supply", "water", "1060", seen("supply", "water"), lookAlike).exitedWith(0);
+  }
+
+  @Test
   void aDeliveryThatWaitedDuringACountStopsAGoUntilTheSumIsCountedAgain() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
     cluster.save(1, row);
