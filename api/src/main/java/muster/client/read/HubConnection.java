@@ -243,7 +243,7 @@ final class HubConnection {
       } catch (IOException e) {
         throw new IOException(
             "The reply from the hub at %s broke off (%s). Try again, or ask another hub."
-                .formatted(access.url(), e.getMessage()),
+                .formatted(access.url(), Objects.requireNonNullElse(e.getMessage(), "closed")),
             e);
       }
     }

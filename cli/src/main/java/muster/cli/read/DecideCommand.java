@@ -80,8 +80,10 @@ public final class DecideCommand implements Callable<Integer> {
     Terms terms = terms();
     CurrencyOptions.checkedWait(fresh);
     try (Submitter submitter = delivery.submitter(unit, output)) {
-      Dispatcher.Recorded recorded =
-          new Dispatcher(unit, new SubmitterLog(submitter)).decide(terms, this::openHub, fresh);
+      Dispatcher.Recorded recorded;
+      try (SubmitterLog log = new SubmitterLog(submitter)) {
+        recorded = new Dispatcher(unit, log).decide(terms, this::openHub, fresh);
+      }
       terms.reads().stream()
           .map(Item::text)
           .filter(read -> !recorded.ruling().decision().read().contains(read))

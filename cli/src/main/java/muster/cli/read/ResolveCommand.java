@@ -12,7 +12,6 @@ import muster.cli.write.Delivery;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
-import muster.client.decision.OwnLog;
 import muster.client.read.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,9 +58,10 @@ public final class ResolveCommand implements Callable<Integer> {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
     try (Submitter submitter = delivery.submitter(unit, output)) {
-      OwnLog log = new SubmitterLog(submitter);
-      Resolver.Resolution resolution =
-          Hubs.use(hub, client -> resolver.resolve(unit, log, client, fresh));
+      Resolver.Resolution resolution;
+      try (SubmitterLog log = new SubmitterLog(submitter)) {
+        resolution = Hubs.use(hub, client -> resolver.resolve(unit, log, client, fresh));
+      }
       output.progress(
           "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
       return finish(resolution, delivery.await(submitter, resolution.from(), resolution.to()));

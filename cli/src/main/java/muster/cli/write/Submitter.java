@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Submitter implements Closeable {
   private static final String KNOCK = "knock";
   private static final Duration POLL = Duration.ofMillis(50);
-  private static final Duration TURN = Duration.ofMillis(500);
+  static final Duration TURN = Duration.ofMillis(500);
   private static final Duration MAX_BUSY = Duration.ofMinutes(2);
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(2);
 
@@ -247,7 +247,8 @@ public final class Submitter implements Closeable {
     }
   }
 
-  private void answerKnock() throws IOException {
+  /** Gives the unit up if another command has asked for it. The next use opens it again. */
+  void answerKnock() throws IOException {
     if (handle instanceof UnitHandle.Local && Files.deleteIfExists(folder.path().resolve(KNOCK))) {
       close();
       sleep(POLL.multipliedBy(4));

@@ -2,6 +2,9 @@ package muster.cli.write;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
@@ -9,25 +12,52 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A dispatcher's log, whoever has the unit open. */
-public record SubmitterLog(Submitter submitter) implements OwnLog {
+/**
+ * A dispatcher's log, whoever has the unit open. Between its calls a command waits for a hub, so
+ * the unit then goes to any other that knocks. Leave the submitter alone until this is closed.
+ */
+public final class SubmitterLog implements OwnLog, AutoCloseable {
+  private final Submitter submitter;
+  private final ScheduledExecutorService door =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("door").factory());
+
+  public SubmitterLog(Submitter submitter) {
+    this.submitter = submitter;
+    long millis = Submitter.TURN.toMillis();
+    var _ = door.scheduleWithFixedDelay(this::answerKnock, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
   @Override
-  public Entry end() throws IOException {
+  public synchronized Entry end() throws IOException {
     return submitter.end();
   }
 
   @Override
-  public Lineage place(Entry entry) throws IOException {
+  public synchronized Lineage place(Entry entry) throws IOException {
     return submitter.place(entry);
   }
 
   @Override
-  public Outbox.Span append(@Nullable Entry after, List<FieldRecord> records) throws IOException {
+  public synchronized Outbox.Span append(@Nullable Entry after, List<FieldRecord> records)
+      throws IOException {
     try (Spool spool = submitter.newSpool()) {
       for (FieldRecord record : records) {
         spool.add(record);
       }
       return submitter.append(after, spool);
+    }
+  }
+
+  @Override
+  public void close() {
+    door.close();
+  }
+
+  private synchronized void answerKnock() {
+    try {
+      submitter.answerKnock();
+    } catch (IOException _) {
+      // The other command knocks again.
     }
   }
 }

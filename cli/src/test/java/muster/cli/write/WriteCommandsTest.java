@@ -364,6 +364,20 @@ class WriteCommandsTest {
   }
 
   @Test
+  void aDispatcherThatWaitsForAHubLetsOthersWriteAndThenSeesTheirRecords() throws Exception {
+    try (Submitter submitter = new Submitter(unit, null, _ -> {});
+        SubmitterLog log = new SubmitterLog(submitter)) {
+      Entry before = log.end();
+
+      muster("append", unit, file(ONE), "--wait", "60s").exitedWith(0);
+
+      assertThatThrownBy(() -> log.append(before, List.of(addition())))
+          .isInstanceOf(LogMovedException.class);
+      assertThat(log.append(log.end(), List.of(addition())).to()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void aFlushThatReachesNoHubIsNotDone() {
     cluster.hub(1).close();
 
