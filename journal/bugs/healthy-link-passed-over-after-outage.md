@@ -17,4 +17,4 @@ Not counting a silence against the link was the other way. It was not built, sin
 
 **Cost.** A useless link holds saves up once more. Over 18 runs of 300 s at 1 to 32 kbit/s, the slowest save was the same in 17, and 0.6 s slower in one.
 
-**Test.** `RoutesTest.aLinkThatWasOnlyCloggedIsBackInHalfAMinute`, seen to fail without the fix.
+**Test.** `RoutesTest.aLinkThatWasOnlyCloggedIsBackInHalfAMinute`, seen to fail without the fix. The script then gave its verdict in seven runs of seven. Before, it had in six of seven.

@@ -25,4 +25,5 @@ Ending a spell by time was the other way. It was not built, since a spell of one
 
 **Not established.** Why a starved hub sees lasting loss on loopback. Packets inside TLS that datagrams overtake would count as lost.
 
-**Test.** `RecoveryTest`. Four of its six cases fail without the fix.
+**Test.** `RecoveryTest`. Four of its six cases fail without the fix. On three cores the demo then passed 13 runs of 13, four of them two at a time.
+That alone is weak evidence, since only one in eight had failed.
