@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import muster.proof.log.UnitId;
@@ -108,27 +109,19 @@ final class SampleContext {
 
   /** Whether so many that have lost nothing are heard that one of them lists each saved record. */
   boolean hearsSoundQuorum() {
-    Quorum quorum = roster().quorum();
-    return quorum.hubs().stream()
-            .map(hub -> inventory(hub, 0))
-            .filter(listed ->
-                listed != null
-                    && !listed.standing().lost()
-                    && (reaches(listed.hub()) || isFresh(listed)))
-            .count()
-        >= quorum.witnesses();
+    return hasSoundQuorum(listed -> reaches(listed.hub()) || isFresh(listed));
   }
 
   /** Whether so many have lately listed a log as empty that none of it can have been saved. */
   boolean isShownEmpty(long unit) {
+    return hasSoundQuorum(listed -> isFresh(listed) && listed.sizeAt(UnitId.ordinal(unit)) == 0);
+  }
+
+  private boolean hasSoundQuorum(Predicate<ReceivedInventory> counted) {
     Quorum quorum = roster().quorum();
     return quorum.hubs().stream()
             .map(hub -> inventory(hub, 0))
-            .filter(listed ->
-                listed != null
-                    && !listed.standing().lost()
-                    && isFresh(listed)
-                    && listed.sizeAt(UnitId.ordinal(unit)) == 0)
+            .filter(listed -> listed != null && !listed.standing().lost() && counted.test(listed))
             .count()
         >= quorum.witnesses();
   }
