@@ -92,3 +92,30 @@ The causes of 43, 65, 88, 212, 217, 298, 370, 1785 and 1798 were not recorded. T
 | `DamagedLinksTest`, two regions of four | The case with two partitions is now two cases with one each | A scenario has one partition at a time, so only the second was ever in force. That case is kept, and the first is new |
 | `SamplingRig` | A peer with a path also has a load | A path with no load means a peer that is not answering, which is no longer asked for records |
 | `PeerSharesTest` | The case of four liars lost its mark | [It is fixed](bugs/j44-liars-spend-an-honest-share.md), and the test demands more |
+
+## From d230d364 to 445988dd
+
+A third independent review read every changed or deleted line of a test, with its added lines. One test is weaker. `Judge` and `Faults` are unchanged.
+
+| Test | What changed | Verdict and why |
+|---|---|---|
+| `ImportTest`, a cell that could be rows | `rice,oil,salt` became `rice,2,salt`. `CheckedRowsTest` now demands that the first is read | **Weakened,** with the product: under `add`, a swallowed row whose amount is a word [is named, no longer refused](bugs/inch-mark-closes-stray-quote.md) |
+| `CheckedRowsTest`, inch mark | The mark is gone, and a refusal is demanded. Another case is expected to fail | Stricter. The new case has the bytes of a valid file, so it can never pass |
+| `DispatchModelTest` | After a count that missed a queued delivery, it demands a no-go, resolves, and then demands the old verdict | Justified: [those logs are the bug's](time-of-a-count.md). Seeds and draws are the same. It costs a `resolve` on a right sum |
+| `StockModelTest` | A count includes other units' queued records, and records have times | Stricter, though a seed now gives another history |
+| `CarriedStockModelTest` | Two marks and the excuse for nameless versions are gone. Units are restored, and a count finds every unit's records | Stricter. The new restore [never falls inside a carry](time-of-a-count.md), where seed 2,623 left a doubt |
+| `DoubtRulesTest`, third import | The import has a sample | Justified: [this release writes one](bugs/old-resolve-corrected-twice.md). The old form was run, and its last case now has a doubt on a right sum |
+| `DoubtRulesTest`, others; `OutboxModelTest`; `ExportIngestTest` | A carry marks its first copy and has no record of its own, so one record fewer is kept. Two marks are gone | As strict: the same doubts, records and refusal |
+| `CarriedSumsTest`, `RandomLogs`, `NaiveMergeTest` | Times, old takes and restatements are drawn too | Stricter. The first two now draw other histories from the same seeds |
+| `NaiveMerge` | A restatement is superseded with its original | Justified: [that is the new rule](bugs/undo-revives-report-that-another-unit-withdrew.md). It shares the product's parser and limit, so it cannot check those |
+| `ImportHistoryTest`, `PartOfTheLogTest` | A mark is gone, with the case that wanted a doubt for that bug. A restatement must name its original | Stricter: the right value is demanded |
+| `OperatorTrustTest`, new hub | The mark is gone. It stops h0, and no longer waits for the new hub to link. A save has 60 s, not 5 | Justified: [only the bug lets it link](bugs/new-hub-publishes-unchecked-change.md). The refusal and the old epoch are now demanded |
+| `OperatorTrustTest`, wiped hub | The mark is gone. It waits for a `join`, where it opened a socket once | As strict: more must work, but it may take time |
+| `SamplingTest`, two branches | The shorter branch's columns are lost too | Justified: [every branch now has columns](bugs/overtaking-branch-never-coded.md), so the record would not be lost otherwise |
+| `SampleTest`, damaged column | Each listed stripe is read before the list must be empty | Justified: a file is dropped when it is read. No damaged column may be returned, as before |
+| `LatencyGateTest` | Three bounds are back at 300, 450 and 1,000 ms | Stricter. The last has 5 ms to spare, in virtual time |
+| `DamagedLinksTest`, `SamplingRig`, `PeerSharesTest` | As in the table above | As strict, justified and stricter, in that order |
+| `RandomSheetsTest`, `PortTest`, `RowMarkTest`, `MemoryColumnStore`, `UnitRig` and the rest | New arguments, shared steps or more cases | As strict |
+
+One new wait had no end at 445988dd: the console's test of an old roll call waits for a request, and `node --test` was given no limit.
+New files of tests were only searched for waits, clocks and unseeded draws. No fix in this range was undone to see its test fail.
