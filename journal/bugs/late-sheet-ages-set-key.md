@@ -1,17 +1,15 @@
 # A late report that agrees with a fresh one makes the key old
 
-Status: fixed
+Status: open
 
 **Found by** an independent test of clients, at d230d364.
 
 **How it showed.** A unit reported a road open, and then imported a survey of the day before that said so too. `@age<=6h` was a no-go.
 
-**Cause.** A `set` value was dated by its candidates, and a unit's candidate is its last record, whatever its time.
+**Cause.** A `set` value is dated by its candidates, and a unit's candidate is its last record, whatever its time.
 
-**Fix.** The Newest query, which dates a sum, now dates a `set` value too. It gives the newest record since the last superseded one on a
-branch, if that says what the branch's last one says. If it says something else, the key is in doubt as before. Having `import` leave the
-late row out would have done nothing for `append`.
+**What was tried.** The Newest query dated a `set` value by the newest record that agrees with its branch's last. That passed this case, and
+[gave a wrong go](mended-date-still-gives-go.md), so it was undone. A late report and a mended date leave the same records, and no rule of
+the merge can tell them apart. Only `import` knows whether the file is the same. Having it leave out another file's older row that agrees was not tried.
 
-**Limit.** As for sums, a report from a clock that was fast dates the value once its time has come, unless it is superseded.
-
-**Test.** `OwnRecordsTest.aLateReportThatAgreesLeavesARoadAsYoungAsItWas`, seen to fail without the fix. `IndexTest` holds the index to the merge.
+**Test.** `OwnRecordsTest.aLateReportThatAgreesLeavesARoadAsYoungAsItWas`, expected to fail. It appends the records, so a fix in `import` must change it to import them.

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Decisions and resolutions of a unit whose own records are queued, restored or forked. */
 class OwnRecordsTest {
@@ -174,6 +175,16 @@ class OwnRecordsTest {
   }
 
   @Test
+  void aReportThatIsSentAgainWithItsTrueDateIsAsOldAsThat() throws IOException {
+    cluster.save(1, ROAD.formatted("R12", "open"));
+    cluster.save(1, "{'kind':'road','key':'R12','op':'set','value':'open','time':'2021-03-01'}");
+
+    assertThat(decide("T1", "60s", "--require=road:R12:@age<=6h").exitedWith(1).out())
+        .contains("days ago");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/late-sheet-ages-set-key.md")
   void aLateReportThatAgreesLeavesARoadAsYoungAsItWas() throws IOException {
     String late = "{'kind':'road','key':'%s','op':'set','value':'open','time':'2021-03-01'%s}";
     cluster.save(1, ROAD.formatted("R12", "open"), ROAD.formatted("R13", "open"));

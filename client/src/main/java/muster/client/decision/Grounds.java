@@ -105,26 +105,19 @@ public final class Grounds {
   }
 
   /**
-   * The standing values, each with its newest report in its place, unless it is contested. A sum
-   * that has none has no parts.
+   * The standing values, with a sum's newest report in its place. A sum that has none has no parts.
    */
   Answer datedValues(Item item, Occasion now) {
     Answer standing = standingValues(item, now);
     List<Result> rows =
         standing.results().stream()
-            .map(row ->
-                switch (row) {
-                  case Result.Sum sum ->
-                      newestReport(item, new Result.Sum(sum.series(), List.of()));
-                  case Result.Latest latest when !latest.contested() -> newestReport(item, latest);
-                  default -> row;
-                })
+            .map(row -> row instanceof Result.Sum sum ? newestReport(sum, item) : row)
             .toList();
     return new Answer(rows, standing.next());
   }
 
   /** Whatever its limit in time, the answer is a report, and its age is then judged. */
-  private Result newestReport(Item item, Result otherwise) {
+  private Result newestReport(Result.Sum sum, Item item) {
     Query asked =
         firstPages.keySet().stream()
             .filter(query ->
@@ -133,10 +126,8 @@ public final class Grounds {
                     && one.keys().equals(item.keys()))
             .findFirst()
             .orElseThrow(() -> unanswered(item));
-    return answer(asked, item).results().stream()
-        .filter(row -> row.series().equals(otherwise.series()))
-        .findFirst()
-        .orElse(otherwise);
+    List<Result> found = answer(asked, item).results();
+    return found.isEmpty() ? new Result.Sum(sum.series(), List.of()) : found.getFirst();
   }
 
   private static MalformedException unanswered(Item item) {

@@ -47,7 +47,7 @@ final class Lookup {
       case Query.Overruled overruled -> visit(overruled.keys());
       case Query.Doubts doubts -> visitDoubts(doubts, null, null);
       case Query.Contested contested -> visit(contested.keys());
-      case Query.Newest newest -> NewestReader.find(source, newest).forEach(page::add);
+      case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
       case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());

@@ -2,7 +2,6 @@ package muster.hub.index;
 
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.NewestReport;
@@ -21,25 +20,15 @@ final class NewestReader {
     this.source = source;
   }
 
-  static Stream<Report> find(QuerySource source, Query.Newest query) {
+  static Optional<Report> find(QuerySource source, Query.Newest query) {
     NewestReader reader = new NewestReader(source);
     Dated addition =
         reader
             .newestRecords(query)
             .answer(
                 query, Dated::unit, reader::requestIdOf, reader::isSuperseded, reader::isOldTake);
-    return Stream.concat(
-            query.anyChange() ? Stream.empty() : reader.newestWord(query).stream(),
-            Stream.ofNullable(addition).map(Dated::spot))
-        .map(found -> source.report(found, query.page().blobs()));
-  }
-
-  private Optional<Spot> newestWord(Query.Newest query) {
-    byte[] series = IndexKeys.series(new Series(query.keys().kind(), query.keys().text(), Op.SET));
-    try (StoreView view = source.store().view()) {
-      return new SetDoubts(source, query.keys(), series, source.store().read(view, series))
-          .newest(query.untilMillis());
-    }
+    return Optional.ofNullable(addition)
+        .map(found -> source.report(found.spot(), query.page().blobs()));
   }
 
   private NewestReport<Dated> newestRecords(Query.Newest query) {

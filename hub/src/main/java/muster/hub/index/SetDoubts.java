@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
@@ -16,12 +15,11 @@ import muster.proof.merge.Fate;
 import muster.proof.merge.HiddenReports;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Mention;
-import muster.proof.merge.NewestWord;
 import muster.proof.merge.Report;
 
 /**
- * Finds the doubts on one {@code set} value, and the record that dates it. It reads the whole
- * series only if a unit's last record cannot speak for all of its earlier ones.
+ * Finds the doubts on one {@code set} value. It reads the whole series only if a unit's last record
+ * cannot speak for all of its earlier ones.
  */
 final class SetDoubts {
   private final QuerySource whole;
@@ -46,17 +44,6 @@ final class SetDoubts {
   List<Spot> hidden() {
     return new HiddenReports(this::fateOf, mention -> source.report(spotOf(mention), false))
         .among(branches).stream().map(this::spotOf).toList();
-  }
-
-  /** See {@link NewestWord}. */
-  Optional<Spot> newest(long untilMillis) {
-    return NewestWord.among(
-            branches,
-            untilMillis,
-            mention -> mention,
-            mention -> source.report(spotOf(mention), false).content(),
-            whole.marks()::superseded)
-        .map(this::spotOf);
   }
 
   /** Last words that only a thief may have superseded, and withdrawals that a retry has undone. */

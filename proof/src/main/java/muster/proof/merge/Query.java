@@ -80,12 +80,10 @@ public sealed interface Query {
   }
 
   /**
-   * The {@link NewestWord} on one key's {@code set} value and the {@link NewestReport} on its sum,
-   * each as a {@link Report}.
+   * The {@link NewestReport} on one key's sum, as a {@link Report}.
    *
    * @param untilMillis a record with a later time has a wrong clock, and is passed over
-   * @param anyChange whether only the sum is asked about, and a take or an undo will do as well as
-   *     a report
+   * @param anyChange whether a take or an undo will do as well as a report
    */
   record Newest(Keys keys, long untilMillis, boolean anyChange, Page page) implements Query {
     public Newest {

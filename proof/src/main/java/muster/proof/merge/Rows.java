@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -42,9 +41,6 @@ final class Rows {
       new NewestReport<>(Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id));
   private final Set<RecordId> oldTakes = new HashSet<>();
 
-  /** For the newest report: each branch's counted {@code set} records, in order. */
-  private final Map<BranchOf, List<Report>> words = new HashMap<>();
-
   Rows(Query query, Succession succession) {
     this(query, succession, new Supersessions(), new HashSet<>());
   }
@@ -75,10 +71,9 @@ final class Rows {
           keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
-      case Query.Newest(Keys keys, long untilMillis, boolean anyChange, _) ->
-          (record.op() == Op.ADD
-                  ? record.timeMillis() <= untilMillis
-                  : record.op() == Op.SET && !anyChange)
+      case Query.Newest(Keys keys, long untilMillis, _, _) ->
+          record.op() == Op.ADD
+              && record.timeMillis() <= untilMillis
               && keys.contains(Series.of(record));
       case Query.Requested one ->
           one.unit() == unit
@@ -170,14 +165,6 @@ final class Rows {
 
   private void addDated(Selected record) {
     Report report = record.report();
-    if (report.series().op() == Op.SET) {
-      for (int index : record.branches()) {
-        words
-            .computeIfAbsent(new BranchOf(report.id().unit(), index), _ -> new ArrayList<>())
-            .add(report);
-      }
-      return;
-    }
     newest.add(report);
     if (record.isOldTake()) {
       oldTakes.add(report.id());
@@ -192,13 +179,6 @@ final class Rows {
       doubted.sums().forEach(sum -> rows.put(new Place(sum.series(), null), new Whole(sum)));
     }
     if (query instanceof Query.Newest asked) {
-      NewestWord.among(
-              words.values(),
-              asked.untilMillis(),
-              word -> new Mention(word.id(), word.timeMillis()),
-              Report::content,
-              superseded::contains)
-          .ifPresent(page::add);
       Optional.ofNullable(
               newest.answer(
                   asked,
