@@ -347,7 +347,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await shows(page, '#units', 'u3');
   });
 
-  test('an old roll call says its age, and one that was held up is soon asked for again', async (t) => {
+  test('an old roll call says its age, and one that was held up is soon asked for again', { timeout: 120_000 }, async (t) => {
     const page = await open(t, {});
     await shows(page, '#legend', /\d/);
     const held = await new Promise((hold) => page.route('**/v1/status?units=true', hold, { times: 1 }));

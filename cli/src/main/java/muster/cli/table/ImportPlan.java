@@ -177,7 +177,8 @@ record ImportPlan(ImportEntry entry, boolean appendsRows, @Nullable ImportEntry 
   /** Rows that were imported before. Another saving of them may be new. */
   private static ImportPlan repeating(
       Imports imports, Sheet sheet, ImportEntry same, boolean separate) throws IOException {
-    if (sheet.isReport() && sheet.isNewerThan(same, imports.book())) {
+    // Under --separate only the rows' own time counts, and not a saving that was merely noted.
+    if (sheet.isReport() && sheet.isNewerThan(separate ? same.savedAt(0) : same, imports.book())) {
       boolean stands = same.replacedBy() == null;
       boolean overtaken = !stands || new LaterReports(sheet).haveOvertaken(same, imports.history());
       if (!overtaken && imports.wasCutShort(same)) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files with rows that the unit has had before. No hub runs, so a write exits with 3. */
 class SameRowsTest {
@@ -65,6 +66,32 @@ class SameRowsTest {
           .extracting(FieldRecord::valueText)
           .containsExactly("\"open\"", "\"closed\"");
     }
+  }
+
+  @Test
+  void aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate() throws IOException {
+    run(save("roads", 0, "R1,closed,"), "set").exitedWith(3);
+    Path later = save("roads", 1, "R1,closed,");
+    run(later, "set").exitedWith(3);
+    for (int round = 0; round < 2; round++) {
+      run(later, "set --separate").exitedWith(3);
+      assertThat(kept()).hasSize(2);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/separate-then-restore-doubles.md",
+      withExceptions = AssertionError.class)
+  void aRefetchedFileHasTheSameIdsAtAUnitThatHasForgottenIt() throws IOException {
+    run(save("one", 0, "water,100,"), "add --separate").exitedWith(3);
+    String id = kept().getFirst().requestId();
+    Files.move(temp.resolve("c"), temp.resolve("lost"));
+    enrol();
+
+    run(save("one", 1, "water,100,"), "add --separate").exitedWith(3);
+
+    assertThat(kept().getFirst().requestId()).isEqualTo(id);
   }
 
   @Test

@@ -1,0 +1,13 @@
+# `--separate` writes nothing for a saving that a plain run has passed over
+
+Status: fixed
+
+**Found by** the independent test of the late fixes to imports. It came from [noting such a saving](second-round-still-reopens-road.md), and was never released.
+
+**How it showed.** A `set` sheet was saved again, and `import` said that it was already imported. A rerun with `--separate` exited with 0 and wrote nothing, so a road that had closed again read open.
+
+**Cause.** The plain run noted the file's new time on the old import, and the file then no longer looked later.
+
+**Fix.** Under `--separate` a file is compared with the time of the rows that were written.
+
+**Test.** `SameRowsTest.aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate`.
