@@ -9,6 +9,7 @@ import { check } from '../check.mjs';
 import { hex, join } from '../codec.mjs';
 import { CASES, CHALLENGE, goodProof } from './cases.mjs';
 import { GENESIS, forge } from './forge.mjs';
+import { HANG_GUARD } from './hang.mjs';
 import { freePorts } from './ports.mjs';
 
 const MUSTER = fileURLToPath(new URL('../../muster', import.meta.url));
@@ -28,7 +29,7 @@ function save(data) {
 
 const run = (program, ...args) =>
   new Promise((done) =>
-    execFile(program, args, (error, out, errors) => done({ code: error ? error.code : 0, out, errors })),
+    execFile(program, args, HANG_GUARD, (error, out, errors) => done({ code: error ? error.code : 0, out, errors })),
   );
 
 async function muster(...args) {

@@ -5,6 +5,7 @@ import { cpSync, mkdtempSync, readdirSync, realpathSync, rmSync } from 'node:fs'
 import { tmpdir } from 'node:os';
 import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
+import { HANG_GUARD } from '../../checker/test/hang.mjs';
 import { freePorts } from '../../checker/test/ports.mjs';
 
 const root = (path) => fileURLToPath(new URL(`../../${path}`, import.meta.url));
@@ -29,6 +30,7 @@ const launcher = (home, env = {}) => (code, args, input) => {
     encoding: 'utf8',
     env: { ...process.env, ...env },
     input,
+    ...HANG_GUARD,
   });
   assert.equal(run.status, code, run.stderr);
   return run.stdout + run.stderr;

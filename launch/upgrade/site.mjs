@@ -5,6 +5,7 @@ import { once } from 'node:events';
 import { cpSync, mkdtempSync, openSync, readFileSync, realpathSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { HANG_GUARD } from '../../checker/test/hang.mjs';
 import { freePorts } from '../../checker/test/ports.mjs';
 
 export const OLD = process.env.OLD_MUSTER ?? assert.fail('Set OLD_MUSTER to the bin/muster of an earlier release.');
@@ -40,7 +41,7 @@ export class Site {
   run(release, command, { exits = [0], records = [] } = {}) {
     const input = records.map((record) => JSON.stringify(record)).join('\n');
     const { status, stdout, stderr } =
-      spawnSync(release, command.split(' '), { cwd: this.folder, encoding: 'utf8', input });
+      spawnSync(release, command.split(' '), { cwd: this.folder, encoding: 'utf8', input, ...HANG_GUARD });
     assert.ok(exits.includes(status), `${release} ${command} gave ${status}:\n${stdout}${stderr}`);
     return { status, stdout, text: stdout + stderr };
   }

@@ -7,12 +7,13 @@ import { tmpdir } from 'node:os';
 import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { chromium } from 'playwright-core';
+import { HANG_GUARD } from '../../../../checker/test/hang.mjs';
 import { freePorts } from '../../../../checker/test/ports.mjs';
 
 const MUSTER = process.env.MUSTER ?? fileURLToPath(new URL('../../../../muster', import.meta.url));
 const PATIENCE_MILLIS = Number(process.env.PATIENCE_MILLIS ?? 120_000);
 
-export const muster = async (...args) => (await promisify(execFile)(MUSTER, args)).stdout;
+export const muster = async (...args) => (await promisify(execFile)(MUSTER, args, HANG_GUARD)).stdout;
 
 export async function startCluster() {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
