@@ -36,7 +36,9 @@ from reading the changes and the journal. No test was run against an undone fix.
 | J68, the judge | A proof whose evidence is from before hubs met after a forced change owes only the records that were safe | Justified. At 16052c4 without the excuse, seed 83927 fails on a record saved at 6 s, whose loss was declared at 21 s. C14 exempts that. At 1da3a062 that seed and 1 to 200 pass without the excuse, so they no longer test it. The 100,000 seeds were not run again |
 | J70, `PortTest` | Still between 32 and 36 MiB | Justified: the port drops these packets past 32 MiB, so a lower bound of 36 was wrong. Both limits are the port's own. Without the check at 32 the test fails. It can pass without the check at 36, so that has a case of its own, which fails without it |
 | J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Weakened.** The bounds have since been put back to 300, 450 and 1,000 ms, and the medians are 289, 431 and 995. They are still on the median of nine seeds, of which four are over each bound |
-| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Open.** The cases named below were run on two cores, and later all tests of `transport`, `protocol` and the timed simulator, with no failure. The whole of CI was not, and no test was run on 0.1 |
+| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Partly done.** All tests of `transport`, `protocol` and the timed simulator, and the cases named below, passed on two cores. The whole of CI has run only on 32. No test of 0.2 was run on 0.1 |
+| J67, `FloodedHubsTest` | It was outside CI | Mended: it always runs |
+| J76, tests outside CI | Fuzzing, the upgrade, and tests that lack their files | The upgrade runs in CI, and `./check` names each test that was skipped. Fuzzing still needs `JAZZER_FUZZ=1`: [one run of all five](bugs/largest-mark-overflows.md) found a bug |
 
 **Not reached.** The commits behind J71, and the retired keys of J69. `launch/build`, and the helpers that moved to
 `launch/upgrade/steps.mjs`. Added lines, which can soften a test's set-up too. Tests that were both added and changed since
@@ -119,3 +121,17 @@ A third independent review read every changed or deleted line of a test, with it
 
 One new wait had no end at 445988dd: the console's test of an old roll call waits for a request, and `node --test` was given no limit.
 New files of tests were only searched for waits, clocks and unseeded draws. No fix in this range was undone to see its test fail.
+
+## From 445988dd to bb20bcd4
+
+A fourth independent review read every changed line of a test. None was deleted.
+
+| Test | What changed | Verdict and why |
+|---|---|---|
+| `OwnRecordsTest`, a late report that agrees | It is marked as expected to fail | The mark is justified: [its fix gave a wrong go](bugs/mended-date-still-gives-go.md), and was undone. **Weakened** all the same, since its second half, that a superseded report dates nothing, no longer ran. That is now `aSupersededReportDoesNotDateARoad` |
+| The console, an old roll call | A limit of 120 s | Stricter: it had none |
+| `OwnRecordsTest`, `SameRowsTest` | Three new cases | As strict |
+
+All 20 tests that were expected to fail at bb20bcd4 were run without their marks. Each failed in the way that its journal file gives, and none in its set-up.
+
+The JavaScript tests now have limits too: 10 minutes for a command, and 20 for a file, or 30 in an upgrade.

@@ -25,7 +25,7 @@ So the attempt traded a delay that the operator is told of for a later outage, a
 
 | Other option | Why not |
 |---|---|
-| Refuse to sign with `--hub` | Signing needs no network, so it would leave the case of the test. Hubs that are down now may be back when the file arrives, and the reverse. The acceptance script `hand-over-guard-counts-lost-hubs` also requires that this signing succeeds |
+| Refuse to sign with `--hub` | Signing needs no network, so it would leave the case of the test. Hubs that are down now may be back when the file arrives, and the reverse. The script `hand-over-guard-counts-lost-hubs` also requires that this signing succeeds |
 | Let the old hubs go on saving and proving under the longer roster | Retired keys could then prove a roster that retires them, which is what a [pin](j39-retired-keys.md) rules out |
 | A later record that cancels the epoch, once `W` hubs swear that they never entered it | Reasoned, not built. It needs a new statement in every standing, and a second way to settle, to spare the mark of a forced change |
 

@@ -21,6 +21,9 @@ It sees nothing else, so it accepts in the first. A fix must therefore give the 
 | Tell the hubs | Built. Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at any address that they have had, or know a present hub |
 | Tell the checker | Built. `decide` refuses once its unit has a later roster, and `verify` once one is pinned |
 
+The folders that `init` made are such images too, once the cluster has grown. Two of a first three that are set up again, and reach no other hub, are `W` of the only
+roster that they know, and prove it empty. That was read in the code, and not run.
+
 `query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar.
 
 **Test.** `KnownLimitsTest.theImageOfARetiredHubThatNoPresentHubReachesProvesNothing`, expected to fail.

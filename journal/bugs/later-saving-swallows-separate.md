@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Under `--separate` a file is compared with the time of the rows that were written.
 
-**Test.** `SameRowsTest.aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate`, which failed without the fix. The tester's script now exits with 0.
+**Test.** `SameRowsTest.aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate`, which failed without the fix. The script that showed it now exits with 0.

@@ -15,4 +15,4 @@ asked for doubts by a prefix, which 0.2 does not take.
 some, which every hub with doubts can give, and the new parameter is gone.
 
 **Test.** `launch/upgrade/history.test.mjs` follows at a hub of 0.2, and `ChangeScanTest` holds a reader's first cursor
-to 0.2's form. The file with doubts at an old hub has only the tester's script.
+to 0.2's form. The file with doubts at an old hub has only the script that showed it.

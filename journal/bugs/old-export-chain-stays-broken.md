@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** `--since` believes that the earlier files hold what their proof lists. The changelog's list of spoilt data had nothing on backups.
 
 **Fix.** The changelog says to make a full export. The damage is in files that were already written, and the command is given only the last of them, so it cannot see it.
-The tester's script leaves that step out, and still exits with 1. Its control is the step, and passes.
+The script that showed it leaves that step out, and still exits with 1. Its control is the step, and passes.
 
 **Test.** None of its own.

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** [The fix that brought it](old-query-blanks-reports.md) noted the cost in the journal alone. Three changes to public Java types, which no manual or example used, were missing too.
 
-**Fix.** The changelog has both. The 406 stays: a hub cannot tell such a program from one of 0.1, which would print blanks under `complete`. So the tester's script, which asks for a 200, still exits with 1.
+**Fix.** The changelog has both. The 406 stays: a hub cannot tell such a program from one of 0.1, which would print blanks under `complete`. So the script that showed it, which asks for a 200, still exits with 1.
 
 **Test.** None. `WideRowTest` holds the behaviour.

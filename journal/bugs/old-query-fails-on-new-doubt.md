@@ -20,6 +20,6 @@ not from a Muster hub". The changelog had no step for readers, and a rehearsal o
 
 **Fix.** Upgrading readers is now the changelog's first step, which works since new readers can ask old hubs. From
 this release an unknown cause is read as `other`, and the API says that causes may be added. **0.2's readers still
-fail** until they are upgraded, so the tester's script still exits with 1.
+fail** until they are upgraded, so the script that showed it still exits with 1.
 
 **Test.** `ApiJsonTest.aDoubtOfAnUnknownCauseIsStillADoubt`.

@@ -34,6 +34,8 @@ one that an earlier backup gives byte for byte, and that backup must open. So th
 None of them could bring the records back. Nor is rot in the last append noticed if a power cut took both of its unsynced marks, unless each append
 waited for a second sync.
 
+A cut at the end of a page is [like a backup too](backup-of-large-write-refused.md), in a copy that no unit has opened yet or on a file system that keeps no time of creation.
+
 **Cost.** Each segment has 28 bytes more, and each sync writes one more block. Files of 0.1 and 0.2 get no copy.
 
 **Test.** `OutboxTest.oneThatIsCutOrZeroedAnywhereInItsLastAppendSaysSo`, seen to fail without the copy.

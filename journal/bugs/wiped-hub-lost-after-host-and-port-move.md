@@ -15,4 +15,4 @@ Status: fixed
 | Keep the folder's `roster` file up to date | It would not help a folder that is deployed again from its first copy, and it gives the roster a second home |
 
 **Test.** `OperatorTrustTest.aHubThatHasMovedIsAlsoCalledAtItsOldPortOnItsNewHost`, which failed without the fix. It checks only whom a hub calls, since a hub with a loopback address binds that alone.
-The tester's script has real hosts, and now exits with 0.
+The script that showed it has real hosts, and now exits with 0.

@@ -175,6 +175,18 @@ class OwnRecordsTest {
   }
 
   @Test
+  void aSupersededReportDoesNotDateARoad() throws IOException {
+    cluster.save(1, ROAD.formatted("R13", "open"));
+    cluster.save(
+        1,
+        "{'kind':'road','key':'R13','op':'set','value':'open','time':'2021-03-01','supersedes':['%s']}"
+            .formatted(seen("road", "R13").substring("--seen=".length())));
+
+    assertThat(decide("T1", "60s", "--require=road:R13:@age<=6h").exitedWith(1).out())
+        .contains("days ago");
+  }
+
+  @Test
   void aReportThatIsSentAgainWithItsTrueDateIsAsOldAsThat() throws IOException {
     cluster.save(1, ROAD.formatted("R12", "open"));
     cluster.save(1, "{'kind':'road','key':'R12','op':'set','value':'open','time':'2021-03-01'}");

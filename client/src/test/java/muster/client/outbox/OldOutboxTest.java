@@ -15,6 +15,7 @@ import muster.proof.log.Op;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Outboxes of 0.1 and 0.2, whose headers do not say what they follow. */
 class OldOutboxTest {
@@ -44,6 +45,23 @@ class OldOutboxTest {
     Disk disk = FolderDisk.at(folder);
     try (Outbox outbox = Outbox.open(disk, UNIT, Long.MAX_VALUE)) {
       outbox.append(List.of(RECORD).iterator(), null);
+    }
+    writeOld(disk, 5, new Marks(5, 5));
+
+    assertThatThrownBy(() -> Outbox.peek(disk, UNIT)).hasMessageContaining(Segment.name(5));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-stray-segment-passes-for-restore.md",
+      withExceptions = AssertionError.class)
+  void aStrayFileBesideAnOldOutboxSavesNothing() throws IOException {
+    Disk disk = FolderDisk.at(folder);
+    FieldRecord queued =
+        FieldRecord.of("k", "k", Op.ADD, 0, "", List.of(), new byte[] {'2'}, new byte[0]);
+    try (Segment segment = Segment.create(disk, 0)) {
+      long offset = segment.write(0, new Frame.Header(UNIT, Marks.NONE, Peaks.EMPTY, null));
+      segment.write(offset, new Frame.Body(Marks.NONE, true, List.of(queued)));
     }
     writeOld(disk, 5, new Marks(5, 5));
 
