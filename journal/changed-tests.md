@@ -36,7 +36,7 @@ from reading the changes and the journal. No test was run against an undone fix.
 | J68, the judge | A proof whose evidence is from before hubs met after a forced change owes only the records that were safe | Justified. At 16052c4 without the excuse, seed 83927 fails on a record saved at 6 s, whose loss was declared at 21 s. C14 exempts that. At 1da3a062 that seed and 1 to 200 pass without the excuse, so they no longer test it. The 100,000 seeds were not run again |
 | J70, `PortTest` | Still between 32 and 36 MiB | Justified: the port drops these packets past 32 MiB, so a lower bound of 36 was wrong. Both limits are the port's own. Without the check at 32 the test fails. It can pass without the check at 36, so that has a case of its own, which fails without it |
 | J71, `LatencyGateTest` | Still 328, 455 and 1,100 ms | **Weakened.** The bounds have since been put back to 300, 450 and 1,000 ms, and the medians are 289, 431 and 995. They are still on the median of nine seeds, of which four are over each bound |
-| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Partly done.** All tests of `transport`, `protocol` and the timed simulator, and the cases named below, passed on two cores. The whole of CI has run only on 32. No test of 0.2 was run on 0.1 |
+| J75, CI | Not run on two cores; not every new test seen to fail on 0.1 | **Partly done.** All tests of `transport`, `protocol` and the timed simulator, and the cases named below, passed on two cores. The whole of CI has run only on 32. No test of 0.2 was run on 0.1, but those of this release [were run without their fixes](#tests-that-had-never-been-seen-to-fail) |
 | J67, `FloodedHubsTest` | It was outside CI | Mended: it always runs |
 | J76, tests outside CI | Fuzzing, the upgrade, and tests that lack their files | The upgrade runs in CI, and `./check` names each test that was skipped. Fuzzing still needs `JAZZER_FUZZ=1`: [one run of all five](bugs/largest-mark-overflows.md) found a bug |
 
@@ -135,3 +135,16 @@ A fourth independent review read every changed line of a test. None was deleted.
 All 20 tests that were expected to fail at bb20bcd4 were run without their marks. Each failed in the way that its journal file gives, and none in its set-up.
 
 The JavaScript tests now have limits too: 10 minutes for a command, and 20 for a file, or 30 in an upgrade.
+
+## Tests that had never been seen to fail
+
+The journal files of 68 fixes said that their tests had not been run without the fix. Each test was compiled at the commit that added it, and run on the product's
+classes from before the fix. Where it calls what the fix added, the deciding line of the fix was taken out instead.
+
+| Outcome | Fixes |
+|---|---|
+| A test fails, on what the bug broke | 67 |
+| Not shown, since the test does not link with the old classes | [killed-import-cannot-be-undone](bugs/killed-import-cannot-be-undone.md) |
+
+Two tests fail only by hanging, and one by a broken pipe. Those three were also run with their fixes, and pass. Two that stand beside a failing one pass without the fix too:
+`ExportIngestTest.aCopyOfTheSuccessorFromBeforeTheCarryCannotCarryAgain` and `DamagedLinksTest.oneThinHubDoesNotSetThePace`.

@@ -12,7 +12,7 @@ read.
 
 **Fix.** Every command that writes records keeps its exit code, and reports the lost output on standard error.
 
-**Test.** `WriteCommandsTest.anAppendWhoseOutputIsLostStillSaysThatItSaved`. It was not run without the fix. The
+**Test.** `WriteCommandsTest.anAppendWhoseOutputIsLostStillSaysThatItSaved`. It fails without the fix. The
 script exits with 0.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ Found by the independent test of readers at f41f734.
 **Fix.** A past proof is kept and reused only for the roster that the hub has now. Otherwise it is built again,
 with the whole roster.
 
-**Test.** `VerdictTest.aReadAtAnEarlierFrontierPassesALaterPin`. The test was not run without the fix. The
+**Test.** `VerdictTest.aReadAtAnEarlierFrontierPassesALaterPin`. The test fails without the fix. The
 script exits with 0.
 
 **Cost.** One more build for each past frontier after a change of the roster.

@@ -13,7 +13,7 @@ invalid.
 since a thief may have that key. Signing again in `carry` would have left those that are already carried
 invalid.
 
-**Test.** `DecisionAuditTest.aCopyOfADecisionHoldsOnlyIfItsKeyIsRevokedAndThenSaysSo`. The test was not run
+**Test.** `DecisionAuditTest.aCopyOfADecisionHoldsOnlyIfItsKeyIsRevokedAndThenSaysSo`. The test fails
 without the fix. The script exits with 0.
 
 **Cost.** A forged decision costs one signature check for each revoked unit.

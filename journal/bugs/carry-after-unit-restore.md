@@ -13,6 +13,6 @@ trimmed, which was a lead of the same test.
 table is now synced before records are trimmed.
 
 **Test.** `ExportIngestTest.aRestoredUnitIsCarriedPastWhatItSkippedAndItsRetriesAreLeftOut` and
-`aRetryIsLeftOutThoughItsFirstUseIsNoLongerKept`. It was not run without the fix. The script exits with 0.
+`aRetryIsLeftOutThoughItsFirstUseIsNoLongerKept`. It fails without the fix. The script exits with 0.
 
 **Cost.** A unit that gives ids syncs their table once for each 2 MiB that it trims.

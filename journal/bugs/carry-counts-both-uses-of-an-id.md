@@ -12,7 +12,7 @@ Found by the independent test of units at f41f734.
 first stands, a second `add` is left out and named, so the sum stays as it was, though its doubt ends. A second
 `set` or `log` is carried, since it can double nothing.
 
-**Test.** `ExportIngestTest.aSecondUseOfAnIdDoesNotStartToCountByBeingCarried`. It was not run without the fix.
+**Test.** `ExportIngestTest.aSecondUseOfAnIdDoesNotStartToCountByBeingCarried`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

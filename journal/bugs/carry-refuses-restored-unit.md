@@ -10,7 +10,7 @@ Found by the independent test of units at f41f734.
 
 **Fix.** `carry` walks every kept record, and names each gap. Only a gap among unsaved records is damage.
 
-**Test.** `ExportIngestTest.aHolePastTheCutOffIsNamedAndWhatFollowsItIsCarried`, and `OutboxModelTest`. It was
-not run without the fix. The script exits with 0.
+**Test.** `ExportIngestTest.aHolePastTheCutOffIsNamedAndWhatFollowsItIsCarried`, and `OutboxModelTest`. The first fails
+without the fix. The script exits with 0.
 
 **Cost.** None.

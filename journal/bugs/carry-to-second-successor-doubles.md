@@ -13,7 +13,7 @@ the new log from the folder, before any hub was heard, which was a lead of the s
 hub, and takes the cut-off from the roster that it then has.
 
 **Test.** `ExportIngestTest.anOutboxIsNotCarriedAgainToALaterHolderOfItsName` and
-`aCopyOfTheSuccessorFromBeforeTheCarryCannotCarryAgain`. It was not run without the fix. The script exits with
+`aCopyOfTheSuccessorFromBeforeTheCarryCannotCarryAgain`. The first fails without the fix. The second passes on 0.2 too. The script exits with
 0.
 
 **Cost.** `carry` no longer works with no current hub in reach.

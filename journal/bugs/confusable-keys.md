@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Letters outside ASCII are folded by their UTS 39 skeletons, and digits by their values.
 
-**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. It was not run against
+**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. The first fails with
 the old fold. Also `DoubtRulesTest.aKeyInAnotherScriptLooksAlike`. The script `confusable-keys` now exits with
 0.
 

@@ -11,7 +11,7 @@ Found by the independent test of readers at f41f734.
 **Fix.** Each kind is read at the frontier itself. A page that cites another proof than the first now stops the
 command.
 
-**Test.** `VerdictTest.contestedKeysAtAFrontierAreHistoricalAtAHubWithNoWitness`. The test was not run without
+**Test.** `VerdictTest.contestedKeysAtAFrontierAreHistoricalAtAHubWithNoWitness`. The test fails without
 the fix. The script exits with 0.
 
 **Cost.** The frontier is sent once for each kind.

@@ -12,7 +12,7 @@ showed the doubts of later pages.
 **Fix.** `AnswerLabel` gathers the doubts of all pages. A row has those on its own key or a look-alike, and
 otherwise one short sentence.
 
-**Test.** `QueryFormatsTest.aRowHasOnlyItsOwnDoubtsAlsoOnALaterPage`. The test was not run without the fix. The
+**Test.** `QueryFormatsTest.aRowHasOnlyItsOwnDoubtsAlsoOnALaterPage`. The test fails without the fix. The
 script exits with 0.
 
 **Cost.** `doubts` in JSON, and `label` in GeoJSON, now come after the rows.

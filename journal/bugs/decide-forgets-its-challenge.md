@@ -11,7 +11,7 @@ hub.
 
 **Fix.** It is kept for 30 s, with all that follow it, up to the 4,096 that a proof's chain may have.
 
-**Test.** `EchoTest.aChallengeOutlivesHundredsOfInventories`, which was not run without the fix. The script
+**Test.** `EchoTest.aChallengeOutlivesHundredsOfInventories`, which fails without the fix. The script
 exits with 0.
 
 **Cost.** Peers send echo paths for 30 s after a challenge. The proof's chain is longer when witnesses are far.

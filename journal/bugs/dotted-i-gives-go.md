@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** The new fold drops it. Decisions of version 3 compare by that fold.
 
-**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. It was not run against
+**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. The first fails with
 the old fold. The script `dotted-i-gives-go` now exits with 0.
 
 **Cost.** ICU4J is a new library of `proof`. It is loaded only for text that is not ASCII. It is part of [the

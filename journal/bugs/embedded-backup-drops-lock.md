@@ -12,7 +12,7 @@ Found by the independent test of units at f41f734.
 each other out, so older releases are excluded too. Other systems keep the JDK's lock, and the manual says what
 that means.
 
-**Test.** `WriteCommandsTest.aProgramThatReadsItsOwnFolderKeepsTheLock`. It was not run without the fix. The
+**Test.** `WriteCommandsTest.aProgramThatReadsItsOwnFolderKeepsTheLock`. It fails without the fix. The
 script exits with 0.
 
 **Cost.** An embedding program on Linux gets a warning from the JDK unless it runs with

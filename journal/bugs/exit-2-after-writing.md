@@ -11,7 +11,7 @@ Found by the independent test of units at f41f734.
 **Fix.** It runs only before writing. Any other failure after the append, of the disk or of closing, no longer
 replaces the outcome either: the command exits with 3 and names it.
 
-**Test.** `WriteCommandsTest.recordsQueuedWithViaAreAwaitedThroughAUnitThatStartsMeanwhile`. It was not run
+**Test.** `WriteCommandsTest.recordsQueuedWithViaAreAwaitedThroughAUnitThatStartsMeanwhile`. It fails
 without the fix. A failure of the disk during the wait has no test. The script exits with 0.
 
 **Cost.** None.

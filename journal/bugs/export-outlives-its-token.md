@@ -10,6 +10,6 @@ Found by the independent test of readers at f41f734, as a lead.
 
 **Fix.** Exports and audit streams check it again every 128 KiB, and break off so that they never look whole.
 
-**Test.** `ApiServerTest.aLongReplyBreaksOffOnceItsTokenIsRevoked`. It was not run without the fix.
+**Test.** `ApiServerTest.aLongReplyBreaksOffOnceItsTokenIsRevoked`. It fails without the fix.
 
 **Cost.** A read of the token's file for each 128 KiB.

@@ -11,7 +11,7 @@ Found by the independent test of units at f41f734.
 **Fix.** The unit sends an inquiry, which a hub answers only once it is current as of that message. The unit
 leaves a hub that does not answer. See [what `flush` waits for](../settling-a-unit.md).
 
-**Test.** `RestoreTest.aHubThatIsBehindSettlesNothingAndIsLeftForACurrentOne`. It was not run without the fix.
+**Test.** `RestoreTest.aHubThatIsBehindSettlesNothingAndIsLeftForACurrentOne`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** `flush` needs a current hub, and waits for a round of inventories even with nothing to send. Units and

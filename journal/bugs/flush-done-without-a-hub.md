@@ -11,8 +11,8 @@ Found by the independent test of units at f41f734.
 **Fix.** `flush` waits all of `--wait` for the unit to be settled, and otherwise exits with 3 and the reason.
 See [what `flush` waits for](../settling-a-unit.md).
 
-**Test.** `WriteCommandsTest.aFlushThatReachesNoHubIsNotDone` and `RestoreTest.silenceSettlesNothing`. It was
-not run without the fix. The script exits with 0.
+**Test.** `WriteCommandsTest.aFlushThatReachesNoHubIsNotDone` and `RestoreTest.silenceSettlesNothing`. It fails
+without the fix. The script exits with 0.
 
 **Cost.** `flush` needs a current hub, and waits for a round of inventories even with nothing to send. Units and
 hubs have two new messages.

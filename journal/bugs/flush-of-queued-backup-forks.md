@@ -11,7 +11,7 @@ Found by the independent test of units at f41f734.
 **Fix.** It always waits until the unit is settled, whoever has it open. See [what `flush` waits
 for](../settling-a-unit.md).
 
-**Test.** `RestoreTest.itIsSettledOnlyAtTheEndOfItsSavedLog`. It was not run without the fix. The script exits
+**Test.** `RestoreTest.itIsSettledOnlyAtTheEndOfItsSavedLog`. It fails without the fix. The script exits
 with 0.
 
 **Cost.** `flush` needs a current hub, and waits for a round of inventories even with nothing to send. Units and

@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** It uses NFKC_Casefold, the Dash property, and the skeletons of UTS 39 for apostrophes.
 
-**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. It was not run against
+**Test.** `SpellingTest.theseLookAlike`; `theseDoNot` guards keys that must stay apart. The first fails with
 the old fold. The script `fold-misses-latin-look-alikes` now exits with 0.
 
 **Cost.** ICU4J is a new library of `proof`. It is loaded only for text that is not ASCII. It is part of [the

@@ -12,7 +12,7 @@ Found by the independent test of units at f41f734.
 **Fix.** The unit needs new receipts for its own head, which it checks by root. A hub that lacks that head asks
 for the records. See [what `flush` waits for](../settling-a-unit.md).
 
-**Test.** `RestoreTest.receiptsFromBeforeTheAttemptDoNotSettleIt`. It was not run without the fix. The script
+**Test.** `RestoreTest.receiptsFromBeforeTheAttemptDoNotSettleIt`. It fails without the fix. The script
 exits with 0.
 
 **Cost.** `flush` needs a current hub, and waits for a round of inventories even with nothing to send. Units and

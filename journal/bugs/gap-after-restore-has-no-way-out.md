@@ -13,7 +13,7 @@ stopped at the hole too, and only trimmed records were reported as lacking.
 the way out, and `carry` names the hole and goes on.
 
 **Test.** `RestoreTest.aFillPassesOverWhatARestoreSkipped`, and the test of
-[carry-refuses-restored-unit](carry-refuses-restored-unit.md). It was not run without the fix. The script exits
+[carry-refuses-restored-unit](carry-refuses-restored-unit.md). It fails without the fix. The script exits
 with 0.
 
 **Cost.** None.

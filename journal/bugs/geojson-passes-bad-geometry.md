@@ -11,7 +11,7 @@ Found by the independent test of readers at f41f734.
 **Fix.** A line needs two positions, and a ring four, with equal ends. Others get a null geometry and the
 warning.
 
-**Test.** `QueryFormatsTest.aPlaceIsFromAPairOfFieldsOrAWholeGeometry`. The test was not run without the fix.
+**Test.** `QueryFormatsTest.aPlaceIsFromAPairOfFieldsOrAWholeGeometry`. The test fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of readers at f41f734.
 **Fix.** Names are matched in pairs, with `long` last, and there is a warning if another pair gives another
 place. A pair that holds no numbers does not give way to the next.
 
-**Test.** `QueryFormatsTest.aPlaceIsFromAPairOfFieldsOrAWholeGeometry`. The test was not run without the fix.
+**Test.** `QueryFormatsTest.aPlaceIsFromAPairOfFieldsOrAWholeGeometry`. The test fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** The unit is opened first, and every read must hold its queued records on the judged keys. See [reading
 and then writing](../read-then-write.md).
 
-**Test.** `OwnRecordsTest.aQueuedClosureStopsAGoAndAQueuedNoteDoesNot`. It was not run without the fix. The
+**Test.** `OwnRecordsTest.aQueuedClosureStopsAGoAndAQueuedNoteDoesNot`. It fails without the fix. The
 script exits with 0.
 
 `StaleProofTest.aDispatcherIsToldOfItsOwnReportThatNoHubHas` relied on this bug: its queued report closed the

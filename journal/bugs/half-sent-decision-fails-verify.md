@@ -13,7 +13,7 @@ invalid.
 exits with 3. Writing the parts first would not have helped the records that exist, or a cut-off that falls
 among them.
 
-**Test.** `DecisionAuditTest.aDecisionWhosePartsHaveNotComeIsNotCheckedAndNotInvalid`. The test was not run
+**Test.** `DecisionAuditTest.aDecisionWhosePartsHaveNotComeIsNotCheckedAndNotInvalid`. The test fails
 without the fix. The script exits with 0.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of links at f41f734.
 **Fix.** A hub does so whenever a link is made. For a call that it accepted, it keeps the caller's address only
 if that hub's name leads there.
 
-**Test.** `DiallerTest.aHubThatRestartsWithNoNameServiceLinksWhereItLastDid`, which was not run without the fix.
+**Test.** `DiallerTest.aHubThatRestartsWithNoNameServiceLinksWhereItLastDid`, which fails without the fix.
 The script exits with 0.
 
 **Cost.** One look-up for each new link.

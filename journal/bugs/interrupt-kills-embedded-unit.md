@@ -12,7 +12,7 @@ Found by the independent test of units at f41f734.
 replaces the code that reopened files. Reopening and syncing again was rejected, since the interrupt can hide
 the first sync's error. An append that has begun to write ends as usual, with the interrupt still pending.
 
-**Test.** `WriteCommandsTest.anInterruptedAppendIsQueuedAndHarmsNoOther`. It was not run without the fix.
+**Test.** `WriteCommandsTest.anInterruptedAppendIsQueuedAndHarmsNoOther`. It fails without the fix.
 `DisksTest.anInterruptedReaderDoesNotCloseARealFileForOthers` used to expect the interrupted read to fail. It
 now expects the right bytes, and a sync too. The script exits with 0.
 

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** The append is conditional, and a take that has landed meanwhile makes the unit decide again. See
 [reading and then writing](../read-then-write.md).
 
-**Test.** `OwnRecordsTest.aTakeThatLandsDuringTheReadIsCounted`. It was not run without the fix. The script
+**Test.** `OwnRecordsTest.aTakeThatLandsDuringTheReadIsCounted`. It fails without the fix. The script
 exits with 0.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ marked as not recomputed, and `verify` says `COULD NOT CHECK` and exits with 3. 
 unforked log, since the decision's entry is compared with the stream of the file's own. On a forked or revoked
 log it can refuse a shorter entry, and then gets 3, never 0.
 
-**Test.** `AuditTest.anEnclosedFileWithARecordThatWasLostIsPassedOverAndTheOthersAreNot`. The test was not run
+**Test.** `AuditTest.anEnclosedFileWithARecordThatWasLostIsPassedOverAndTheOthersAreNot`. The test fails
 without the fix. The script exits with 0.
 
 **Cost.** An enclosed entry that is longer than the file's own is streamed by itself.

@@ -12,7 +12,7 @@ Found by the independent test of readers at f41f734.
 since earlier hubs refuse a parameter that they do not know. Sending the whole row would bring back the
 unbounded memory that abridging ended.
 
-**Test.** `WideRowTest`. The test was not run without the fix. The script exits with 0.
+**Test.** `WideRowTest`. The test fails without the fix. The script exits with 0.
 
 **Cost.** 0.2's commands, and programs that fetch omitted candidates, are refused on such a key until they are
 upgraded or give the parameter. Such a page takes two requests.

@@ -13,7 +13,7 @@ too short for it ever to be left behind.
 **Fix.** Backlogs go by the same hubs as live records, which leaves out the slowest three tenths. They still
 give way at a shorter queue.
 
-**Test.** `IntakeControlTest.theSlowestThreeTenthsDoNotSetThePaceOfBacklogs`, which was not run without the fix.
+**Test.** `IntakeControlTest.theSlowestThreeTenthsDoNotSetThePaceOfBacklogs`, which fails without the fix.
 The older `backlogsGiveWayToAQueueAtOneOtherHub` asserted the bug, against the manual; it now has the same bound
 with four slow hubs of ten. `DamagedLinksTest.oneThinHubDoesNotSetThePace` passes without the fix too, though
 with five hubs its slowest save fell from 6.8 s to 1.8 s. The script exits with 0.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** Decisions of version 3 pass over a sum of zero if the `set` value is newer than all of it. Passing over
 any zero sum would give a go on an old stocktake of an emptied depot.
 
-**Test.** `OwnRecordsTest.aWithdrawnLogEntryAndAReversedTakeBlockNothing`. It was not run without the fix. The
+**Test.** `OwnRecordsTest.aWithdrawnLogEntryAndAReversedTakeBlockNothing`. It fails without the fix. The
 script exits with 0.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Found by the independent test of readers at f41f734, as a lead.
 **Fix.** After a 413 it discards what comes, and closes after 2 s of silence. Only a request with a token gets
 that far.
 
-**Test.** `ApiServerTest.anOversizedBodyThatIsSentAnywayStillGetsItsRefusal`. It was not run without the fix.
+**Test.** `ApiServerTest.anOversizedBodyThatIsSentAnywayStillGetsItsRefusal`. It fails without the fix.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ proof.
 
 **Fix.** The link is resolved, and the mode is kept.
 
-**Test.** `VerdictTest.aPinGoesThroughALinkAndKeepsTheModeButNotTheVersion`. The test was not run without the
+**Test.** `VerdictTest.aPinGoesThroughALinkAndKeepsTheModeButNotTheVersion`. The test fails without the
 fix. The script exits with 0.
 
 **Cost.** None.

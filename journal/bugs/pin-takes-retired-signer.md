@@ -11,7 +11,7 @@ Found by the independent test of readers at f41f734.
 **Fix.** With `--audit`, the reply to the challenge must be complete and have the signer in service, and its
 roster is pinned if it is the later one.
 
-**Test.** `VerdictTest.aSignerThatTheAuditShowsRetiredPinsNothing`. The test was not run without the fix. The
+**Test.** `VerdictTest.aSignerThatTheAuditShowsRetiredPinsNothing`. The test fails without the fix. The
 script exits with 0.
 
 **Cost.** None.

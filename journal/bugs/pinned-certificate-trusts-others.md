@@ -10,7 +10,7 @@ Found by the independent test of readers at f41f734.
 
 **Fix.** The server's own certificate must equal it.
 
-**Test.** `ApiServerTest.aCertificateThatThePinnedOneSignedIsRefused`. The test was not run without the fix. The
+**Test.** `ApiServerTest.aCertificateThatThePinnedOneSignedIsRefused`. The test fails without the fix. The
 script exits with 0.
 
 **Cost.** An `api.json` that was edited to hold an authority's certificate no longer works.

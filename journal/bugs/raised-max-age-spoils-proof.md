@@ -11,7 +11,7 @@ roster.
 
 **Fix.** `Claim.completeAt` takes the lower of the two, so the later pages are `provisional`.
 
-**Test.** `SharingProofsTest.aProofIsHeldToItsOwnRostersMaximumAgeAfterThatIsRaised`. The test was not run
+**Test.** `SharingProofsTest.aProofIsHeldToItsOwnRostersMaximumAgeAfterThatIsRaised`. The test fails
 without the fix. The script exits with 0.
 
 **Cost.** None.

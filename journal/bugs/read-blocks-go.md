@@ -10,7 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** Such a key is left out of the decision's `read`, and the command says so.
 
-**Test.** `OwnRecordsTest.aKeyThatTheTokenMayNotReadBlocksNothingIfItIsOnlyForTheRecord`. It was not run without
+**Test.** `OwnRecordsTest.aKeyThatTheTokenMayNotReadBlocksNothingIfItIsOnlyForTheRecord`. It fails without
 the fix. The script exits with 0.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Found by the independent test of readers at f41f734.
 
 **Fix.** The log is always UTF-8.
 
-**Test.** `JsonLogTest`. The test was not run without the fix. The script exits with 0.
+**Test.** `JsonLogTest`. The test fails without the fix. The script exits with 0.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** It settles one of the two, and leaves the other with its doubts. A whole number settles a sum in doubt
 first.
 
-**Test.** `OwnRecordsTest.aDoubledSumBesideAStocktakeIsCorrectedOrStaysInDoubt`. It was not run without the fix.
+**Test.** `OwnRecordsTest.aDoubledSumBesideAStocktakeIsCorrectedOrStaysInDoubt`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** All that would be superseded must have been seen, and the refusal names what was not.
 
-**Test.** `OwnRecordsTest.aResolutionDoesNotBuryAnUnseenLookAlike`. It was not run without the fix. The script
+**Test.** `OwnRecordsTest.aResolutionDoesNotBuryAnUnseenLookAlike`. It fails without the fix. The script
 exits with 0.
 
 **Cost.** None.

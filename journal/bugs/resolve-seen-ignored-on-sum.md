@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** Each unit's last record in a sum that is corrected or zeroed must be among those seen. A sum gives only
 its position, which [let another branch pass](seen-misses-forked-delivery.md).
 
-**Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It was not run without
+**Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It fails without
 the fix. The script exits with 0.
 
 **Cost.** None.

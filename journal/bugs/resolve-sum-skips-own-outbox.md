@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** It reads and writes as `decide` does, and refuses if the read lacks them, even a provisional one. See
 [reading and then writing](../read-then-write.md).
 
-**Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It was not run without
+**Test.** `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords`. It fails without
 the fix. The script exits with 0.
 
 **Cost.** None.

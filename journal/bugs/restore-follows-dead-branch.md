@@ -11,6 +11,6 @@ reports on another.
 
 **Fix.** It chooses the head that was signed last, by the unit's own clock. Nothing saved is lost either way.
 
-**Test.** `RestoreTest.itGoesOnFromTheBranchThatWasWrittenLastAndNotTheLongest`. It was not run without the fix.
+**Test.** `RestoreTest.itGoesOnFromTheBranchThatWasWrittenLastAndNotTheLongest`. It fails without the fix.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** An entry counts only if it lies on the unit's own log, by root. The hub waits by size, so the read is
 made again until it has the records or `--fresh` is over. See [reading and then writing](../read-then-write.md).
 
-**Test.** `OwnRecordsTest.aLongerBranchDoesNotStandInForQueuedTakes`. It was not run without the fix. The script
+**Test.** `OwnRecordsTest.aLongerBranchDoesNotStandInForQueuedTakes`. It fails without the fix. The script
 exits with 0.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ Found by the independent test of units at f41f734.
 
 **Fix.** A unit that knows of a longer log is not settled. See [what `flush` waits for](../settling-a-unit.md).
 
-**Test.** `RestoreTest.itIsNotSettledWhileItCannotMoveUp`. It was not run without the fix. The script exits with
+**Test.** `RestoreTest.itIsNotSettledWhileItCannotMoveUp`. It fails without the fix. The script exits with
 0.
 
 **Cost.** `flush` needs a current hub, and waits for a round of inventories even with nothing to send. Units and

@@ -10,7 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** A proof that shows the unit revoked gives a no-go, with that reason. `resolve` refuses too.
 
-**Test.** `OwnRecordsTest.aRevokedUnitGivesNoGoThoughOnlyItsReadShowsThat`. It was not run without the fix. The
+**Test.** `OwnRecordsTest.aRevokedUnitGivesNoGoThoughOnlyItsReadShowsThat`. It fails without the fix. The
 script exits with 0.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ rebuilds.
 **Fix.** That of [thin-rejoin-stalls](thin-rejoin-stalls.md). Records that are arriving need no sample to show
 that they exist.
 
-**Test.** `SampleTimeTest.aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds`, which was not run without
+**Test.** `SampleTimeTest.aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds`, which fails without
 the fix. The script exits with 0.
 
 **Cost.** `status` shows no verdict on a gap during a slow catch-up. `muster sample` still gives one.

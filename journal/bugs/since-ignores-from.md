@@ -10,7 +10,7 @@ Found by the independent test of readers at f41f734.
 
 **Fix.** The command leaves them out as it prints.
 
-**Test.** `FollowerTruthTest.changesOfAUnitStartAtThePositionThatWasAskedFor`. The test was not run without the
+**Test.** `FollowerTruthTest.changesOfAUnitStartAtThePositionThatWasAskedFor`. The test fails without the
 fix. The script exits with 0.
 
 **Cost.** None.

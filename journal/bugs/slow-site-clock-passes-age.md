@@ -10,7 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** In decisions of version 3 it is the latest time that the dispatcher or any counted witness gives.
 
-**Test.** `OwnRecordsTest.aReportIsAsOldAsTheLatestWitnessSays`. It was not run without the fix. The script
+**Test.** `OwnRecordsTest.aReportIsAsOldAsTheLatestWitnessSays`. It fails without the fix. The script
 exits with 0.
 
 **Cost.** A hub whose clock is fast makes reports look older, which can cost a no-go.

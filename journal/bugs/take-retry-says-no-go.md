@@ -10,7 +10,7 @@ Found by the independent test of dispatch at f41f734.
 
 **Fix.** The ref is looked up before anything is judged, in the outbox and at the hub.
 
-**Test.** `OwnRecordsTest.aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo`. It was not run without the fix.
+**Test.** `OwnRecordsTest.aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** Each subtraction has an id made from its ref and key, so hubs count it once. `decide` also looks for
 the ref among the hub's decisions. A take of 0.2 has no such id, so only that look guards it.
 
-**Test.** `OwnRecordsTest.aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo`. It was not run without the fix.
+**Test.** `OwnRecordsTest.aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** One more query for each take, and 86 bytes in each subtraction.

@@ -19,7 +19,7 @@ new neighbour, for the pulls to show their pace.
 **Test.** `DamagedLinksTest.aHubCatchesUpAtAboutTheRateOfItsThinLink`, whose case at 64 kbit/s never finished
 before, and takes 2.5 times the link's least time now. The bound was first guessed at 2.5, and then set at 3.5.
 The simulator has no sampling, so that half is shown by
-`SampleTimeTest.aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds`, which was not run without the fix.
+`SampleTimeTest.aHubWhosePullsCrawlSpendsNoneOfItsLinkOnChecksOrRebuilds`, which fails without the fix.
 The script exits with 0.
 
 **Cost.** A donor that trickles delays its range by 15 s or more, and not by 0.3 s. A rebuild that is really

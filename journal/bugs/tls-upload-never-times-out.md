@@ -11,7 +11,7 @@ write holds, unless it has a linger time.
 
 **Fix.** TLS sockets linger for 0 s.
 
-**Test.** `ApiServerTest.anUploadOverTlsEndsIfTheFarSideStopsReading`. The test was not run without the fix. The
+**Test.** `ApiServerTest.anUploadOverTlsEndsIfTheFarSideStopsReading`. The test fails without the fix. The
 script exits with 0.
 
 **Cost.** A client ends its TLS connections with a reset.

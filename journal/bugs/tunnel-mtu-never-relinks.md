@@ -11,7 +11,7 @@ dropped for good.
 
 **Fix.** A probe is also answered by the way that it came.
 
-**Test.** `PathTest.aLinkMovesToDatagramsThoughItsConnectionIsStuck`, which was not run without the fix. The
+**Test.** `PathTest.aLinkMovesToDatagramsThoughItsConnectionIsStuck`, which fails without the fix. The
 script exits with 0.
 
 **Cost.** One small datagram for each probe.

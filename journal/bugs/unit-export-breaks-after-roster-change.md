@@ -10,7 +10,7 @@ Found by the independent test of units at f41f734.
 
 **Fix.** `UnitFolder` keeps the seal with its roster.
 
-**Test.** `ExportIngestTest.aUnitThatHasLearnedOfARosterChangeCanStillExport`. It was not run without the fix.
+**Test.** `ExportIngestTest.aUnitThatHasLearnedOfARosterChangeCanStillExport`. It fails without the fix.
 The script exits with 0.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ to apps.
 
 **Fix.** The scheme is compared in any case, as at a hub.
 
-**Test.** `WriteCommandsTest.aRunningUnitServesAppsAndOtherCommands`. It was not run without the fix.
+**Test.** `WriteCommandsTest.aRunningUnitServesAppsAndOtherCommands`. It fails without the fix.
 
 **Cost.** None.

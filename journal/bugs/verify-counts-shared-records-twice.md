@@ -13,6 +13,6 @@ that total to the sum of each log's longest branch, up to 16 times, and reports 
 catch.
 
 **Test.** `VerdictTest.theRecordsOfAForkedLogAreGivenOnlyAsABound` and
-`AuditTest.aForkTakesNoSamplesFromOtherLogs`. The test was not run without the fix. The script exits with 0.
+`AuditTest.aForkTakesNoSamplesFromOtherLogs`. The test fails without the fix. The script exits with 0.
 
 **Cost.** A program that reads `records` finds none once a log has forked.

@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** A close fails the appends that have not ended, and syncs those that have, which then return as usual.
 Only a failed sync leaves a doubt. That is `AppendInDoubtException`, and a 500 and not a 503.
 
-**Test.** `WriteCommandsTest.appendsThatACloseCutsShortFailOnlyIfTheyLeaveNothing`. It was not run without the
+**Test.** `WriteCommandsTest.appendsThatACloseCutsShortFailOnlyIfTheyLeaveNothing`. It fails without the
 fix. The 500 has [its own test](failed-sync-calls-decision-void.md). The script exits with 0.
 
 **Cost.** The local API has a new status, 500.

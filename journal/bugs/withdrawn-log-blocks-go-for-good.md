@@ -11,7 +11,7 @@ Found by the independent test of dispatch at f41f734.
 **Fix.** Decisions of version 3 pass over a log whose entries are all superseded, if it fits the 100 rows that
 they read.
 
-**Test.** `OwnRecordsTest.aWithdrawnLogEntryAndAReversedTakeBlockNothing`. It was not run without the fix. The
+**Test.** `OwnRecordsTest.aWithdrawnLogEntryAndAReversedTakeBlockNothing`. It fails without the fix. The
 script exits with 0.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ Found by the independent test of readers at f41f734.
 `provisional`. Choosing among the witnesses at hand would not do, since a fresh proof is built as soon as there
 are `R`.
 
-**Test.** `WaitingReadTest.aHubWhoseClockIsFarBehindIsAWitnessOnlyIfItIsNeeded`. The test was not run without
+**Test.** `WaitingReadTest.aHubWhoseClockIsFarBehindIsAWitnessOnlyIfItIsNeeded`. The test fails without
 the fix. The script exits with 0.
 
 **Cost.** A fresh read waits for a slower hub, or about 2 s more, while a clock is wrong. If fewer than `R`

@@ -194,6 +194,16 @@ class CheckedRowsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/title-as-wide-as-header.md",
+      withExceptions = AssertionError.class)
+  void norIsOneAsWideAsTheHeader() throws IOException {
+    Path file = Files.writeString(temp.resolve("sheet"), "SHELTER,5 Jan\nNo,Shelter\n1,School\n");
+    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), null, false).close())
+        .hasMessageContaining("could each be the header");
+  }
+
+  @Test
   void dittoMarksBesideASizeAreRefused() throws IOException {
     assertThat(
             csv("k,n,size,note~Z,5,50 kg,rice~A,4,100 kg,\"~B,3,100 kg,\"~C,2,100 kg,oil", "add"))
