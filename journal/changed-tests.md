@@ -138,12 +138,12 @@ The JavaScript tests now have limits too: 10 minutes for a command, and 20 for a
 
 ## Tests that had never been seen to fail
 
-The journal files of 68 fixes said that their tests had not been run without the fix. Each test was compiled at the commit that added it, and run on the product's
+The journal files of 69 fixes said that their tests had not been run without the fix. Each test was compiled at the commit that added it, and run on the product's
 classes from before the fix. Where it calls what the fix added, the deciding line of the fix was taken out instead.
 
 | Outcome | Fixes |
 |---|---|
-| A test fails, on what the bug broke | 67 |
+| A test fails, on what the bug broke | 68 |
 | Not shown, since the test does not link with the old classes | [killed-import-cannot-be-undone](bugs/killed-import-cannot-be-undone.md) |
 
 Two tests fail only by hanging, and one by a broken pipe. Those three were also run with their fixes, and pass. Two that stand beside a failing one pass without the fix too:

@@ -11,7 +11,7 @@ a build for another platform.
 
 **Fix.** The build puts it in `lib/`, beside RocksDB's.
 
-**Test.** "the libraries that a hub needs lie unpacked" in `launch/test/build.test.mjs`, which was not run
-without the fix. The script `full-disk-restart-exits-2` now exits with 0.
+**Test.** "the libraries that a hub needs lie unpacked" in `launch/test/build.test.mjs`, which fails
+on a build of 0.2. The script `full-disk-restart-exits-2` now exits with 0.
 
 **Cost.** A build is 0.9 MB larger.
