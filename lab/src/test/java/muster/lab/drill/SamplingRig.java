@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import muster.cli.cluster.ClusterPlan;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
@@ -96,12 +97,15 @@ final class SamplingRig {
     return log;
   }
 
-  /** Gives a hub the first roster with one more change, and returns that roster. */
-  Roster change(RigHub hub, RosterChange change) {
-    FieldRecord record = change.toRecord(0);
-    Roster next = roster.apply(record);
+  /** Gives a hub the first roster with more changes, and returns that roster. */
+  Roster change(RigHub hub, RosterChange... changes) {
+    List<FieldRecord> records = Stream.of(changes).map(change -> change.toRecord(0)).toList();
+    Roster next = roster;
+    for (FieldRecord record : records) {
+      next = next.apply(record);
+    }
     Head head = Head.sign(roster.cluster(), plan.keyOf(ClusterPlan.AUTHORITY), next.entry(), 0);
-    hub.ingest(new Run(roster.size(), null, List.of(record), Seal.of(head)));
+    hub.ingest(new Run(roster.size(), null, records, Seal.of(head)));
     return next;
   }
 

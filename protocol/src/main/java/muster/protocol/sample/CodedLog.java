@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import muster.proof.roster.Quorum;
+import muster.proof.roster.Roster;
 import muster.protocol.replica.Branch;
+import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Custody;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.view.Holdings;
@@ -22,6 +25,13 @@ final class CodedLog {
   private static final long RECOUNT_MILLIS = 30_000;
   private static final long SCRUB_MILLIS = 3_600_000;
 
+  /**
+   * A stripe of any epoch with a column here, whose records the replica lacks.
+   *
+   * @param owed false if a loss has been declared since it was coded
+   */
+  record Unheld(Stripe stripe, boolean owed) {}
+
   final long unit;
 
   private final ColumnStore columnStore;
@@ -31,11 +41,9 @@ final class CodedLog {
   /** The stripes of this epoch, by their starts. */
   private final Map<Long, List<Stripe>> kept = new HashMap<>();
 
-  /** Those of them whose records the replica does not have. */
-  private final List<Stripe> unheld = new ArrayList<>();
-
+  private final List<Unheld> unheld = new ArrayList<>();
   private final Deque<Stripe> unread = new ArrayDeque<>();
-  private int epoch = -1;
+  private @Nullable Quorum epoch;
   private long heardTo;
   private long recountAtMillis;
   private long scrubAtMillis;
@@ -52,16 +60,15 @@ final class CodedLog {
     return branches.values();
   }
 
-  /** The stripes with a column here whose records the replica lacks. */
-  List<Stripe> unheld() {
+  List<Unheld> unheld() {
     return unheld;
   }
 
   /** How long the log has been, going by certificates. */
   long certifiedTo() {
     long most = heardTo;
-    for (Stripe stripe : unheld) {
-      most = Math.max(most, stripe.to());
+    for (Unheld each : unheld) {
+      most = each.owed() ? Math.max(most, each.stripe().to()) : most;
     }
     for (CodedBranch branch : branches()) {
       most = Math.max(most, branch.codedTo());
@@ -84,7 +91,7 @@ final class CodedLog {
     Holdings held = sampleContext.held();
     size = held.sizeAt(ordinal);
     List<Branch> listed = held.listedAt(ordinal);
-    boolean news = unheld.removeIf(stripe -> held.holds(stripe.entry()));
+    boolean news = unheld.removeIf(each -> held.holds(each.stripe().entry()));
     for (Branch branch : listed) {
       news |= !branches.containsKey(branch.id());
       branches
@@ -107,28 +114,33 @@ final class CodedLog {
 
   /** Reads the next column, if there is one that has not been checked. False when there is none. */
   boolean walk() {
-    int currentEpoch = sampleContext.layout().epoch();
+    Quorum currentEpoch = sampleContext.roster().quorum();
     long nowMillis = sampleContext.millis();
-    if (epoch != currentEpoch || nowMillis >= scrubAtMillis || hasLostFiles(nowMillis)) {
+    if (!currentEpoch.equals(epoch) || nowMillis >= scrubAtMillis || hasLostFiles(nowMillis)) {
       epoch = currentEpoch;
       scrubAtMillis = nowMillis + SCRUB_MILLIS;
       rewind();
     }
     Stripe next = unread.poll();
     Custody custody = next == null ? null : columnStore.read(next);
-    if (custody != null && custody.certificate().epoch() == epoch) {
+    if (custody != null && sampleContext.isAssigned(custody)) {
       keep(custody.stripe(), null);
     }
+    if (custody != null && !sampleContext.held().holds(custody.stripe().entry())) {
+      unheld.add(new Unheld(custody.stripe(), isOwed(custody.certificate())));
+    }
     return next != null;
+  }
+
+  private boolean isOwed(Certificate certificate) {
+    Roster roster = sampleContext.roster();
+    return certificate.epoch() >= roster.lastForcedEpoch() && certificate.isCertified(roster);
   }
 
   private void keep(Stripe stripe, @Nullable Stripe replaced) {
     List<Stripe> sameStart = kept.computeIfAbsent(stripe.from(), _ -> new ArrayList<>(1));
     sameStart.removeIf(old -> old.equals(replaced) || old.equals(stripe));
     sameStart.add(stripe);
-    if (!sampleContext.held().holds(stripe.entry())) {
-      unheld.add(stripe);
-    }
     branches().forEach(branch -> branch.advance(kept));
   }
 

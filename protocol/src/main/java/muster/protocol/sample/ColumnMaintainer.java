@@ -187,12 +187,12 @@ final class ColumnMaintainer {
   /** A column is never replaced by one that covers less, whatever its epoch. */
   private boolean isNews(Certificate certificate, @Nullable Stripe rival) {
     Stripe stripe = certificate.stripe();
-    Certificate old = rival == null ? null : columnStore.certificate(rival);
+    Custody old = rival == null ? null : columnStore.read(rival);
     if (old == null) {
       return columnStore.startsAtBoundary(stripe, sampleContext.held());
     }
     long gain = stripe.to() - old.stripe().to();
-    return old.epoch() == certificate.epoch()
+    return sampleContext.isAssigned(old)
         ? gain > 0 && !old.stripe().isFull()
         : gain >= 0 || stripe.isFull();
   }

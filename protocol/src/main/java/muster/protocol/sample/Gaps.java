@@ -50,7 +50,7 @@ final class Gaps {
     for (int ordinal = 0; ordinal < held.length; ordinal++) {
       CodedLog log = logs.get(ordinal);
       boolean coded = log.certifiedTo() > held[ordinal];
-      if (coded || listers[ordinal] > 0) {
+      if (coded || listers[ordinal] > 0 || hasColumnPastItsEnd(log)) {
         boolean certain = coded || listers[ordinal] >= signers;
         gaps.add(new Target(log.unit, held[ordinal], least[ordinal], true, certain, null));
       }
@@ -83,18 +83,29 @@ final class Gaps {
         .toList();
   }
 
+  private static boolean hasColumnPastItsEnd(CodedLog log) {
+    return log.unheld().stream().anyMatch(each -> each.stripe().to() > log.size());
+  }
+
   /** Sizes do not show that a shorter branch is missing. Its stripes come back in order. */
   private static List<Target> unheldStripes(CodedLog log, Holdings held) {
     if (log.unheld().isEmpty()) {
       return List.of();
     }
     Set<Long> ends = new HashSet<>();
-    log.unheld().stream().filter(Stripe::isFull).forEach(stripe -> ends.add(stripe.to()));
-    return log.unheld().stream()
-        .filter(stripe -> !ends.contains(stripe.from()))
-        .filter(stripe -> stripe.to() <= log.size() && held.awaits(stripe.entry()))
-        .map(stripe -> new Target(log.unit, stripe.from(), stripe.to(), true, true, stripe.entry()))
-        .toList();
+    log.unheld().stream()
+        .map(CodedLog.Unheld::stripe)
+        .filter(Stripe::isFull)
+        .forEach(stripe -> ends.add(stripe.to()));
+    List<Target> gaps = new ArrayList<>();
+    for (CodedLog.Unheld each : log.unheld()) {
+      Stripe stripe = each.stripe();
+      Entry end = stripe.entry();
+      if (!ends.contains(stripe.from()) && stripe.to() <= log.size() && held.awaits(end)) {
+        gaps.add(new Target(log.unit, stripe.from(), stripe.to(), true, each.owed(), end));
+      }
+    }
+    return gaps;
   }
 
   private static @Nullable Entry prefixWith(Damage range, Holdings held) {

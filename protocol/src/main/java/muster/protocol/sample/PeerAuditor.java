@@ -255,7 +255,7 @@ final class PeerAuditor {
         stripes.isEmpty()
             ? null
             : columnStore.read(stripes.get(sampleContext.random().nextInt(stripes.size())));
-    if (own == null || column < 0 || own.certificate().epoch() != sampleContext.layout().epoch()) {
+    if (own == null || column < 0 || !sampleContext.isAssigned(own)) {
       return;
     }
     Certificate certificate = own.certificate();

@@ -14,7 +14,9 @@ import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.Branch;
+import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.ColumnAssignment;
+import muster.protocol.stripe.Custody;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.ReceivedInventory;
@@ -76,6 +78,19 @@ final class SampleContext {
 
   ColumnAssignment layout() {
     return ColumnAssignment.of(roster().quorum());
+  }
+
+  /**
+   * Whether that is the column which this epoch gives this hub. An abandoned branch of the roster
+   * may have had an epoch of the same number.
+   */
+  boolean isAssigned(Custody custody) {
+    Certificate certificate = custody.certificate();
+    ColumnAssignment layout = layout();
+    return certificate.epoch() == layout.epoch()
+        && certificate.isCertified(roster())
+        && layout.columnOf(self()) >= 0
+        && certificate.columns().get(layout.columnOf(self())).equals(custody.column().root());
   }
 
   /** Every hub that holds the same branches picks the same one. */

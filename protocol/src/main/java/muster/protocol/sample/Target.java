@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit where that stripe should end at the latest, if it has yet to be coded
  * @param missing whether this hub lacks the record, or cannot read it
- * @param certain whether the record must have existed; a few liars can list what never did
+ * @param certain whether the record ought to exist; a few liars can list what never did, and the
+ *     authority can give records up
  * @param branch a prefix of the log that has the record; null if it lies past all that is held
  */
 record Target(
