@@ -195,6 +195,30 @@ class FormerHubsTest extends OnAFreshCluster {
     assertThat(site.total("h0")).isEqualTo(5);
   }
 
+  @Test
+  void soIsOneThatHasGoneBackToItsOldPort() throws Exception {
+    startAndLink();
+    site.add("u0", "60s", 5).exitedWith(0);
+    for (int hub = 0; hub < 3; hub++) {
+      site.sign("set", "h" + hub, "--address", site.address(3 + hub)).exitedWith(0);
+    }
+    site.submit("h0").exitedWith(0);
+    eventually(() -> site.join("u0", 3).err(), String::isEmpty);
+    site.total("h0");
+    site.stop("h1", "h2");
+    for (String hub : List.of("h1", "h2")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-lost"));
+    }
+    eventually(() -> status("h0"), now -> now.hubsInReach() == 1);
+    site.sign("set", "--force", "--hub", site.dir("h0")).exitedWith(0);
+    muster("ingest", site.dir("h0"), site.change).exitedWith(0);
+
+    site.start("h1", "h2");
+
+    eventually(() -> status("h1"), now -> now.status().equals("complete"));
+    assertThat(site.total("h1")).isEqualTo(5);
+  }
+
   private void replaceFirstPeersOfH0() throws Exception {
     startAndLink();
     site.add("u0", "60s", 5).exitedWith(0);

@@ -53,11 +53,11 @@ public record HubView(
   /**
    * The hubs that this one must tell of its roster, at every address that they have had and no
    * present hub has: those of any branch that no longer serve, and those that have moved and are
-   * out of reach. There are none until it counts in the newest epoch.
+   * out of reach. There are none unless it {@linkplain #speaksForRoster speaks for the roster}.
    */
   public List<HubInfo> formerHubs() {
     Roster roster = roster();
-    if (!speaksForRoster() || !standing.countsIn(roster, roster.quorum().epoch())) {
+    if (!speaksForRoster()) {
       return List.of();
     }
     List<HubInfo> present = roster.quorum().hubs().stream().map(roster.hubs()::get).toList();
