@@ -2,7 +2,7 @@
 
 Status: open
 
-A fix was built and failed. A complete one would undo what revocation is for.
+Two fixes were built and failed. A complete one would undo what revocation is for.
 
 **Found by** the notes on [the hand-over](../hand-over.md), as an inference.
 
@@ -32,12 +32,26 @@ proofs. So all branches would be in every proof for ever, as before [the limit](
 keep proofs small. But no hub can tell which branches were saved, so it would have to wait for all, and a liar with the revoked key could
 [keep every later hand-over waiting](j42-liar-uses-up-fork-quotas.md) with no cure left.
 
-A second review weighed two more ways, and built neither. Both end at the same choice, to wait for a branch or to promise nothing.
+A second review weighed two more ways. Both end at the same choice, to wait for a branch or to promise nothing.
 
 | Option | Why not |
 |---|---|
 | The revocation names every branch, so that a thief can add none | The authority cannot tell which were saved either. An unsaved one whose only hub dies would hold up every later hand-over and recovery, and the names would be in every proof |
 | Hubs copy the unlisted branches when they can, and never wait for them | Retired hubs may be stopped before that is done, so the loss is only made rarer. A thief could still fill disks after the revocation |
+
+**A second attempt: the revocation names the branches.** The names went into an `Expect` record before the revocation, and a hub listed each named branch that it held, beside the
+eight. That needs no new format, a thief can add none, and nobody waits for a branch that no hub has. One seed of the simulator, with three old hubs and three new ones:
+
+| Branches, and the change | Named | Held by a new hub | Bytes of a proof |
+|---|---|---|---|
+| 120, all replaced, as today | 0 | 8 | 2,699 |
+| 12, all replaced | 12 | 12 | 3,370 |
+| 120, all replaced | 120 | 120 | 19,463 |
+| 120, one retired | 120 | 120 | 19,969 |
+| 24, all replaced, and half came after the authority had looked | 12 | 19 | 4,126 |
+
+It carries what is named, also where hubs stay. But the thief chooses how many there are to name, and each is then in every proof and decision for good, so revoking no longer ends the harm.
+And the authority signs offline, so whatever is saved between its look and the revocation is still lost. It was not kept.
 
 **What holds.** If a cut-off does move to a branch that no hub has, that unit's values are [in doubt](thief-counts-under-lost-cut-off.md).
 `export` writes every branch that a hub holds, and `ingest` takes any number.

@@ -22,7 +22,7 @@ submitted could fork the roster.
 | Stop calling once a hub has been told | The image may be older than that |
 
 **A mistake in the first version.** Any hub that served on its own roster called. So a new hub that was started before its change had been submitted
-would have spread it through the hubs that it retires, past the checks of `submit`. Now only a hub that counts in its epoch calls
+would have spread it through the hubs that it retires, past the checks of `submit`. Now only a hub that has settled in an epoch of its own calls
 (`FormerHubsTest.aNewHubTellsNobodyOfAChangeThatHasNotTakenEffect`).
 
 **What no fix can cover.** A hub at an address that the roster never gave it, which knows no present hub, shares no address with the cluster.

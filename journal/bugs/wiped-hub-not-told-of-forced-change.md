@@ -10,7 +10,7 @@ Status: fixed
 until [the lost hubs have been heard](force-with-lost-hubs-stops-all.md).
 
 **Fix.** The guard is there for new hubs, which may have joined with a change that was never submitted. So any present hub that has settled in some epoch of its own now answers a
-refusal. Calls to former hubs still wait until it counts.
+refusal. It also [calls former addresses](forced-change-never-reaches-moved-wiped-hub.md).
 
 **Limit.** If every hub is new or lost, none has settled. The runbook says to submit the change at each.
 
