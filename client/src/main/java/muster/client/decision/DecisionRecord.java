@@ -119,7 +119,7 @@ public final class DecisionRecord {
     if (recorded == null) {
       throw new MalformedException("its value is not a decision");
     }
-    Ruling again = decideAgain(termsOf(recorded), occasion, file, checker);
+    Ruling again = decideAgain(termsOf(recorded, occasion), occasion, file, checker);
     MalformedException.require(
         record.series().key().equals(recorded.ref())
             && again.decision().withoutWords().equals(recorded.withoutWords()),
@@ -127,14 +127,15 @@ public final class DecisionRecord {
     return new Checked(again.with(recorded), signer);
   }
 
-  private static Terms termsOf(Decision recorded) {
+  private static Terms termsOf(Decision recorded, Occasion occasion) {
     try {
       return Terms.of(
           recorded.ref(),
           recorded.require(),
           recorded.read(),
           recorded.take(),
-          recorded.override());
+          recorded.override(),
+          !occasion.isBeforeThirdVersion());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("its terms do not parse: " + e.getMessage());
     }

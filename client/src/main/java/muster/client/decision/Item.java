@@ -1,11 +1,24 @@
 package muster.client.decision;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import muster.proof.merge.Keys;
 
-/** One key that a decision reads, written {@code KIND:KEY}. */
+/** One key that a decision reads, written {@code KIND:KEY}. A kind with a colon is in quotes. */
 public record Item(Keys keys) {
+  private static final Pattern QUOTED_KIND = Pattern.compile("\"([^\":]*+:[^\"]*+)\":(.+)");
+
   /** The key may hold colons. Throws {@link IllegalArgumentException} with advice. */
   public static Item parse(String text) {
+    return parse(text, true);
+  }
+
+  /** Without {@code quoting}, as in decisions of 0.1 and 0.2, a quote is like any character. */
+  static Item parse(String text, boolean quoting) {
+    Matcher quoted = QUOTED_KIND.matcher(text);
+    if (quoting && quoted.matches()) {
+      return new Item(Keys.one(quoted.group(1), quoted.group(2)));
+    }
     int colon = text.indexOf(':');
     if (colon < 1 || colon == text.length() - 1) {
       throw new IllegalArgumentException(
@@ -15,6 +28,7 @@ public record Item(Keys keys) {
   }
 
   public String text() {
-    return keys.kind() + ":" + keys.text();
+    String kind = keys.kind();
+    return (kind.contains(":") ? '"' + kind + '"' : kind) + ":" + keys.text();
   }
 }

@@ -26,8 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Requirement(Item item, String field, String comparison, String expected) {
   private static final String AGE = "@age";
-  private static final Pattern FORM =
-      Pattern.compile("([^:]+:.+?):([^:=!<>]*)(!=|>=|<=|=|>|<)([^=<>].*)");
+  private static final String PLAIN_FIELD = "[^:=!<>]*";
+
+  /** Quotes enclose only a name that cannot be written without them. */
+  private static final String QUOTED_FIELD = "\"[^\":=!<>]*+[:=!<>][^\"]*+\"";
+
+  private static final Pattern FORM = formWith(QUOTED_FIELD + "|" + PLAIN_FIELD);
+  private static final Pattern UNQUOTED_FORM = formWith(PLAIN_FIELD);
 
   /**
    * Text that is surely a number, as in an imported row. "1.420" may mean thousands, and is not.
@@ -43,13 +48,20 @@ public record Requirement(Item item, String field, String comparison, String exp
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Requirement parse(String text) {
-    Matcher form = FORM.matcher(text);
+    return parse(text, true);
+  }
+
+  /** See {@link Item#parse(String, boolean)}. */
+  static Requirement parse(String text, boolean quoting) {
+    Matcher form = (quoting ? FORM : UNQUOTED_FORM).matcher(text);
     if (!form.matches()) {
       throw new IllegalArgumentException(
           "'" + text + "' is not KIND:KEY:FIELD=VALUE, such as road:R12:state=open");
     }
+    String written = form.group(2);
+    String field = written.matches(PLAIN_FIELD) ? written : written.replace("\"", "");
     var parsed =
-        new Requirement(Item.parse(form.group(1)), form.group(2), form.group(3), form.group(4));
+        new Requirement(Item.parse(form.group(1), quoting), field, form.group(3), form.group(4));
     if (parsed.isOrdering() && parsed.expectedNumber() == null && parsed.maxAge() == null) {
       throw new IllegalArgumentException(
           "'%s' needs a number after %s. A limit on a report's age is written like @age<=6h"
@@ -58,8 +70,13 @@ public record Requirement(Item item, String field, String comparison, String exp
     return parsed;
   }
 
+  private static Pattern formWith(String field) {
+    return Pattern.compile("([^:]+:.+?):(" + field + ")(!=|>=|<=|=|>|<)([^=<>].*)");
+  }
+
   public String text() {
-    return item.text() + ":" + field + comparison + expected;
+    String written = field.matches(PLAIN_FIELD) ? field : '"' + field + '"';
+    return item.text() + ":" + written + comparison + expected;
   }
 
   /** Why the key's answer does not meet this at that time; null if it does. */

@@ -20,6 +20,11 @@ public record Take(Item item, BigInteger amount) {
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Take parse(String text) {
+    return parse(text, true);
+  }
+
+  /** See {@link Item#parse(String, boolean)}. */
+  static Take parse(String text, boolean quoting) {
     Matcher form = FORM.matcher(text);
     if (!form.matches()) {
       throw new IllegalArgumentException(
@@ -27,7 +32,7 @@ public record Take(Item item, BigInteger amount) {
               + text
               + "' is not KIND:KEY=N with a whole N above 0, such as supply:depot-3/water=100");
     }
-    return new Take(Item.parse(form.group(1)), new BigInteger(form.group(2)));
+    return new Take(Item.parse(form.group(1), quoting), new BigInteger(form.group(2)));
   }
 
   public String text() {

@@ -43,25 +43,30 @@ public record Terms(
       throw new IllegalArgumentException(
           "A decision's terms may have at most 65,536 characters in all");
     }
-    Terms terms = of(Keys.one(Decision.KIND, ref).text(), require, read, take, override);
+    Terms terms = of(Keys.one(Decision.KIND, ref).text(), require, read, take, override, true);
     if (terms.takes.stream().map(Take::item).distinct().count() < take.size()) {
       throw new IllegalArgumentException("A key is taken from twice; give one amount for it");
     }
     return terms;
   }
 
-  /** Without the limits, which earlier decisions need not have kept. */
+  /**
+   * Without the limits, which earlier decisions need not have kept.
+   *
+   * @param quoting see {@link Item#parse(String, boolean)}
+   */
   static Terms of(
       String ref,
       List<String> require,
       List<String> read,
       List<String> take,
-      @Nullable String override) {
+      @Nullable String override,
+      boolean quoting) {
     return new Terms(
         ref,
-        require.stream().map(Requirement::parse).toList(),
-        read.stream().map(Item::parse).toList(),
-        take.stream().map(Take::parse).toList(),
+        require.stream().map(text -> Requirement.parse(text, quoting)).toList(),
+        read.stream().map(text -> Item.parse(text, quoting)).toList(),
+        take.stream().map(text -> Take.parse(text, quoting)).toList(),
         override);
   }
 

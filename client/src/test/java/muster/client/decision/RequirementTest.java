@@ -13,6 +13,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Part;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequirementTest {
   private static final Occasion NOW = new Occasion(Occasion.LATEST_VERSION, 0);
@@ -158,10 +158,44 @@ class RequirementTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/colon-field-never-met.md")
   void aFieldMayHaveAColon() {
     Requirement quoted = Requirement.parse("road:R12:\"maxweight:hgv\">=18");
     assertThat(quoted.objection(set("{\"maxweight:hgv\":40}"), NOW)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          road:R:12:"a:b">=18     | road     | R:12    | a:b    | road     | R:12:"a  | b"
+          site:S1:"age <5"=3      | site     | S1      | age <5 |          |          |
+          "osm:road":R12:state=3  | osm:road | R12     | state  | "osm     | road":R12 | state
+          road:R12:"state"=3      | road     | R12     | "state" | road    | R12      | "state"
+          road:A:"b:c":state=3    | road     | A:"b:c" | state  | road     | A:"b:c"  | state
+          road:R12:note=x:"a:b"=3 | road     | R12     | note   | road     | R12      | note
+          "road":R12:state=3      | "road"   | R12     | state  | "road"   | R12      | state
+          """)
+  void quotesEncloseOnlyWhatNeedsThemAndNothingInOldDecisions(
+      String text,
+      String kind,
+      String key,
+      String field,
+      String oldKind,
+      String oldKey,
+      String oldField) {
+    Requirement now = Requirement.parse(text);
+    assertThat(now.item().keys()).isEqualTo(Keys.one(kind, key));
+    assertThat(now.field()).isEqualTo(field);
+    assertThat(now.text()).isEqualTo(text);
+
+    if (oldKind != null) {
+      Requirement old = Requirement.parse(text, false);
+      assertThat(old.item().keys()).isEqualTo(Keys.one(oldKind, oldKey));
+      assertThat(old.field()).isEqualTo(oldField);
+      assertThat(old.text()).isEqualTo(text);
+    }
   }
 
   private static Answer set(String... values) {
