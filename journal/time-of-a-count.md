@@ -25,11 +25,10 @@ On real processes, beside a unit that added about 20 records a second, the first
 
 ## Limits
 
-- A record passes for later if its clock is ahead of the desk's by more than it was early, or if it is dated when it was typed in.
-- If a slow clock has dated the count, so does one that was queued within that clock's lag.
+- A delivery that the count included passes for a new one if it is dated after the count. That is [an open bug](bugs/counted-delivery-dated-later.md).
 - A unit whose clock is slow, or a sheet whose rows are dated before the count, brings a right sum into doubt. Each `resolve` ends that
   until the next such record. Sums that nobody has resolved are not touched.
-- A correction of 0.2 does not say what it saw, and gets no such check.
+- A correction of 0.2 does not say what it saw, and gets no such check. That is [open too](bugs/late-record-beside-old-resolve.md).
 
 ## Costs
 

@@ -21,7 +21,8 @@ forked unit now has more up to that position, the correction is taken to have se
 undos that still stand.
 
 That errs toward doubt. A unit that goes on writing on its shorter branch can bring old corrections into doubt,
-and may have to resolve more than once. Any other unit ends it at once.
+and may have to resolve more than once. Any other unit ends it at once. To tell which amounts it saw, a correction
+[also has the roots that it read](bugs/fork-hides-older-delivery.md).
 
 ## The model
 

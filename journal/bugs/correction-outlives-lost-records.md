@@ -12,7 +12,7 @@ that lacks one unit's rows, and the desk gives its correction back. On real proc
 **Fix.** Every part is. If the desk resolves again and the unit then gives the records back, the second correction is in doubt,
 since the first shows that they are older than it. See [one rule for stale batches](../stale-batches.md).
 
-**Limit.** With no earlier correction, only their time shows that records which a unit gives back are older than a `resolve`.
-That was [another bug](given-back-records-count-after-resolve.md).
+With no earlier correction, only their time shows that records which a unit gives back are older than a `resolve`.
+That was [another bug](given-back-records-count-after-resolve.md), which is [open where their time is later](counted-delivery-dated-later.md).
 
 **Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceWhatItSawIsLostAndSoIsTheNextOnceThatIsBack`, and `CarriedStockModelTest`.

@@ -10,14 +10,18 @@ desk counted 620, the old device flushed, and the sum was 1,120 with no doubt.
 **Cause.** A part has no root, so on a fork it does not say which records were seen. The rule only counted the older ones, and each seen
 record that was not older hid one that was. The models have right clocks, and could not draw that.
 
-**Fix.** A fork gets the same check as any log. The records that were seen are taken to be the part's last and the earliest of the others,
-and they must add up to the part. None of the rest may be older than the count.
+**Fix.** A correction also says which entries of the frontier it read, with their roots. On a fork it saw the records within those, and they must add up
+to the part. None of the rest may be older than the count. A retry on another branch may count in place of a record that it saw, so the
+part alone still decides while no entry is lost and the count is as it was.
 
-Taking only the older records for the seen ones would be stricter. But a busy unit always has seen records that are not older, so no
-`resolve` could end a doubt while it wrote on its shorter branch.
+| Option | Why not |
+|---|---|
+| Take only the older records for the seen ones | A busy unit always has seen records that are not older, so no `resolve` could end a doubt while it wrote on its shorter branch |
+| Take the part's last and the earliest of the others | The first fix. An unseen record passed for a seen one of the same amount: on real processes, 140 for 130 with no doubt. That is now in doubt, and one `resolve` ends it |
+| Have `resolve` count the older records | It would have to read the sum's whole history |
 
-**Limits.** An unseen record still passes for a seen one of the same amount that is dated after the count and is not the part's last. A
-seen record that is dated far ahead, and is not the last, brings a doubt with each new record of the shorter branch. To be exact, a
-correction would need the roots that it read, and the merge a root for each record that it holds.
+**Cost.** About 42 bytes in a correction for each branch of each unit in the sum. An audit of doubts holds a root for each record of a forked log.
+A right sum is in doubt, until the next `resolve`, if a shorter branch both retries a record that was seen and adds another.
 
-**Test.** `DoubtRulesTest.alsoOnAnotherBranchIfItSawRecordsThatAreNotOlder`, seen to fail without the fix.
+**Test.** `DoubtRulesTest.alsoOnAnotherBranchIfItSawRecordsThatAreNotOlder`, `anUnseenRecordDoesNotPassForASeenOneOfTheSameAmount` and
+`norDoesASeenOneThatIsDatedAheadPutLaterOnesInDoubt`, each seen to fail without its fix. `CarriedSumsTest` holds the index to the merge.

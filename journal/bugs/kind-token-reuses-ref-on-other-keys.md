@@ -20,7 +20,7 @@ These were weighed on paper:
 | Give a take's first subtraction an id with no key | After an override with no hub, a take from another key would not count |
 | Any prefix of any id | One query could read all of a unit's ids |
 
-**Limit.** A take from a kind that the token may not read is not seen: one under an earlier token, or an override.
+A take from a kind that the token may not read is [another bug, which is open](ref-takes-again-from-unread-kind.md).
 
 **Cost.** With such a token, a take asks for the list of kinds, and one query for each.
 

@@ -20,7 +20,7 @@ checked exactly.
 
 **Cost.** A right sum is in doubt once if another unit's undo, or the revocation, came before the `resolve`.
 
-**Limit.** Nothing shows whether such a correction saw a record that came late or was lost. The changelog says to recount these sums.
+A record that came late or was lost is [another bug, which is open](late-record-beside-old-resolve.md).
 
 **Test.** `DoubtRulesTest.aCorrectionOfTheReleaseBeforeIsInDoubtOnceRowsThatItMayHaveSeenAreUndoneOrExcluded`, seen to fail without the fix.
 The later import in `aThirdImportOfACorrectedSheetIsInDoubt` now has a sample, as a real one does. Without it, its logs are those of this bug.

@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** `OldTakes` already knew them by their place after a decision, but only for the age of a sum. The merge and the index now treat them
 as takes everywhere, under their decision's id. The dispatcher is unchanged, and the token learns nothing of other kinds.
 
-**Limit.** An override that reads no hub takes such a ref's stock again, since the subtraction of 0.2 has no id to repeat.
+An override that reads no hub was [another bug](override-retakes-old-ref.md).
 
 **Cost.** The index reads back one record if a run starts with a subtraction that has no id.
 

@@ -18,5 +18,6 @@ Kind: wrong (a wrong go; a wrong sum with no doubt). The mirror of correction-ou
 See [one rule for stale batches](../stale-batches.md).
 
 **Test.** `DoubtRulesTest.aCorrectionIsInDoubtOnceARaisedCutOffCountsMore`, and `CarriedStockModelTest`. The first was expected to fail with a
-correction that named no roster. That is also what one looks like that came before the revocation and missed a delivery, and is in no doubt.
+correction that named no roster. That is also what one looks like that came before the revocation and missed a delivery, which was
+[another bug](given-back-records-count-after-resolve.md).
 So its correction is now worked out under the revocation, as `resolve` does.

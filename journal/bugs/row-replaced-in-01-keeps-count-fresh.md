@@ -9,7 +9,9 @@ an upgrade on the same day, `@age<=6h` was a go.
 
 **Cause.** Newest knows a row that was taken back by its being superseded, and the undos of 0.1 supersede nothing.
 
-**Fix.** Newest goes from the newest record down, so it meets an undo before its rows. It now remembers the undo's name,
-and passes over that unit's rows of it. Rows that are dated after their own undo would still count, until they age.
+**Fix.** Newest passes over a row if its unit's log has an undo of that name further on. The first fix went by their times, and so missed
+rows that were dated after their own undo, as a review of this file found.
 
-**Test.** `DoubtsTest.aRowThatTheFirstReleaseTookBackIsNoReport`, which failed before.
+**Cost.** Newest also reads the index's notes on the sum's batches, as a read of doubts does.
+
+**Test.** `DoubtsTest.aRowThatTheFirstReleaseTookBackIsNoReport` and `norIfItIsDatedAfterItsUndo`, each seen to fail before its fix.

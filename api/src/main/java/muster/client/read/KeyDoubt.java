@@ -160,8 +160,8 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
       return Cause.LACKED_CUT_OFF;
     }
     BatchName batch = BatchName.of(report.series().op(), report.requestId());
-    if (batch == null) {
-      return Cause.HIDDEN_REPORT;
+    if (batch == null || batch.role() == BatchName.Role.TAKE) {
+      return report.series().op() == Op.ADD ? Cause.REUSED_ID : Cause.HIDDEN_REPORT;
     }
     return batch.role() == BatchName.Role.IMPORT ? Cause.IMPORTED_TWICE : Cause.CORRECTED_TWICE;
   }
@@ -175,11 +175,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         switch (cause) {
           case LACKED_CUT_OFF ->
               "is superseded only by a unit that is revoked at a record that the hubs lack, so a thief may have done that";
-          case REUSED_ID ->
-              (report.superseded()
-                      ? "was withdrawn, but another record counts under its id "
-                      : "does not count, because a different record has its id ")
-                  + CanonicalJson.string(report.requestId());
+          case REUSED_ID -> reuseOf(report);
           case HIDDEN_REPORT ->
               "is dated %s, and is hidden by a report with an earlier time, or only repeats one that was superseded"
                   .formatted(Instant.ofEpochMilli(report.timeMillis()));
@@ -190,6 +186,16 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         };
     return new KeyDoubt(
         series.kind(), series.key(), cause, "%s: %s %s.".formatted(series.key(), what, why));
+  }
+
+  private static String reuseOf(Report report) {
+    if (report.status() == Report.Status.COUNTED) {
+      return "may count twice, because its ref has taken from this sum more than once";
+    }
+    return (report.superseded()
+            ? "was withdrawn, but another record counts under its id "
+            : "does not count, because a different record has its id ")
+        + CanonicalJson.string(report.requestId());
   }
 
   /** In quotes and with escapes, since a difference may not show in print. */

@@ -143,7 +143,13 @@ public final class Resolver {
 
   private Settlement settle(Draft draft, long countMillis) {
     return new Settlement(
-        keys, draft.values, draft.doubts, draft.proof.roster(), json, countMillis);
+        keys,
+        draft.values,
+        draft.doubts,
+        draft.proof.frontier(),
+        draft.proof.roster(),
+        json,
+        countMillis);
   }
 
   /** The first page brings the proof. */

@@ -13,6 +13,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
@@ -31,17 +32,25 @@ final class Settlement {
   private final Keys keys;
   private final Answer values;
   private final Answer doubts;
+  private final Frontier frontier;
   private final Roster roster;
   private final String json;
   private final long countMillis;
 
   /**
-   * Both answers are at one frontier, which has that roster. {@code json} is what is true, as of
+   * Both answers are at that frontier, which has that roster. {@code json} is what is true, as of
    * {@code countMillis}.
    */
   Settlement(
-      Keys keys, Answer values, Answer doubts, Roster roster, String json, long countMillis) {
+      Keys keys,
+      Answer values,
+      Answer doubts,
+      Frontier frontier,
+      Roster roster,
+      String json,
+      long countMillis) {
     this.countMillis = countMillis;
+    this.frontier = frontier;
     this.roster = roster;
     this.json = json;
     this.keys = keys;
@@ -118,7 +127,7 @@ final class Settlement {
       List<FieldRecord> records) {
     String state = Hash.of(new Encoder().hash(values.hash()).hash(doubts.hash())).hex();
     String amount = truth.subtract(sum.total()).toString();
-    byte[] blob = SeenSum.of(sum.parts(), roster, countMillis).encode();
+    byte[] blob = SeenSum.of(sum.parts(), frontier, roster, countMillis).encode();
     for (List<RecordId> share : shares(doubted)) {
       String id = "resolve:" + state.substring(0, SharedIds.CONTENT_DIGITS) + ":" + records.size();
       records.add(record(sum.series(), nowMillis, id, share, amount, blob));

@@ -374,6 +374,7 @@ class CarriedStockModelTest {
             WATER,
             ask(Query.Values::new),
             ask(Query.Doubts::new),
+            frontier(),
             roster,
             Long.toString(stock),
             time);
@@ -439,13 +440,15 @@ class CarriedStockModelTest {
     return !ask(Query.Doubts::new).results().isEmpty();
   }
 
+  private Frontier frontier() {
+    Stream<Entry> held =
+        logs.values().stream().filter(log -> log.saved > 0).map(log -> log.entry(log.saved));
+    return Frontier.of(Stream.concat(Stream.of(roster.entry()), held).toList());
+  }
+
   private Answer ask(BiFunction<Keys, Page, Query> query) {
-    List<Log> held = logs.values().stream().filter(log -> log.saved > 0).toList();
-    List<Entry> entries =
-        Stream.concat(Stream.of(roster.entry()), held.stream().map(log -> log.entry(log.saved)))
-            .toList();
-    Merge merge = new Merge(query.apply(WATER, Page.FIRST), Frontier.of(entries), roster);
-    for (Log log : held) {
+    Merge merge = new Merge(query.apply(WATER, Page.FIRST), frontier(), roster);
+    for (Log log : logs.values()) {
       log.records.subList(0, log.saved).forEach(record -> merge.add(log.entry(log.saved), record));
     }
     return merge.finish();

@@ -178,6 +178,19 @@ class DoubtsTest {
   }
 
   @Test
+  void norIfItIsDatedAfterItsUndo() throws IOException {
+    String row =
+        "{'kind':'stock','key':'tarp','op':'add','value':%d,'id':'import:0123456789abcdef:%s'%s}";
+    cluster.save(
+        0,
+        "{'kind':'stock','key':'tarp','op':'add','value':500,'time':'2020-01-02'}",
+        row.formatted(7, "0", ""),
+        row.formatted(-7, "undo:0", ",'time':'2020-01-03'"));
+
+    decideOnAge("tarp").exitedWith(1);
+  }
+
+  @Test
   void takesOfTheReleaseBeforeAreNoReports() throws IOException {
     String taken =
         "{'kind':'stock','key':'%s','op':'add','value':-1,'time':'" + Instant.now() + "'}";

@@ -156,6 +156,19 @@ class OwnRecordsTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/ref-takes-again-from-unread-kind.md")
+  void norFromAKindThatSuchATokenMayNotRead() throws IOException {
+    cluster.save(1, WATER.formatted(500), "{'kind':'fuel','key':'diesel','op':'add','value':90}");
+    Path access = temp.resolve("access.json");
+    muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
+    Path backup = copy(desk);
+    decide("T", "60s", "--take=fuel:diesel=9", "--wait=60s").exitedWith(0);
+
+    muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", "--wait=60s", TAKE)
+        .exitedWith(2);
+  }
+
+  @Test
   void norIfTheReleaseBeforeMadeTheFirstTake() throws IOException {
     cluster.save(1, WATER.formatted(500));
     Path access = temp.resolve("access.json");
@@ -184,6 +197,25 @@ class OwnRecordsTest {
 
     assertThat(decide("T1", "60s", "--require=road:R13:@age<=6h").exitedWith(1).out())
         .contains("days ago");
+  }
+
+  @Test
+  void anOverrideThatTakesSuchARefsStockAgainPutsTheSumInDoubt() throws IOException {
+    cluster.save(1, WATER.formatted(500));
+    Path backup = copy(desk);
+    String id = "take:" + Hash.of("T".getBytes(StandardCharsets.UTF_8)).hex();
+    cluster.save(
+        0,
+        "{'kind':'decision','key':'T','op':'log','value':{},'time':1700000000000,'id':'"
+            + id
+            + "'}",
+        WATER.formatted("-100,'time':1700000000000"));
+    desk = backup;
+
+    muster("decide", desk, "--ref=T", TAKE, "--override=no hub", "--wait=60s").exitedWith(4);
+    assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("reused_id");
+    resolve("supply", "water", "400").exitedWith(0);
+    decide("U", "60s", "--take=supply:water=400").exitedWith(0);
   }
 
   @Test
@@ -417,6 +449,36 @@ class OwnRecordsTest {
     resolve("supply", "water", "200").exitedWith(0);
     cluster.save(2, WATER.formatted(5));
     decide("T2", "60s", "--take=supply:water=205").exitedWith(0);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/counted-delivery-dated-later.md")
+  void soDoesOneWhoseClockWasAhead() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    Path depot = desk;
+    queue(WATER.formatted("100,'time':'" + Instant.now().plus(Duration.ofHours(1)) + "'"));
+    desk = cluster.folder.unit(1);
+    resolve("supply", "water", "200").exitedWith(0);
+    muster("flush", depot, "--wait=60s").exitedWith(0);
+
+    decide("T1", "60s", "--take=supply:water=300").exitedWith(1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/late-record-beside-old-resolve.md")
+  void soDoesOneThatWaitedDuringACountOfTheReleaseBefore() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    String rows = seen("supply", "water").replace("--seen=", "").replace(" ", "','");
+    queue(WATER.formatted(100));
+    cluster.save(
+        1, WATER.formatted("0,'id':'resolve:fedcba9876543210:0','supersedes':['" + rows + "']"));
+    muster("flush", desk, "--wait=60s").exitedWith(0);
+
+    decide("T1", "60s", "--take=supply:water=300").exitedWith(1);
   }
 
   @Test

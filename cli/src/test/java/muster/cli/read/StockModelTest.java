@@ -126,10 +126,13 @@ class StockModelTest {
       return moved + sheets.stream().mapToLong(Long::longValue).sum();
     }
 
+    Frontier frontier() {
+      return Frontier.of(
+          Stream.concat(Stream.of(ROSTER.entry()), branches.stream().map(Branch::entry)).toList());
+    }
+
     Answer ask(BiFunction<Keys, Page, Query> query, Keys keys) {
-      List<Entry> entries =
-          Stream.concat(Stream.of(ROSTER.entry()), branches.stream().map(Branch::entry)).toList();
-      Merge merge = new Merge(query.apply(keys, Page.FIRST), Frontier.of(entries), ROSTER);
+      Merge merge = new Merge(query.apply(keys, Page.FIRST), frontier(), ROSTER);
       for (Branch branch : branches) {
         branch.records().forEach(written -> merge.add(branch.entry(), written.record()));
       }
@@ -285,7 +288,13 @@ class StockModelTest {
     Answer doubts = view.ask(Query.Doubts::new, key);
     Settlement settlement =
         new Settlement(
-            key, view.ask(Query.Values::new, key), doubts, ROSTER, Long.toString(counted), serial);
+            key,
+            view.ask(Query.Values::new, key),
+            doubts,
+            view.frontier(),
+            ROSTER,
+            Long.toString(counted),
+            serial);
     if (settlement.op() != null) {
       settlement.records(settlement.op(), serial++).forEach(record -> append(unit, record, found));
       reach("resolution");

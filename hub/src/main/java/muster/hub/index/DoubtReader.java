@@ -44,6 +44,9 @@ final class DoubtReader implements AutoCloseable {
         listIfOverdrawn(series, new ValueReader(source, key, source.store().read(view, key)));
       }
       sum.doubleCounts().forEach(spot -> offer(series, spot));
+      if (sum.hasOldTake()) {
+        sum.retakes().forEach(spot -> offer(series, spot));
+      }
     } else if (series.op() == Op.SET && keys.exact()) {
       SetDoubts value = new SetDoubts(whole, keys, key, source.store().read(view, key));
       value.hidden().forEach(spot -> offer(series, spot));

@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
  *                       position; or, with no strand, the batch that starts here may come to a doubt
  * e series batch spot   a later record of an import or undo than its start; holds its row
  * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
+ * g series spot         a {@link NotedSubtraction} whose unit has another there under its ref
  * l series strand last  part of a {@link SortedPostings}; here the position is not inverted
  * o unit id-prefix spot a take of Muster 0.2, whose request id would start with that
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
  * r roster batch series the first unit to add such a batch; one key for its content, one for its name
+ * r roster ref series   a unit's first subtraction there under a ref
  * r roster carry unit   a branch of the unit starts with a carry
  * s record-id spot      the record at the spot supersedes that id; holds its series
  * s record-id own-spot  the record restates another; holds the start of that one's keys
@@ -44,6 +46,7 @@ final class IndexKeys {
   private static final byte DOUBT = 'd';
   private static final byte LATER_ROW = 'e';
   private static final byte FOLD = 'f';
+  private static final byte RETAKE = 'g';
   private static final byte LISTING = 'l';
   private static final byte OLD_TAKE = 'o';
   private static final byte PROGRESS = 'p';
@@ -175,6 +178,11 @@ final class IndexKeys {
   /** What the keys of the starts of batches in a series start with. */
   static byte[] batchStarts(byte[] series) {
     return retagged(series, BATCH_START);
+  }
+
+  /** What the keys of the subtractions that share a ref in a series start with. */
+  static byte[] retakes(byte[] series) {
+    return retagged(series, RETAKE);
   }
 
   /** What the keys of the rows of a batch in a series start with, but for each strand's first. */

@@ -26,7 +26,11 @@ final class NewestReader {
         reader
             .newestRecords(query)
             .answer(
-                query, Dated::unit, reader::requestIdOf, reader::isSuperseded, reader::isOldTake);
+                query,
+                dated -> source.idAt(dated.spot()),
+                reader::requestIdOf,
+                source.marks()::superseded,
+                reader::isOldTake);
     return Optional.ofNullable(addition)
         .map(found -> source.report(found.spot(), query.page().blobs()));
   }
@@ -53,15 +57,26 @@ final class NewestReader {
             }
           });
     }
+    noteBatches(newest, series);
     return newest;
+  }
+
+  private void noteBatches(NewestReport<Dated> newest, byte[] series) {
+    byte[] prefix = IndexKeys.batchStarts(series);
+    try (Seeker notes = new Seeker(source.store().cursor())) {
+      for (byte[] key = notes.seek(prefix);
+          key != null && IndexKeys.startsWith(key, prefix);
+          key = notes.step()) {
+        NotedStart noted = NotedStart.decode(notes.value());
+        if (source.stands(noted.spot())) {
+          newest.noteBatch(noted.start().unit(), noted.start().position(), noted.start().batch());
+        }
+      }
+    }
   }
 
   private String requestIdOf(Dated dated) {
     return read(dated, dated.spot().position()).requestId();
-  }
-
-  private boolean isSuperseded(Dated dated) {
-    return source.marks().superseded(source.idAt(dated.spot()));
   }
 
   private boolean isOldTake(Dated dated) {

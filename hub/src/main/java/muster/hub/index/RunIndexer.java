@@ -32,7 +32,7 @@ final class RunIndexer {
       byte[] series = item.series();
       boolean repeat = !requestIds.firstOnBranch(record, position);
       String oldTakeId = item.oldTakeId();
-      batches.note(record, series, position, repeat, oldTakeId != null);
+      batches.note(record, series, position, repeat, oldTakeId);
       if (oldTakeId != null) {
         byte[] prefix = IndexKeys.oldTakes(gap.strand().unit(), oldTakeId);
         entries.pairs().add(new Pair(IndexKeys.spot(prefix, strand, position), new byte[0]));

@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
@@ -13,6 +14,7 @@ import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.Carry;
 import muster.proof.merge.SheetSample;
+import muster.proof.merge.Subtraction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +35,23 @@ final class SharedBatches {
     this.entries = entries;
   }
 
-  void note(FieldRecord record, byte[] series, long position, boolean repeat, boolean oldTake) {
-    BatchName batch = oldTake ? BatchName.OLD_TAKES : BatchName.of(record.op(), record.requestId());
+  void note(
+      FieldRecord record,
+      byte[] series,
+      long position,
+      boolean repeat,
+      @Nullable String oldTakeId) {
+    BatchName batch =
+        oldTakeId != null ? BatchName.OLD_TAKES : BatchName.of(record.op(), record.requestId());
     if (position == 0 && Carry.of(record) != null) {
       putIfAbsent(carryKey(), unitBytes());
     }
     if (batch == null) {
       return;
+    }
+    Subtraction taken = Subtraction.of(strand.unit(), record.op(), record.requestId(), oldTakeId);
+    if (taken != null && !repeat) {
+      noteIfRetaken(new NotedSubtraction(new Spot(strand.id(), position), taken), series);
     }
     byte[] unit = unitBytes();
     long row = batch.hasRows() ? BatchEnd.at(position, record.requestId()).row() : 0;
@@ -62,6 +74,17 @@ final class SharedBatches {
     if (doubtful) {
       byte[] spot = IndexKeys.spot(IndexKeys.doubts(series), strand.id(), position);
       entries.pairs().add(new Pair(IndexKeys.rival(spot, Strand.NONE), new byte[0]));
+    }
+  }
+
+  private void noteIfRetaken(NotedSubtraction own, byte[] series) {
+    byte[] first = putIfAbsent(IndexKeys.batch("ref " + own.taken().ref(), series), own.encode());
+    if (first != null) {
+      for (NotedSubtraction one : List.of(NotedSubtraction.decode(first), own)) {
+        Spot spot = one.spot();
+        byte[] key = IndexKeys.spot(IndexKeys.retakes(series), spot.strand(), spot.position());
+        entries.pairs().add(new Pair(key, one.encode()));
+      }
     }
   }
 

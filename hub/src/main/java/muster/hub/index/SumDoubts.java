@@ -6,13 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import muster.proof.codec.Decoder;
+import muster.proof.log.Entry;
 import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Part;
+import muster.proof.merge.Subtraction;
 import muster.proof.merge.Succession;
 import muster.proof.merge.SumPieces;
 
@@ -69,6 +72,10 @@ final class SumDoubts {
     return starts.keySet().stream().anyMatch(start -> start.batch().role() == BatchName.Role.TAKE);
   }
 
+  boolean hasOldTake() {
+    return starts.keySet().stream().anyMatch(start -> start.batch().equals(BatchName.OLD_TAKES));
+  }
+
   /** Some may be superseded. */
   List<Spot> doubleCounts() {
     return DoubleCounts.among(
@@ -78,7 +85,7 @@ final class SumDoubts {
             start ->
                 source.scope().isAlone(spotOf(start).strand())
                     || source.carryOn(spotOf(start).strand()) != null,
-            this::branchesOf,
+            start -> branchesOf(spotOf(start)),
             start -> ends.computeIfAbsent(start, this::readEnd),
             this::addRecords,
             succession)
@@ -87,11 +94,42 @@ final class SumDoubts {
         .toList();
   }
 
-  private List<Integer> branchesOf(BatchStart start) {
-    int strand = spotOf(start).strand();
+  /** Some may be superseded. */
+  List<Spot> retakes() {
+    Map<Spot, Subtraction> counted = new HashMap<>();
+    byte[] prefix = IndexKeys.retakes(series);
+    for (byte[] key = notes.seek(prefix);
+        key != null && IndexKeys.startsWith(key, prefix);
+        key = notes.step()) {
+      NotedSubtraction noted = NotedSubtraction.decode(notes.value());
+      Spot spot = noted.spot();
+      if (source.stands(spot)
+          && !source.marks().outranked(series, spot.strand(), spot.position())) {
+        counted.put(spot, noted.taken());
+      }
+    }
+    return Subtraction.doubledAmong(counted);
+  }
+
+  private List<Integer> branchesOf(Spot spot) {
+    return branches(spot.strand(), path -> Span.include(path, spot.strand(), spot.position()));
+  }
+
+  private List<Integer> branchesWith(int strand, Entry entry) {
+    return branches(
+        strand,
+        path ->
+            entry.size() <= path.getFirst().end()
+                && source
+                    .carrier(entry.unit(), path.getFirst().strand())
+                    .holds(entry.size(), entry.root()));
+  }
+
+  /** The indexes of such standing branches of a strand's unit. */
+  private List<Integer> branches(int strand, Predicate<List<Span>> wanted) {
     List<List<Span>> branches = source.scope().ownerOf(strand).branches();
     return IntStream.range(0, branches.size())
-        .filter(branch -> Span.include(branches.get(branch), strand, start.position()))
+        .filter(branch -> wanted.test(branches.get(branch)))
         .boxed()
         .toList();
   }
@@ -130,9 +168,13 @@ final class SumDoubts {
           if (source.counts(series, posting)) {
             Postings.Added added = Postings.Added.read(posting.body());
             long unit = scope.unitOf(posting.strand());
-            pieces.add(
-                new Part(unit, added.sum(), 1, posting.position(), added.timeMillis()),
-                scope.forked(posting.strand()));
+            Part record = new Part(unit, added.sum(), 1, posting.position(), added.timeMillis());
+            if (scope.forked(posting.strand())) {
+              Spot spot = new Spot(posting.strand(), posting.position());
+              pieces.add(record, entry -> branchesWith(spot.strand(), entry), branchesOf(spot));
+            } else {
+              pieces.add(record);
+            }
           } else if (posting.position() >= scope.standingEnd(posting.strand())
               && posting.position() < scope.end(posting.strand())) {
             pieces.addExcluded();

@@ -163,6 +163,7 @@ class CarriedSumsTest {
     List<Result> sums = at.merge(new Query.Values(KEY, Page.FIRST)).results();
     return SeenSum.of(
         sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(),
+        at.frontier(),
         at.roster(),
         random.nextInt(3));
   }

@@ -345,7 +345,8 @@ final class RandomLogs {
     if (leastBlobBytes == 0 && !ids.isEmpty() && random.nextInt(3) == 0) {
       RecordId seen = pick(ids);
       Part part = new Part(seen.unit(), BigInteger.ZERO, random.nextInt(6), seen.position(), 0);
-      blob = new SeenSum(List.of(part), List.of(), part.count() - 1).encode();
+      Entry read = new Entry(seen.unit(), seen.position() + 1, seen.root());
+      blob = new SeenSum(List.of(part), List.of(read), List.of(), part.count() - 1).encode();
     }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {

@@ -1,13 +1,12 @@
 package muster.proof.merge;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import muster.proof.log.Entry;
 
 /** Finds what a correction saw among the records that count now. A copy passes for its original. */
 final class CorrectionBasis {
@@ -79,13 +78,7 @@ final class CorrectionBasis {
     if (lacking + itself < 0) {
       mixed.add(unit);
     }
-    List<Part> likely = found;
-    if (lacking < 0 && pieces.isOpenFork(unit)) {
-      found.sort(likeliestSeenFirst(part));
-      likely = found.subList(0, (int) part.count());
-      missedOlder |= found.stream().skip(part.count()).anyMatch(this::isOlder);
-    }
-    boolean whole = addsUpTo(part, likely);
+    boolean whole = addsUpTo(part, pieces.isOpenFork(unit) ? seenOnFork(part, found) : found);
     holds &= whole;
     if (whole || succession.isRevoked(unit)) {
       found.forEach(piece -> confirmed.merge(piece.unit(), piece.position(), Math::max));
@@ -102,19 +95,18 @@ final class CorrectionBasis {
             .isPresent();
   }
 
-  /** Another branch has added records since. The part names its last, and the rest came first. */
-  private Comparator<Part> likeliestSeenFirst(Part part) {
-    return Comparator.comparing(this::mayBeItself)
-        .thenComparing(
-            one -> one.position() != part.position() || one.timeMillis() != part.timeMillis())
-        .thenComparingLong(Part::timeMillis)
-        .thenComparing(SumPieces.IN_ORDER);
-  }
-
-  private boolean mayBeItself(Part record) {
-    return record.unit() == correction.unit()
-        && record.position() == correction.position()
-        && record.sum().equals(new BigInteger(correction.amount()));
+  /**
+   * The records of the entries that it read. If none of those is lost and the count is as it was,
+   * any other record is a retry that counts in place of one.
+   */
+  private List<Part> seenOnFork(Part part, List<Part> found) {
+    List<Entry> read = seen.entriesOf(part.unit());
+    if (found.size() == part.count() && read.stream().allMatch(pieces::includes)) {
+      return found;
+    }
+    Map<Boolean, List<Part>> byRead = pieces.splitBy(part.unit(), read);
+    missedOlder |= byRead.getOrDefault(false, List.of()).stream().anyMatch(this::isOlder);
+    return byRead.getOrDefault(true, List.of());
   }
 
   private boolean isOlder(Part record) {

@@ -1,15 +1,13 @@
 package muster.proof.merge;
 
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +24,9 @@ public final class NewestReport<T> {
   private final Comparator<T> oldestFirst;
   private final PriorityQueue<T> newest;
 
+  /** Where each unit's undo of each name starts. */
+  private final Map<Map.Entry<Long, String>, Long> undoneAt = new HashMap<>();
+
   public NewestReport(Comparator<T> oldestFirst) {
     this.oldestFirst = oldestFirst;
     this.newest = new PriorityQueue<>(oldestFirst);
@@ -40,49 +41,43 @@ public final class NewestReport<T> {
     }
   }
 
+  /**
+   * Takes each record of a batch that is not excluded, whatever its time, or at least the first.
+   */
+  public void noteBatch(long unit, long position, BatchName batch) {
+    if (batch.role() == BatchName.Role.UNDO) {
+      undoneAt.merge(Map.entry(unit, batch.name()), position, Math::min);
+    }
+  }
+
   /** The newest record that is not superseded, and that is a report if the query needs one. */
   public @Nullable T answer(
       Query.Newest query,
-      ToLongFunction<T> unitOf,
+      Function<T, RecordId> idOf,
       Function<T, String> requestIdOf,
-      Predicate<T> superseded,
+      Predicate<RecordId> superseded,
       Predicate<T> oldTake) {
-    List<T> newestFirst = newest.stream().sorted(oldestFirst.reversed()).toList();
-    return query.anyChange()
-        ? newestFirst.stream().filter(superseded.negate()).findFirst().orElse(null)
-        : firstReport(newestFirst, unitOf, requestIdOf, superseded.or(oldTake).negate());
+    return newest.stream()
+        .sorted(oldestFirst.reversed())
+        .filter(record -> {
+          RecordId id = idOf.apply(record);
+          return !superseded.test(id)
+              && (query.anyChange()
+                  || (isReport(id, requestIdOf.apply(record)) && !oldTake.test(record)));
+        })
+        .findFirst()
+        .orElse(null);
   }
 
-  /**
-   * An undo of Muster 0.1 supersedes nothing, so rows are also passed over once their undo has
-   * been.
-   *
-   * @param mayReport whether the record is neither superseded nor a take of Muster 0.2
-   */
-  private @Nullable T firstReport(
-      List<T> newestFirst,
-      ToLongFunction<T> unitOf,
-      Function<T, String> requestIdOf,
-      Predicate<T> mayReport) {
-    Set<Map.Entry<Long, String>> undone = new HashSet<>();
-    for (T record : newestFirst) {
-      BatchName batch = BatchName.of(Op.ADD, requestIdOf.apply(record));
-      boolean reports =
-          batch == null
-              || switch (batch.role()) {
-                case CORRECTION -> true;
-                case IMPORT ->
-                    !undone.contains(Map.entry(unitOf.applyAsLong(record), batch.name()));
-                case TAKE -> false;
-                case UNDO -> {
-                  undone.add(Map.entry(unitOf.applyAsLong(record), batch.name()));
-                  yield false;
-                }
-              };
-      if (reports && mayReport.test(record)) {
-        return record;
-      }
-    }
-    return null;
+  /** An undo of Muster 0.1 supersedes nothing, so its rows are known by their name. */
+  private boolean isReport(RecordId id, String requestId) {
+    BatchName batch = BatchName.of(Op.ADD, requestId);
+    return batch == null
+        || switch (batch.role()) {
+          case CORRECTION -> true;
+          case IMPORT ->
+              undoneAt.getOrDefault(Map.entry(id.unit(), batch.name()), -1L) < id.position();
+          case TAKE, UNDO -> false;
+        };
   }
 }

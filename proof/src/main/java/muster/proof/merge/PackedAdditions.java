@@ -1,8 +1,11 @@
 package muster.proof.merge;
 
 import java.math.BigInteger;
+import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.log.Frontier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One unit's counted records of a sum, in a few bytes each. A merge meets each record once, and may
@@ -10,23 +13,29 @@ import muster.proof.codec.Encoder;
  */
 final class PackedAdditions {
   private final long unit;
-  private final boolean forked;
+  private final @Nullable Fork fork;
 
-  /** For each record, its amount and how far its position and time are from the last one's. */
+  /**
+   * For each record, its amount, how far its position and time are from the last one's, and on a
+   * fork its branches.
+   */
   private final Encoder packed = new Encoder(16);
 
   private long lastPosition;
   private long lastMillis;
 
-  PackedAdditions(long unit, boolean forked) {
+  PackedAdditions(long unit, @Nullable Fork fork) {
     this.unit = unit;
-    this.forked = forked;
+    this.fork = fork;
   }
 
-  void add(Part record) {
+  void add(Part record, List<Integer> branches) {
     write(record.sum());
     write(BigInteger.valueOf(record.position() - lastPosition));
     write(BigInteger.valueOf(record.timeMillis() - lastMillis));
+    if (fork != null) {
+      packed.list(branches, (branch, out) -> out.varint(branch));
+    }
     lastPosition = record.position();
     lastMillis = record.timeMillis();
   }
@@ -38,7 +47,13 @@ final class PackedAdditions {
       BigInteger amount = read(in);
       position += read(in).longValueExact();
       timeMillis += read(in).longValueExact();
-      pieces.add(new Part(unit, amount, 1, position, timeMillis), forked);
+      Part record = new Part(unit, amount, 1, position, timeMillis);
+      if (fork == null) {
+        pieces.add(record);
+      } else {
+        pieces.add(
+            record, fork, in.list(Frontier.MAX_ENTRIES, one -> one.count(Frontier.MAX_ENTRIES)));
+      }
     }
   }
 

@@ -71,10 +71,8 @@ final class Rows {
           keys.contains(Series.of(record)) || keys.isLike(Series.of(record), rules);
       case Query.Contested(Keys keys, _) ->
           record.op() == Op.SET && keys.contains(Series.of(record));
-      case Query.Newest(Keys keys, long untilMillis, _, _) ->
-          record.op() == Op.ADD
-              && record.timeMillis() <= untilMillis
-              && keys.contains(Series.of(record));
+      case Query.Newest(Keys keys, _, _, _) ->
+          record.op() == Op.ADD && keys.contains(Series.of(record));
       case Query.Requested one ->
           one.unit() == unit
               && (one.matches(record.requestId()) || one.requestId().equals(oldTakeId))
@@ -100,6 +98,10 @@ final class Rows {
     return query instanceof Query.Newest
         || query instanceof Query.Requested
         || doubted instanceof SecondDoubts;
+  }
+
+  boolean needsForks() {
+    return doubted instanceof SecondDoubts;
   }
 
   Report report(RecordId id, FieldRecord record) {
@@ -134,12 +136,12 @@ final class Rows {
     if (doubted != null && doubted.add(record)) {
       return;
     }
-    boolean merging = !(query instanceof Query.History || query instanceof Query.Unit);
-    if (merging && report.status() != Report.Status.COUNTED) {
+    if (query instanceof Query.Newest asked) {
+      addDated(record, asked.untilMillis());
       return;
     }
-    if (query instanceof Query.Newest) {
-      addDated(record);
+    boolean merging = !(query instanceof Query.History || query instanceof Query.Unit);
+    if (merging && report.status() != Report.Status.COUNTED) {
       return;
     }
     Series series = report.series();
@@ -163,10 +165,16 @@ final class Rows {
     }
   }
 
-  private void addDated(Selected record) {
+  private void addDated(Selected record, long untilMillis) {
     Report report = record.report();
-    newest.add(report);
-    if (record.isOldTake()) {
+    BatchName batch = BatchName.of(Op.ADD, report.requestId());
+    if (batch != null && report.status() != Report.Status.EXCLUDED) {
+      newest.noteBatch(report.id().unit(), report.id().position(), batch);
+    }
+    if (report.status() == Report.Status.COUNTED && report.timeMillis() <= untilMillis) {
+      newest.add(report);
+    }
+    if (record.oldTakeId() != null) {
       oldTakes.add(report.id());
     }
   }
@@ -182,9 +190,9 @@ final class Rows {
       Optional.ofNullable(
               newest.answer(
                   asked,
-                  record -> record.id().unit(),
+                  Report::id,
                   Report::requestId,
-                  record -> superseded.contains(record.id()),
+                  superseded::contains,
                   record -> oldTakes.contains(record.id())))
           .ifPresent(page::add);
     }

@@ -40,6 +40,7 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<Series, TreeMap<Long, Part>> parts = new HashMap<>();
   private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
   private final Map<Series, Map<Long, PackedAdditions>> additions = new HashMap<>();
+  private final Map<Series, Map<Report, Subtraction>> subtractions = new HashMap<>();
   private final Set<Series> withExcluded = new HashSet<>();
 
   SecondDoubts(Keys keys, Succession succession) {
@@ -77,8 +78,13 @@ final class SecondDoubts implements DoubtedRecords {
     if (counted && series.op() == Op.ADD) {
       additions
           .computeIfAbsent(series, _ -> new HashMap<>())
-          .computeIfAbsent(report.id().unit(), unit -> new PackedAdditions(unit, record.forked()))
-          .add(Part.of(report));
+          .computeIfAbsent(report.id().unit(), unit -> new PackedAdditions(unit, record.fork()))
+          .add(Part.of(report), record.branches());
+      Subtraction taken =
+          Subtraction.of(report.id().unit(), Op.ADD, report.requestId(), record.oldTakeId());
+      if (taken != null) {
+        subtractions.computeIfAbsent(series, _ -> new HashMap<>()).put(report, taken);
+      }
     }
     if (report.status() == Status.EXCLUDED) {
       withExcluded.add(series);
@@ -131,6 +137,7 @@ final class SecondDoubts implements DoubtedRecords {
               succession)
           .forEach(start -> found.add(Objects.requireNonNull(starts.get(start))));
     }
+    subtractions.values().forEach(sum -> found.addAll(Subtraction.doubledAmong(sum)));
     found.removeIf(report -> supersessions.contains(report.id()));
     found.addAll(unsureWithdrawals(supersessions));
     found.replaceAll(report ->

@@ -4,6 +4,8 @@ import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
@@ -11,16 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a correction was worked out from. It is the blob of the correction's start.
  *
+ * @param entries the branches from which the parts were read
  * @param revoked the units of which it saw all that was to count
  * @param countMillis the true amount that it was given may include whatever is dated before this
  */
-public record SeenSum(List<Part> parts, List<Long> revoked, long countMillis) {
-  private static final int VERSION = 3;
+public record SeenSum(List<Part> parts, List<Entry> entries, List<Long> revoked, long countMillis) {
+  private static final int VERSION = 4;
 
-  /** The parts were read at a frontier with this roster. */
-  public static SeenSum of(List<Part> parts, Roster roster, long countMillis) {
+  /** The parts were read at this frontier, which has this roster. */
+  public static SeenSum of(List<Part> parts, Frontier frontier, Roster roster, long countMillis) {
     return new SeenSum(
         parts,
+        parts.stream().flatMap(part -> frontier.entriesOf(part.unit()).stream()).toList(),
         roster.units().stream().filter(UnitInfo::revoked).map(UnitInfo::id).toList(),
         countMillis);
   }
@@ -38,14 +42,23 @@ public record SeenSum(List<Part> parts, List<Long> revoked, long countMillis) {
     return new Encoder()
         .u8(VERSION)
         .list(parts, Part::write)
+        .list(entries, Entry::write)
         .list(revoked, (unit, out) -> out.i64(unit))
         .i64(countMillis)
         .toByteArray();
   }
 
+  /** Those that are not empty. */
+  List<Entry> entriesOf(long unit) {
+    return entries.stream().filter(entry -> entry.unit() == unit && entry.size() > 0).toList();
+  }
+
   private static SeenSum read(Decoder in) {
     in.version(VERSION, "what a correction saw");
     return new SeenSum(
-        in.list(Roster.MAX_UNITS, Part::read), in.list(Roster.MAX_UNITS, Decoder::i64), in.i64());
+        in.list(Roster.MAX_UNITS, Part::read),
+        in.list(Frontier.MAX_ENTRIES, Entry::read),
+        in.list(Roster.MAX_UNITS, Decoder::i64),
+        in.i64());
   }
 }

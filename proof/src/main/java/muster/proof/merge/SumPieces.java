@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
@@ -37,13 +37,17 @@ public final class SumPieces {
     }
   }
 
+  private record OnBranches(Part record, List<Integer> branches) {}
+
+  private record Forked(Fork fork, List<OnBranches> records) {}
+
   private final Succession succession;
   private final Map<Long, List<Part>> single = new HashMap<>();
 
   /** Each unit's stretches, by the last position that they may have. */
   private final Map<Long, NavigableMap<Long, Stretch>> stretches = new HashMap<>();
 
-  private final Set<Long> forkedUnits = new HashSet<>();
+  private final Map<Long, Forked> forked = new HashMap<>();
   private boolean hasExcluded;
 
   SumPieces(Succession succession, Collection<SeenSum> seen) {
@@ -53,13 +57,21 @@ public final class SumPieces {
         .forEach(part -> stretchesOf(part.unit()).put(part.position(), new Stretch()));
   }
 
-  /** Takes the records in any order. {@code forked} is whether its unit has several branches. */
-  public void add(Part record, boolean forked) {
+  /** Takes a record of a unit that has several branches, with the indexes of those that have it. */
+  public void add(Part record, Fork fork, List<Integer> branches) {
+    forked
+        .computeIfAbsent(record.unit(), _ -> new Forked(fork, new ArrayList<>()))
+        .records()
+        .add(new OnBranches(record, branches));
+    add(record);
+  }
+
+  /** Takes the records in any order. */
+  public void add(Part record) {
     long unit = record.unit();
-    if (forked) {
-      forkedUnits.add(unit);
-    }
-    if (forked || succession.isRevoked(unit) || succession.isCopy(unit, record.position())) {
+    if (forked.containsKey(unit)
+        || succession.isRevoked(unit)
+        || succession.isCopy(unit, record.position())) {
       single.computeIfAbsent(unit, _ -> new ArrayList<>()).add(record);
     } else {
       Objects.requireNonNull(stretchesOf(unit).ceilingEntry(record.position()))
@@ -79,7 +91,32 @@ public final class SumPieces {
 
   /** Whether records may still join the unit's below those that it has. */
   boolean isOpenFork(long unit) {
-    return forkedUnits.contains(unit) && !succession.isRevoked(unit);
+    return forked.containsKey(unit) && !succession.isRevoked(unit);
+  }
+
+  /** Whether a branch of its forked unit begins with the entry. */
+  boolean includes(Entry entry) {
+    return !branchesWith(entry).isEmpty();
+  }
+
+  /** The records of a forked unit, by whether they lie within one of these entries of it. */
+  Map<Boolean, List<Part>> splitBy(long unit, List<Entry> entries) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    for (Entry entry : entries) {
+      branchesWith(entry).forEach(branch -> sizes.merge(branch, entry.size(), Math::max));
+    }
+    return Objects.requireNonNull(forked.get(unit)).records().stream()
+        .collect(
+            Collectors.partitioningBy(
+                one ->
+                    one.branches().stream()
+                        .anyMatch(
+                            branch -> one.record().position() < sizes.getOrDefault(branch, 0L)),
+                Collectors.mapping(OnBranches::record, Collectors.toList())));
+  }
+
+  private List<Integer> branchesWith(Entry entry) {
+    return Objects.requireNonNull(forked.get(entry.unit())).fork().branchesWith(entry);
   }
 
   /** In no order. */

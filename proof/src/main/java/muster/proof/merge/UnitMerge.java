@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -31,6 +32,7 @@ final class UnitMerge {
       @Nullable RecordId original,
       @Nullable Report selected,
       @Nullable BatchStart start,
+      @Nullable String oldTakeId,
       List<Integer> branches) {}
 
   private final long unit;
@@ -87,6 +89,9 @@ final class UnitMerge {
     }
     peaks.put(entry, batch.after(count));
     firstUses.put(entry, batch.firstUses());
+    for (int i = 1; i <= count && entries.size() > 1 && rows.needsForks(); i++) {
+      batch.firstUses().noteRoot(batch.after(i));
+    }
     if (revocation != null) {
       long toCutOff = revocation.cutOff().size() - before.size();
       if (toCutOff > 0
@@ -127,10 +132,12 @@ final class UnitMerge {
     RecordId id = new RecordId(unit, after.size() - 1, after.root());
     Report report = selected ? rows.report(id, record) : null;
     long digest = rows.listsClashes() && !record.requestId().isEmpty() ? Retries.digest(record) : 0;
-    BatchStart start =
-        selected && rows.listsClashes() ? BatchStart.of(unit, id.position(), record) : null;
-    if (selected && oldTakeId != null) {
-      start = BatchStart.of(unit, id.position(), record, BatchName.OLD_TAKES);
+    BatchStart start = null;
+    if (selected && rows.listsClashes()) {
+      start =
+          oldTakeId == null
+              ? BatchStart.of(unit, id.position(), record)
+              : BatchStart.of(unit, id.position(), record, BatchName.OLD_TAKES);
     }
     Seen seen =
         new Seen(
@@ -141,6 +148,7 @@ final class UnitMerge {
             original,
             report,
             start,
+            oldTakeId,
             new ArrayList<>(1));
     undecided.computeIfAbsent(id, _ -> seen).branches().add(branch);
     if (revocation == null && entries.size() == 1) {
@@ -163,6 +171,7 @@ final class UnitMerge {
     long[] standing = Revocation.standingSizes(entries, revocation, includingCutOff::contains);
     boolean suspect = revocation != null && includingCutOff.isEmpty();
     boolean forked = Arrays.stream(standing).filter(size -> size > 0).count() > 1;
+    Fork fork = forked && rows.needsForks() ? forkOf(standing) : null;
     noteCarry(standing);
     for (Seen seen : undecided.values()) {
       seen.branches().removeIf(branch -> seen.id().position() >= standing[branch]);
@@ -179,16 +188,30 @@ final class UnitMerge {
             new Selected(
                 seen.selected().marked(status, false),
                 seen.branches(),
-                forked,
+                fork,
                 !carries.isEmpty()
                     && seen.branches().stream().map(entries::get).anyMatch(carries::containsKey),
                 repeat && rows.listsClashes() && clashes(seen, standing),
                 repeat && firstOwnUse(seen, standing).position() == seen.id().position(),
-                seen.start());
+                seen.start(),
+                seen.oldTakeId());
         pages.forEach(page -> page.add(record));
       }
     }
     undecided.clear();
+  }
+
+  private Fork forkOf(long[] standing) {
+    List<List<Hash>> roots =
+        entries.stream()
+            .map(entry -> firstUses.getOrDefault(entry, new FirstUses()).roots())
+            .toList();
+    return entry ->
+        IntStream.range(0, standing.length)
+            .filter(branch -> entry.size() <= standing[branch])
+            .filter(branch -> roots.get(branch).get((int) entry.size() - 1).equals(entry.root()))
+            .boxed()
+            .toList();
   }
 
   private void noteCarry(long[] standing) {

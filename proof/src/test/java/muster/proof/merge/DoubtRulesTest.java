@@ -433,8 +433,53 @@ class DoubtRulesTest {
   }
 
   @Test
+  void anUnseenRecordDoesNotPassForASeenOneOfTheSameAmount() {
+    TestLog ahead = log(U0, added(10, 900), added(10, 901));
+    TestLog sibling = log(U0, added(10, 902));
+
+    expect(NONE, "70", ahead, log(U0, added(10, 2)), log(U1, seeing(1, 70, ahead)));
+    TestLog desk = log(U1, seeing(1, 70, sibling, log(ahead, added(1, 3))));
+    expect(NONE, "70", log(ahead, added(1, 3)), log(sibling, added(10, 2)), desk);
+    expect(NONE, "70", log(ahead, added(1, 3)), log(U0, added(10, 8)), desk);
+  }
+
+  @Test
+  void norDoesASeenOneThatIsDatedAheadPutLaterOnesInDoubt() {
+    TestLog ahead = log(U0, added(1, 900), added(2, 3));
+
+    expect(NONE, NONE, ahead, log(U0, added(5, 8)), log(U1, seeing(1, 70, ahead)));
+  }
+
+  @Test
+  void aRetryOnAnotherBranchMayCountInPlaceOfASeenRecord() {
+    FieldRecord waybill = record("a", Op.ADD, "10", 2, "waybill");
+    TestLog depot = log(U0, added(2, 1), waybill, added(1, 3));
+
+    expect(NONE, NONE, depot, log(U0, waybill), log(U1, seeing(1, 70, depot)));
+  }
+
+  @Test
+  void aRefThatTookUnderTheReleaseBeforeIsInDoubtIfItTakesAgain() {
+    String id = "take:" + SHEET;
+    FieldRecord decision =
+        FieldRecord.of("decision", "T", Op.LOG, 7, id, List.of(), new byte[1], new byte[0]);
+    FieldRecord again = record("a", Op.ADD, "-11", 8, id + ":1");
+    TestLog old = log(first, decision, added(-10, 7));
+    TestLog retaken = log(old, again);
+
+    expect(NONE, "-10 -11", retaken);
+    expect(NONE, "-10 -11", old, log(first, again));
+    expect(NONE, "-10 -12", log(old, decision, added(-12, 7)));
+    expect(NONE, NONE, retaken, log(U1, correction(1, 11, lastId(old), lastId(retaken))));
+    expect(NONE, NONE, old, log(U1, again));
+    expect(NONE, NONE, log(old, record("b", Op.ADD, "-11", 8, id + ":1")));
+    expect(NONE, NONE, log(old, record("a", Op.ADD, "-11", 8, "take:" + EDITED + ":1")));
+    expect(NONE, NONE, log(first, again, record("a", Op.ADD, "-11", 8, id + ":2")));
+  }
+
+  @Test
   void butNotIfALaterCorrectionHasTakenItsPlace() {
-    TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), 900)));
+    TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), List.of(), 900)));
 
     expect(NONE, NONE, fastClock, log(U2, seeing(2, 5, fastClock), added(100, 8)));
   }
@@ -538,7 +583,11 @@ class DoubtRulesTest {
 
   private static SeenSum seen(Roster then, TestLog... logs) {
     List<Result> sums = ask(new Query.Values(Keys.one("k", "a"), Page.FIRST), then, logs);
-    return SeenSum.of(sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(), then, 7);
+    return SeenSum.of(
+        sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(),
+        TestCluster.frontier(List.of(logs)),
+        then,
+        7);
   }
 
   private static List<Result> ask(Query query, Roster at, TestLog... logs) {

@@ -1,0 +1,29 @@
+# A delivery that a count included is added again if it is dated after the `resolve`
+
+Status: open
+
+**Found by** the fixing of [given-back-records-count-after-resolve](given-back-records-count-after-resolve.md), as its limit.
+
+**How it shows.** On real processes: the desk counts 200 and resolves the sum. The depot then types in the waybill for 100 that were already on the
+shelf. The sum is 300, `complete`, with no doubt. With the waybill's true `time` it is in doubt. The same happens to a queued record whose clock
+is ahead of the desk's by more than it was early. If [a slow clock has dated the count](../time-of-a-count.md#busy-sums), it also happens to one that was
+queued within that clock's lag, at most 5 minutes.
+
+**Cause.** Only a record's time says on which side of a count it lies.
+
+**Why no fix exists.** Take a second day on which the 100 really come after the count, and are typed in at the same moment. Every log has the same
+bytes, and every message comes at the same time. The true sum is 200 on one day and 300 on the other. Any rule gives both one answer, so it
+can only doubt every delivery that follows a `resolve`. Then a depot would have to be counted again after each.
+
+These would narrow it, and were weighed on paper:
+
+| Option | Why not |
+|---|---|
+| Doubt a unit's first record after a count, if the unit was silent then | A unit that is run by commands is nearly always silent, so clean sums would come into doubt |
+| Doubt records that are dated up to some margin after the count | A busy sum always has one, so its doubt could not end |
+| Allow for a slow clock only at the unit that showed it | It closes only the last case. If the desk's own clock is ahead, all units look slow, and a doubt on a busy sum would end only if each of them wrote between the two reads |
+
+**The way around** is to flush the depot's units before a count, and to give a late entry its true `time`. `resolve` refuses a sum that is in no doubt, so
+afterwards `append` the difference.
+
+**Test.** `OwnRecordsTest.soDoesOneWhoseClockWasAhead`, expected to fail.
