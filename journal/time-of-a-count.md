@@ -17,10 +17,10 @@ With the check of what it saw, that is one rule: a correction stands while all t
 
 A sum that is always being written always has records on their way, and a slow clock dates more of them before the count. No `resolve`
 could end its doubt. A fixed margin would miss a delivery that was queued just before the count of a quiet sum. So `resolve` reads a sum
-twice, and dates the count no later than the last record of any unit that added to it in between, by up to 5 minutes. The first version
-allowed all 5 minutes on any sum that changed, which missed queued deliveries even with right clocks. The time is in the correction's blob, so the merge knows nothing of this.
+twice, and for each unit that added to it in between, dates the count by that unit's newest head if that is up to 5 minutes earlier. Two earlier versions
+[missed queued deliveries even with right clocks](bugs/late-waybills-backdate-count.md). The times are in the correction's blob.
 
-On real processes, beside a unit that added about 20 records a second, the first `resolve` ended the doubt 4 times of 4 with a right clock, and
+On real processes, under the second version, beside a unit that added about 20 records a second, the first `resolve` ended the doubt 4 times of 4 with a right clock, and
 4 of 4 with one that was a minute slow. `OwnRecordsTest.aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum` fails with no allowance.
 
 ## Limits

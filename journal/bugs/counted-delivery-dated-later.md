@@ -6,8 +6,8 @@ Status: open
 
 **How it shows.** On real processes: the desk counts 200 and resolves the sum. The depot then types in the waybill for 100 that were already on the
 shelf. The sum is 300, `complete`, with no doubt. With the waybill's true `time` it is in doubt. The same happens to a queued record whose clock
-is ahead of the desk's by more than it was early. If [a slow clock has dated the count](../time-of-a-count.md#busy-sums), it also happens to one that was
-queued within that clock's lag, at most 5 minutes.
+is ahead of the desk's by more than it was early. A unit that adds to the sum while `resolve` reads it is
+[judged by its newest head](../time-of-a-count.md#busy-sums), so it also happens to what that unit wrote while that head was on its way.
 
 **Cause.** Only a record's time says on which side of a count it lies.
 
@@ -21,7 +21,7 @@ These would narrow it, and were weighed on paper:
 |---|---|
 | Doubt a unit's first record after a count, if the unit was silent then | A unit that is run by commands is nearly always silent, so clean sums would come into doubt |
 | Doubt records that are dated up to some margin after the count | A busy sum always has one, so its doubt could not end |
-| Allow for a slow clock only at the unit that showed it | It closes only the last case. If the desk's own clock is ahead, all units look slow, and a doubt on a busy sum would end only if each of them wrote between the two reads |
+| Make no allowance for a busy unit | It closes only the last case, and no doubt could end while a unit with a slow clock or link kept writing |
 
 **The way around** is to flush the depot's units before a count, and to give a late entry its true `time`. `resolve` refuses a sum that is in no doubt, so
 afterwards `append` the difference.

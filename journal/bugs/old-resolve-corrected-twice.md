@@ -9,8 +9,8 @@ Status: fixed
 
 **Cause.** A correction of 0.2 does not say what it saw, and was held only to the records that it supersedes.
 
-**Fix.** It is taken to have seen whatever it may have. It is in doubt once the sum has an excluded record, or an undo of an import that has
-no sample. Only this release writes samples, so such an import is later. One `resolve` ends the doubt, and the new correction is then
+**Fix.** It is taken to have seen whatever it may have. It is in doubt once the sum has an excluded record, or an undo of an import,
+[unless that import is surely later](old-resolve-at-new-hub-corrected-twice.md). One `resolve` ends the doubt, and the new correction is then
 checked exactly.
 
 | Option | Why not |

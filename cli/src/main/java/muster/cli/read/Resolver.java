@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,10 +27,13 @@ import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.ProofFile;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
@@ -44,13 +49,14 @@ public final class Resolver {
   private static final int MAX_READS = 3;
   private static final int MAX_NAMED = 20;
 
-  /** A record that comes later than this has waited in an outbox, and shows no slow clock. */
+  /** No allowance is made for a clock that is slower than this. */
   private static final Duration MAX_LAG = Duration.ofMinutes(5);
 
   /** The records {@code [from, to)} are queued, and rest on that read. */
   public record Resolution(Reading reading, List<RecordId> superseded, long from, long to) {}
 
-  private record Draft(Reading reading, Answer values, Answer doubts, Verdict.Valid proof) {}
+  private record Draft(
+      Reading reading, Answer values, Answer doubts, ProofFile file, Verdict.Valid proof) {}
 
   private final Keys keys;
   private final String json;
@@ -79,11 +85,11 @@ public final class Resolver {
     for (int reads = 0; reads < MAX_READS; reads++) {
       OwnKnowledge known = new OwnKnowledge(unit, log, List.of(keys));
       Draft draft = read(hub, fresh, known);
-      Settlement settlement = settle(draft, startMillis);
+      Settlement settlement = settle(draft, CountTime.of(startMillis));
       if (settlement.op() == Op.ADD && draft.reading.complete()) {
         Answer before = draft.values;
         draft = read(hub, fresh, known);
-        settlement = settle(draft, countMillis(startMillis, before, draft.values));
+        settlement = settle(draft, countTime(startMillis, before, draft));
       }
       if (!seen.isEmpty()) {
         requireSeen(settlement, draft, hub);
@@ -100,16 +106,26 @@ public final class Resolver {
 
   /**
    * A unit that adds to the sum between two reads may never stop, and its clock may be slow. Its
-   * next records must pass for later than the count, or no doubt on the sum could end.
+   * next records must pass for later than the count, or no doubt on the sum could end. A record may
+   * have waited, but a head is signed as it is sent, and so shows the clock.
    */
-  private long countMillis(long startMillis, Answer before, Answer after) {
+  private CountTime countTime(long startMillis, Answer before, Draft after) {
     Series sum = new Series(keys.kind(), keys.text(), Op.ADD);
     Set<Part> earlier = Set.copyOf(Settlement.sumOf(sum, before).parts());
-    return Settlement.sumOf(sum, after).parts().stream()
-        .filter(part -> !earlier.contains(part))
-        .mapToLong(Part::timeMillis)
-        .filter(timeMillis -> timeMillis >= startMillis - MAX_LAG.toMillis())
-        .reduce(startMillis, Math::min);
+    Set<Long> busy =
+        Settlement.sumOf(sum, after.values).parts().stream()
+            .filter(part -> !earlier.contains(part))
+            .map(Part::unit)
+            .collect(Collectors.toSet());
+    Map<Long, Long> clocks =
+        after.file.proof().parse().logs().stream()
+            .flatMap(log -> Stream.ofNullable(log.head()))
+            .filter(head -> busy.contains(head.unit()))
+            .collect(Collectors.toMap(Head::unit, Head::timeMillis, Math::max, HashMap::new));
+    clocks
+        .values()
+        .removeIf(millis -> millis >= startMillis || millis < startMillis - MAX_LAG.toMillis());
+    return new CountTime(startMillis, clocks);
   }
 
   private Draft read(HubClient hub, Duration fresh, OwnKnowledge known) throws IOException {
@@ -126,8 +142,8 @@ public final class Resolver {
     Reading reading = hub.query(Question.ofKey(keys.kind(), keys.text()).canonicalOnly(), options);
     Evidence signed = evidenceIn(reading);
     List<Evidence> doubts = doubtPages(hub, Hash.fromHex(signed.proofHash()));
-    Verdict.Valid proof =
-        checked(Stream.concat(Stream.of(signed), doubts.stream()).toList(), known);
+    List<Evidence> answers = Stream.concat(Stream.of(signed), doubts.stream()).toList();
+    Verdict.Valid proof = checked(answers, known);
     known.noteShown(Stream.concat(Stream.of(signed), doubts.stream()).map(Evidence::decoded));
     // Even after a provisional read, the new record would bury this unit's own by its position.
     if (reading.complete()) {
@@ -138,10 +154,10 @@ public final class Resolver {
     Answer doubted =
         new Answer(
             doubts.stream().flatMap(page -> page.decoded().results().stream()).toList(), null);
-    return new Draft(reading, signed.decoded(), doubted, proof);
+    return new Draft(reading, signed.decoded(), doubted, Evidence.toFile(answers), proof);
   }
 
-  private Settlement settle(Draft draft, long countMillis) {
+  private Settlement settle(Draft draft, CountTime countTime) {
     return new Settlement(
         keys,
         draft.values,
@@ -149,7 +165,7 @@ public final class Resolver {
         draft.proof.frontier(),
         draft.proof.roster(),
         json,
-        countMillis);
+        countTime);
   }
 
   /** The first page brings the proof. */

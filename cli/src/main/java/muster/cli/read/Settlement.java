@@ -17,6 +17,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Result;
 import muster.proof.merge.SeenSum;
@@ -35,11 +36,11 @@ final class Settlement {
   private final Frontier frontier;
   private final Roster roster;
   private final String json;
-  private final long countMillis;
+  private final CountTime countTime;
 
   /**
    * Both answers are at that frontier, which has that roster. {@code json} is what is true, as of
-   * {@code countMillis}.
+   * {@code countTime}.
    */
   Settlement(
       Keys keys,
@@ -48,8 +49,8 @@ final class Settlement {
       Frontier frontier,
       Roster roster,
       String json,
-      long countMillis) {
-    this.countMillis = countMillis;
+      CountTime countTime) {
+    this.countTime = countTime;
     this.frontier = frontier;
     this.roster = roster;
     this.json = json;
@@ -127,7 +128,7 @@ final class Settlement {
       List<FieldRecord> records) {
     String state = Hash.of(new Encoder().hash(values.hash()).hash(doubts.hash())).hex();
     String amount = truth.subtract(sum.total()).toString();
-    byte[] blob = SeenSum.of(sum.parts(), frontier, roster, countMillis).encode();
+    byte[] blob = SeenSum.of(sum.parts(), frontier, roster, countTime).encode();
     for (List<RecordId> share : shares(doubted)) {
       String id = "resolve:" + state.substring(0, SharedIds.CONTENT_DIGITS) + ":" + records.size();
       records.add(record(sum.series(), nowMillis, id, share, amount, blob));

@@ -30,6 +30,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
@@ -377,7 +378,7 @@ class CarriedStockModelTest {
             frontier(),
             roster,
             Long.toString(stock),
-            time);
+            CountTime.of(time));
     if (settlement.op() != null) {
       facts.put(time, new Counted(shelf));
       settlement.records(Op.ADD, time).forEach(record -> write(log, record));

@@ -23,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
@@ -34,6 +36,7 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -487,19 +490,53 @@ class OwnRecordsTest {
     cluster.save(1, row);
     cluster.save(2, row);
     long nowMillis = System.currentTimeMillis();
-    String slow = WATER.formatted("1,'time':" + (nowMillis - 60_000));
+    Supplier<Moment> slow =
+        () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
+    try (Unit gate = Unit.open(cluster.folder.unit(2), UnitOptions.defaults().withClock(slow))) {
+      addAfterEachQuery(gate, () -> slow.get().wallMillis());
+
+      resolve("supply", "water", "100").exitedWith(0);
+      decide("T1", "60s", TAKE).exitedWith(0);
+      cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 1)));
+      assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
+    }
+  }
+
+  @Test
+  void butLateWaybillsAreNoSignOfASlowClock() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    long beforeMillis = System.currentTimeMillis() - 60_000;
+    try (Unit gate = Unit.open(cluster.folder.unit(2))) {
+      addAfterEachQuery(gate, () -> beforeMillis);
+
+      resolve("supply", "water", "100").exitedWith(0);
+      assertThat(decide("T1", "60s", TAKE).exitedWith(1).out()).contains("dated before");
+    }
+  }
+
+  private void addAfterEachQuery(Unit unit, LongSupplier timeMillis) throws IOException {
     ForwardingReads.bendQueries(
         cluster,
         (honest, question, options) -> {
           Reading reading = honest.query(question, options);
-          assertThatNoException().isThrownBy(() -> cluster.save(2, slow));
+          assertThatNoException()
+              .isThrownBy(() -> {
+                unit.append(
+                    FieldRecord.of(
+                        "supply",
+                        "water",
+                        Op.ADD,
+                        timeMillis.getAsLong(),
+                        "",
+                        List.of(),
+                        "1".getBytes(UTF_8),
+                        new byte[0]));
+                unit.flush(RunningCluster.PATIENCE);
+              });
           return reading;
         });
-
-    resolve("supply", "water", "100").exitedWith(0);
-    decide("T1", "60s", TAKE).exitedWith(0);
-    cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 61_000)));
-    assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
   }
 
   @Test

@@ -24,6 +24,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
@@ -294,7 +295,7 @@ class StockModelTest {
             view.frontier(),
             ROSTER,
             Long.toString(counted),
-            serial);
+            CountTime.of(serial));
     if (settlement.op() != null) {
       settlement.records(settlement.op(), serial++).forEach(record -> append(unit, record, found));
       reach("resolution");

@@ -15,6 +15,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Carry;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -165,7 +166,7 @@ class CarriedSumsTest {
         sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(),
         at.frontier(),
         at.roster(),
-        random.nextInt(3));
+        CountTime.of(random.nextInt(3)));
   }
 
   private Cut someCut(int successions) {

@@ -25,6 +25,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
 import muster.proof.merge.FirstUses;
 import muster.proof.merge.Keys;
@@ -346,7 +347,9 @@ final class RandomLogs {
       RecordId seen = pick(ids);
       Part part = new Part(seen.unit(), BigInteger.ZERO, random.nextInt(6), seen.position(), 0);
       Entry read = new Entry(seen.unit(), seen.position() + 1, seen.root());
-      blob = new SeenSum(List.of(part), List.of(read), List.of(), part.count() - 1).encode();
+      blob =
+          new SeenSum(List.of(part), List.of(read), List.of(), CountTime.of(part.count() - 1))
+              .encode();
     }
     List<RecordId> supersedes = new ArrayList<>();
     while (!ids.isEmpty() && random.nextInt(4) == 0) {

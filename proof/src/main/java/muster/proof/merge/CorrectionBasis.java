@@ -110,7 +110,7 @@ final class CorrectionBasis {
   }
 
   private boolean isOlder(Part record) {
-    return record.timeMillis() < seen.countMillis();
+    return seen.time().isAfter(record);
   }
 
   private boolean hasReturned(Part piece) {

@@ -253,14 +253,25 @@ public final class DoubleCounts {
     };
   }
 
-  /** A correction of Muster 0.2 may have seen any record but an import that has a sample. */
+  /** A correction of Muster 0.2 does not say what it saw. */
   private boolean mayHaveLostBasis(BatchStart correction) {
     return pieces.hasExcluded()
         || all(Role.UNDO).stream()
             .filter(undo -> !undo.isBareUndo() && !corrected.containsKey(spot(undo)))
             .filter(undo -> !precedes(undo, correction))
             .map(sheets::rowsOf)
-            .anyMatch(rows -> rows != null && rows.sample() == null);
+            .anyMatch(rows -> rows != null && mayHaveSeen(correction, rows));
+  }
+
+  /** Had it seen one more copy of a sheet whose doubt it ended, it would supersede that too. */
+  private boolean mayHaveSeen(BatchStart correction, BatchStart rows) {
+    boolean laterCopy =
+        !corrected.containsKey(spot(rows))
+            && all(Role.IMPORT).stream()
+                .filter(other -> other.batch().content().equals(rows.batch().content()))
+                .anyMatch(
+                    same -> corrected.getOrDefault(spot(same), Set.of()).contains(correction));
+    return rows.sample() == null || !(laterCopy || precedes(correction, rows));
   }
 
   private boolean precedes(BatchStart one, BatchStart other) {

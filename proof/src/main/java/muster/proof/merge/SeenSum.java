@@ -15,18 +15,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param entries the branches from which the parts were read
  * @param revoked the units of which it saw all that was to count
- * @param countMillis the true amount that it was given may include whatever is dated before this
  */
-public record SeenSum(List<Part> parts, List<Entry> entries, List<Long> revoked, long countMillis) {
+public record SeenSum(List<Part> parts, List<Entry> entries, List<Long> revoked, CountTime time) {
   private static final int VERSION = 4;
 
   /** The parts were read at this frontier, which has this roster. */
-  public static SeenSum of(List<Part> parts, Frontier frontier, Roster roster, long countMillis) {
+  public static SeenSum of(List<Part> parts, Frontier frontier, Roster roster, CountTime time) {
     return new SeenSum(
         parts,
         parts.stream().flatMap(part -> frontier.entriesOf(part.unit()).stream()).toList(),
         roster.units().stream().filter(UnitInfo::revoked).map(UnitInfo::id).toList(),
-        countMillis);
+        time);
   }
 
   /** Null if the blob is none, as in a correction of Muster 0.2. */
@@ -39,13 +38,14 @@ public record SeenSum(List<Part> parts, List<Entry> entries, List<Long> revoked,
   }
 
   public byte[] encode() {
-    return new Encoder()
-        .u8(VERSION)
-        .list(parts, Part::write)
-        .list(entries, Entry::write)
-        .list(revoked, (unit, out) -> out.i64(unit))
-        .i64(countMillis)
-        .toByteArray();
+    Encoder out =
+        new Encoder()
+            .u8(VERSION)
+            .list(parts, Part::write)
+            .list(entries, Entry::write)
+            .list(revoked, (unit, to) -> to.i64(unit));
+    time.write(out);
+    return out.toByteArray();
   }
 
   /** Those that are not empty. */
@@ -59,6 +59,6 @@ public record SeenSum(List<Part> parts, List<Entry> entries, List<Long> revoked,
         in.list(Roster.MAX_UNITS, Part::read),
         in.list(Frontier.MAX_ENTRIES, Entry::read),
         in.list(Roster.MAX_UNITS, Decoder::i64),
-        in.i64());
+        CountTime.read(in));
   }
 }

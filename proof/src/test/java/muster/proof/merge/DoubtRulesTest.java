@@ -479,7 +479,8 @@ class DoubtRulesTest {
 
   @Test
   void butNotIfALaterCorrectionHasTakenItsPlace() {
-    TestLog fastClock = log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), List.of(), 900)));
+    TestLog fastClock =
+        log(U1, seeing(1, 70, new SeenSum(List.of(), List.of(), List.of(), CountTime.of(900))));
 
     expect(NONE, NONE, fastClock, log(U2, seeing(2, 5, fastClock), added(100, 8)));
   }
@@ -494,7 +495,9 @@ class DoubtRulesTest {
     expect(NONE, NONE, desk, mistyped);
     expect(NONE, "450", desk, undone);
     expect(NONE, NONE, log(undone, correction(1, 450)));
-    expect(NONE, NONE, desk, log(later, undo(EDITED, -50, "0", lastId(later))));
+    expect(NONE, "450", desk, log(later, undo(EDITED, -50, "0", lastId(later))));
+    TestLog own = log(desk, sampled(EDITED, 50, 1));
+    expect(NONE, NONE, log(own, undo(EDITED, -50, "0", lastId(own))));
     expect(NONE, NONE, desk, undone, log(U1, seeing(2, 50, desk, undone)));
     revoke(mistyped);
     expect(NONE, NONE, desk, mistyped);
@@ -587,7 +590,7 @@ class DoubtRulesTest {
         sums.isEmpty() ? List.of() : ((Result.Sum) sums.getFirst()).parts(),
         TestCluster.frontier(List.of(logs)),
         then,
-        7);
+        CountTime.of(7));
   }
 
   private static List<Result> ask(Query query, Roster at, TestLog... logs) {
