@@ -10,6 +10,8 @@ outbox. The sum was about 7,090 with no doubt, and a take of 4,010 was a go.
 **Cause.** `resolve` took any recent record that came between its two reads for the sign of a slow clock, and dated the whole count by it.
 
 **Fix.** The sign is now the time of the unit's head, which it signs as it sends. The allowance holds for that unit alone. See [the time of a count](../time-of-a-count.md).
+On real processes the story now ends right. Beside a unit that added about 20 records a second, `resolve` ended the doubt 4 times of 4 with a right clock, and 4 of 4 with
+one that was a minute slow. Each time, another unit's record of 45 s before brought it back.
 
 **Cost.** A doubt comes back after each `resolve` while an app keeps sending records that are dated before it, by a clock other than its unit's. So it does
 if a slow unit writes often, but not between the two reads. A desk whose clock is ahead makes all units look slow. Setting the clock ends that.
