@@ -18,7 +18,7 @@ gives this hub that root (`SampleContext.isAssigned`). A gap from before a force
 
 | On processes, with the runbook's forced change afterwards | Records back |
 |---|---|
-| A hub added, forks, wiped as soon as `submit` returns | All, in 34 s |
+| A hub added, forks, wiped as soon as `submit` returns | All, in 34 s. Without the fix, five were still missing after 223 s |
 | The same, wiped once all is coded again | All, in 61 s |
 | A hub replaced, wiped during the hand-over | All, in 47 s |
 
