@@ -105,7 +105,7 @@ A third independent review read every changed or deleted line of a test, with it
 | `CheckedRowsTest`, inch mark | The mark is gone, and a refusal is demanded. Another case is expected to fail | Stricter. The new case has the bytes of a valid file, so it can never pass |
 | `DispatchModelTest` | After a count that missed a queued delivery, it demands a no-go, resolves, and then demands the old verdict | Justified: [those logs are the bug's](time-of-a-count.md). Seeds and draws are the same. It costs a `resolve` on a right sum |
 | `StockModelTest` | A count includes other units' queued records, and records have times | Stricter, though a seed now gives another history |
-| `CarriedStockModelTest` | Two marks and the excuse for nameless versions are gone. Units are restored, and a count finds every unit's records | Stricter. The new restore [never falls inside a carry](time-of-a-count.md), where seed 2,623 left a doubt |
+| `CarriedStockModelTest` | Two marks and the excuse for nameless versions are gone. Units are restored, and a count finds every unit's records | Stricter. A restore [may fall inside a carry](bugs/restore-cuts-carry-short.md) too |
 | `DoubtRulesTest`, third import | The import has a sample | Justified: [this release writes one](bugs/old-resolve-corrected-twice.md). The old form was run, and its last case now has a doubt on a right sum |
 | `DoubtRulesTest`, others; `OutboxModelTest`; `ExportIngestTest` | A carry marks its first copy and has no record of its own, so one record fewer is kept. Two marks are gone | As strict: the same doubts, records and refusal |
 | `CarriedSumsTest`, `RandomLogs`, `NaiveMergeTest` | Times, old takes and restatements are drawn too | Stricter. The first two now draw other histories from the same seeds |

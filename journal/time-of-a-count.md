@@ -43,5 +43,5 @@ had arrived. Its logs are those of the bug, so no rule can pass both. It now dem
 the verdict that it demanded before. Its seeds and draws are the same.
 
 `StockModelTest` passes 12,000 seeds, and `CarriedStockModelTest` 8,000. At first, at seed 2,623, a unit was restored to the middle of its own carry, after
-the hubs had lost the rest. Its next records passed for copies, and one `resolve` at that unit left a doubt. That gives no wrong sum. The
-model now makes no backup during a carry.
+the hubs had lost the rest. Its next records passed for copies, and one `resolve` at that unit left a doubt. That was
+[a bug of its own](bugs/restore-cuts-carry-short.md).

@@ -20,8 +20,9 @@ a report leaves them out, so no rule, digest or printed answer meets them. An an
 | A new field of a record | Hubs and checkers of 0.2 could not read the record |
 | `--keep` skips the record | A position from `query --unit` would then keep the first record that is not trusted |
 
-**What remains.** A first copy within 41 bytes of 1 MiB for each step, or with 4,096 ids, has no room. A record of kind `carry` then bears the marks
-as before. A hub of 0.2 prints the marks, and takes an app's retry of the first copy for a reused id, which is a needless doubt.
+A first copy that has no room for the marks is [a bug of its own](full-first-copy-shifts-keep.md).
+
+**Cost.** A hub of 0.2 prints the marks, and takes an app's retry of the first copy for a reused id, which is a needless doubt.
 
 **Test.** `ExportIngestTest.keepingAsManyRecordsAsWereCarriedKeepsThemAll` failed before, and the older case has `--keep 1` again.
 `theFirstCopyShowsNoMarksAndCanStillBeRetried` and `CarriedLogTest` guard the new form. My first rewrite of `CarriedSumsTest` added a record to each carried sum,

@@ -10,6 +10,10 @@ Status: open
 
 **What was tried.** The Newest query dated a `set` value by the newest record that agrees with its branch's last. That passed this case, and
 [gave a wrong go](mended-date-still-gives-go.md), so it was undone. A late report and a mended date leave the same records, and no rule of
-the merge can tell them apart. Only `import` knows whether the file is the same. Having it leave out another file's older row that agrees was not tried.
+the merge can tell them apart.
 
-**Test.** `OwnRecordsTest.aLateReportThatAgreesLeavesARoadAsYoungAsItWas`, expected to fail. It appends the records, so a fix in `import` must change it to import them.
+A fix in `import` was then built in its narrowest form. After an older row that agreed with the unit's last report, it said that report again, unless that came from an import too, and so might be
+the same sheet under another name. On real processes this case became a go. But the very same commands are given when a survey three days old is typed in with no time, and its sheet is imported afterwards to
+date it. That gave `@age<=6h` a go, "8 s ago", where there is now the right no-go. Leaving the row out would do the same. So it was not kept.
+
+**Test.** `OwnRecordsTest.aLateReportThatAgreesLeavesARoadAsYoungAsItWas`, expected to fail.

@@ -12,6 +12,9 @@ the sum is 250 for 130.
 **Fix.** 0.1 had no `--undo`, and wrote the new rows just before the opposites. Its opposites have no blob and supersede nothing, so the import that
 ends where they start is the successor.
 
-**Limit.** Under `set` and `log`, such a replacement has the same form as an import and then an undo of 0.2, and is still taken for those.
+**Under `set` and `log`** such a replacement has the form of an import and then an undo of 0.2, and was at first still taken for those. On real processes, a key that the correction had dropped kept its value.
+Rows with no `--time` got the very millisecond of the record that follows them, so they are now known as the successor. For others the log cannot tell: the id is a hash of cells that it does not have.
+Replacing that undo is then refused, with both ways on: `--replaces` for the import before it, or `--separate`.
 
-**Test.** `PartOfTheLogTest.aReplacementThatTheFirstReleaseMadeIsKnownFromTheLog`.
+**Test.** `PartOfTheLogTest.aReplacementThatTheFirstReleaseMadeIsKnownFromTheLog`. `soIsOneOfReportsThatHadNoTimes` and `ifTheyHadTimesTheUserSaysWhetherItWasAnUndo` failed before their fix, and both cases
+are right on real processes of 0.1 and this release.

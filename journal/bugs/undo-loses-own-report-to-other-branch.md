@@ -14,6 +14,7 @@ on each, the later is said again, since only one branch can be written to. Where
 records from the fork on, as it does between branches for readers. The winner is then right unless the unit's clock went back,
 but a key that was contested between the branches may no longer be.
 
-**Since then** [the branches are rebuilt exactly](undo-mixes-two-other-branches.md), and `OwnBranch` is gone.
+**Since then** [the branches are rebuilt exactly](undo-mixes-two-other-branches.md), and `OwnBranch` is gone. A key that is no longer contested
+[is in doubt](undo-ends-contest-of-branches.md).
 
 **Test.** `ImportHistoryTest.anUndoAtAUnitThatForkedTakesBackTheRowsOfBothBranches`, seen to fail without the fix.

@@ -25,8 +25,8 @@ Two more faults of the kind were found while this was designed:
   that part of the fix, 2 of 40 seeds fail.
 - A row that only the outbox had could take its request id from one at the hub, and was yet taken for the repeat.
 
-**Limit.** A branch has one last word for a key. If an import hid different reports on two branches, the later returns, and the key
-is no longer contested between them.
+A branch has one last word for a key. If imports hid different reports on two branches, the later returns, and
+[the other is in doubt](undo-ends-contest-of-branches.md).
 
 **Cost.** With `--hub`, each pass hashes the unit's log. An undo holds a small object for each report of its keys, not only the last.
 

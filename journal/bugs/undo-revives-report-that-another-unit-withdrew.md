@@ -24,7 +24,7 @@ removed a value. The checker in JavaScript reads no answers.
 **Options,** weighed on paper. Naming the original in `supersedes` would settle it, and so end doubts about the reports before it. Naming only the first
 original of a chain would miss a unit that superseded a later link.
 
-**Limits.** Restatements of 0.2 name nothing, a carried one names another unit's record, and chains are followed for 64 links. Those keep only the doubt.
+**Since then** [carried restatements and long chains](carry-revives-restated-report.md) follow their originals too. [Those of 0.2](undo-of-02-revived-a-report.md) name nothing.
 
 **Test.** `ImportHistoryTest.norWithNoHubOneThatAnotherUnitWithdrew`, which was expected to fail, and `norDoesTheUndoOfTheNextSheet`.
 `CarriedSumsTest.andTheSameReportsWhereUndosHaveSaidSomeAgain` holds the index to the merge, and `NaiveMergeTest` the history checker.

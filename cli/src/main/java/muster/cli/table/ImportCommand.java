@@ -154,6 +154,9 @@ public final class ImportCommand implements Callable<Integer> {
     if (separate || !plan.appendsRows() || outOfSight) {
       return plan;
     }
+    if (plan.withdrawn() != null) {
+      imports.requireNoneInPlaceOf(plan.withdrawn());
+    }
     if (entry.op() == Op.SET) {
       LaterReports later = new LaterReports(sheet);
       later.requireNoneIn(plan.rivals(imports), imports.book());

@@ -17,7 +17,11 @@ final class ImportTrace {
   private long to;
   private long takenBack;
   private long takenBackTo;
-  private long bareUndoFrom = Long.MAX_VALUE;
+
+  /** The first record that takes it back, if that has no blob, as from Muster 0.1 or 0.2. */
+  private @Nullable FieldRecord oldUndo;
+
+  private long oldUndoAt;
 
   /** {@code stands} is whether the record is known not to be superseded. */
   void note(FieldRecord record, RowId id, long position, boolean stands) {
@@ -29,8 +33,9 @@ final class ImportTrace {
     if (id.undoes()) {
       takenBack += record.op() == Op.ADD ? 1 : record.supersedes().size();
       takenBackTo = position + 1;
-      if (record.supersedes().isEmpty() && record.blob().length == 0) {
-        bareUndoFrom = Math.min(bareUndoFrom, position);
+      if (oldUndo == null && record.blob().length == 0) {
+        oldUndo = record;
+        oldUndoAt = position;
       }
     } else {
       firstRow = firstRow == null ? record : firstRow;
@@ -77,9 +82,23 @@ final class ImportTrace {
     return undoings.get(index);
   }
 
-  /** Muster 0.1 named no successor, but wrote its rows just before the opposites. */
+  /** Muster 0.1 named no successor, but wrote its rows just before it took the old ones back. */
+  boolean mayBeReplacedInPlaceBy(ImportTrace other) {
+    return oldUndo != null
+        && other != this
+        && other.to == oldUndoAt
+        && (oldUndo.op() != Op.ADD || oldUndo.supersedes().isEmpty());
+  }
+
+  /**
+   * Only 0.1 wrote opposites that supersede nothing. Its other records are like an undo of 0.2,
+   * unless the rows took their time from the same command.
+   */
   boolean isReplacedInPlaceBy(ImportTrace other) {
-    return other.to == bareUndoFrom;
+    return oldUndo != null
+        && other.firstRow != null
+        && mayBeReplacedInPlaceBy(other)
+        && (oldUndo.op() == Op.ADD || oldUndo.timeMillis() == other.firstRow.timeMillis());
   }
 
   long withdrawnTo() {

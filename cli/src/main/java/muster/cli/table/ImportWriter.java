@@ -42,8 +42,10 @@ final class ImportWriter {
         book.restore(entry, spool);
       }
       if (old != null && old.op() == Op.SET) {
-        new RestoredReports(imports, old, sheet).write(spool);
-        new InheritedRows(imports, old).restoreHidden(sheet, spool);
+        // Rows that the log has already may be hidden themselves.
+        Sheet newRows = plan.appendsRows() ? sheet : null;
+        new RestoredReports(imports, old, newRows).write(spool);
+        new InheritedReports(imports, old).write(newRows, spool);
       }
       if (old != null && old.op() != Op.ADD) {
         new Withdrawal(imports, old).write(entry, spool);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import muster.cli.CommandFailure;
 import muster.cli.write.Spool;
 import org.jspecify.annotations.Nullable;
 
@@ -118,6 +119,22 @@ final class Imports {
         .orElse(null);
   }
 
+  /** Refuses if what passes for an undo may have been a replacement that still stands. */
+  void requireNoneInPlaceOf(ImportEntry undo) {
+    for (ImportEntry other : entries()) {
+      if (undo.rows() == 0
+          && other.rows() > 0
+          && other.replacedBy() == null
+          && other.from() == undo.from()) {
+        throw CommandFailure.badInput(
+            "The log does not show whether %s was an undo, or import %s replaced those rows."
+                .formatted(undo.id(), other.id()),
+            "Nothing was written. If this file corrects that import, give --replaces %s. If both should count, add --separate."
+                .formatted(other.id()));
+      }
+    }
+  }
+
   /** Forgets a correction of this import that never reached the log, now that another has. */
   void forgetLostSuccessorOf(ImportEntry old, ImportEntry successor) throws IOException {
     for (ImportEntry other : noted.values()) {
@@ -197,11 +214,23 @@ final class Imports {
                 .filter(other ->
                     other.id().endsWith(suffix) || trace.isReplacedInPlaceBy(traceOf(other)))
                 .findAny()
-                .orElse(entry.undo().at(trace.withdrawnTo() - 1, trace.withdrawnTo()));
+                .orElseGet(() -> undoOf(entry));
         note(successor);
         note(entry.replaced(successor.id()));
       }
     }
+  }
+
+  /** It spans all that its command may have written. See {@link #requireNoneInPlaceOf}. */
+  private ImportEntry undoOf(ImportEntry entry) {
+    ImportTrace trace = traceOf(entry);
+    long from =
+        noted.values().stream()
+            .filter(other -> trace.mayBeReplacedInPlaceBy(traceOf(other)))
+            .mapToLong(ImportEntry::from)
+            .min()
+            .orElse(trace.withdrawnTo() - 1);
+    return entry.undo().at(from, trace.withdrawnTo());
   }
 
   private void note(ImportEntry entry) throws IOException {

@@ -27,6 +27,9 @@ final class OwnHistory {
   interface Visitor {
     /** {@code superseded} is known only with a hub, and is false without one. */
     void visit(FieldRecord record, RecordId id, boolean superseded) throws IOException;
+
+    /** Takes a record that the hub does not count. It may have counted when it was restated. */
+    default void passOver(FieldRecord record, RecordId id) throws IOException {}
   }
 
   /**
@@ -69,6 +72,10 @@ final class OwnHistory {
     return CommandFailure.badInput(
         "The outbox has only a part of this unit's log, and does not show " + unknown + ".",
         "Nothing was written. Give --hub, so that the rest is read there.");
+  }
+
+  long unit() {
+    return unit.self().id();
   }
 
   long size() {
@@ -140,6 +147,8 @@ final class OwnHistory {
       }
       if (report.status() == Report.Status.COUNTED) {
         visitor.visit(record, id, report.superseded() || supersededHere.contains(id));
+      } else {
+        visitor.passOver(record, id);
       }
     });
     Reach kept =

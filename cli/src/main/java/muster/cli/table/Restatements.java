@@ -12,9 +12,9 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Restatement;
 
 /**
- * Knows a {@code set} row again when {@link RestoredReports} has said it a second time: it is the
- * same record, time included, but for its request id, and does not come before the row on its
- * branch.
+ * Knows a {@code set} row again when an undo of Muster 0.2 has said it a second time: it is the
+ * same record, time included, but with no request id, and does not come before the row on its
+ * branch. Later restatements name their originals.
  */
 final class Restatements {
   private record Placed(RecordId id, UnitBranch branch) {}
@@ -37,6 +37,10 @@ final class Restatements {
 
   static boolean mayBeOne(FieldRecord record) {
     return record.supersedes().isEmpty() && Restatement.mayHaveId(record.requestId());
+  }
+
+  static boolean mayBeNameless(FieldRecord record) {
+    return record.supersedes().isEmpty() && record.requestId().isEmpty();
   }
 
   /** The same for a record and its restatements. */
@@ -78,14 +82,14 @@ final class Restatements {
       return shown;
     }
     long hash = hashOf(record);
-    if (mayBeOne(record) && rows.contains(hash)) {
+    if (mayBeNameless(record) && rows.contains(hash)) {
       return List.of(id);
     }
     if (branches.all().size() == 1) {
       // Whatever came before this record is on every branch.
       early.clear();
     }
-    if (mayBeOne(record)) {
+    if (mayBeNameless(record)) {
       early.computeIfAbsent(hash, _ -> new ArrayList<>()).add(new Placed(id, branch));
     }
     return List.of();

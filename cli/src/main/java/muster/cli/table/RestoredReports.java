@@ -71,6 +71,7 @@ final class RestoredReports {
 
   private final Branches branches = new Branches();
   private final Restatements ofVoid;
+  private final VoidReports voids = new VoidReports();
   private final Map<String, Word> firstUses = new HashMap<>();
   private final Map<Long, List<Word>> wordsByKey = new LinkedHashMap<>();
   private final Map<RecordId, Word> heldById = new HashMap<>();
@@ -111,11 +112,7 @@ final class RestoredReports {
       return;
     }
     try (Spool held = imports.history().newSpool()) {
-      long seenFrom =
-          imports
-              .history()
-              .visit(branches, (record, id, superseded) -> note(record, id, superseded, held))
-              .from();
+      long seenFrom = read(held).from();
       long sure =
           wordsByKey.values().stream()
               .map(words -> lastOn(branches.own(), words, false))
@@ -131,6 +128,38 @@ final class RestoredReports {
         }
       }
     }
+  }
+
+  private OwnHistory.Reach read(Spool held) throws IOException {
+    var visitor =
+        new OwnHistory.Visitor() {
+          @Override
+          public void visit(FieldRecord record, RecordId id, boolean superseded)
+              throws IOException {
+            passOver(record, id);
+            voids.noteIfUndo(record);
+            note(record, id, superseded, held);
+          }
+
+          @Override
+          public void passOver(FieldRecord record, RecordId id) {
+            if (isOnOrphan(record)) {
+              voids.add(record, id);
+              if (voidImports.contains(RowId.importOf(record))) {
+                voids.takeBack(id);
+              }
+            }
+          }
+        };
+    OwnHistory.Reach reach = imports.history().visit(branches, visitor);
+    heldById.forEach((id, word) -> word.takenBack = voids.contains(id));
+    return reach;
+  }
+
+  private boolean isOnOrphan(FieldRecord record) {
+    return record.op() == Op.SET
+        && record.kind().equals(withdrawn.kind())
+        && orphans.contains(CheckedRows.keyHash(record));
   }
 
   /**
@@ -179,11 +208,7 @@ final class RestoredReports {
         word.superseded = true;
       }
     }
-    if (record.op() != Op.SET || !record.kind().equals(withdrawn.kind())) {
-      return;
-    }
-    long key = CheckedRows.keyHash(record);
-    if (!orphans.contains(key)) {
+    if (!isOnOrphan(record)) {
       return;
     }
     String origin = RowId.importOf(record);
@@ -197,7 +222,7 @@ final class RestoredReports {
     word.superseded = superseded;
     word.mayBeRepeat = hasAppsId && imports.reach().holeEnd() > 0;
     word.takenBack = voidImports.contains(origin);
-    wordsByKey.computeIfAbsent(key, _ -> new ArrayList<>(2)).add(word);
+    wordsByKey.computeIfAbsent(CheckedRows.keyHash(record), _ -> new ArrayList<>(2)).add(word);
     if (!record.requestId().isEmpty()) {
       firstUses.merge(record.requestId(), word, RestoredReports::firstOf);
     }
@@ -205,9 +230,7 @@ final class RestoredReports {
       word.offset = held.add(record);
       heldById.put(id, word);
     }
-    for (RecordId shown : ofVoid.shownBy(record, id, word.takenBack)) {
-      heldById.getOrDefault(shown, word).takenBack = true;
-    }
+    ofVoid.shownBy(record, id, word.takenBack).forEach(voids::takeBack);
   }
 
   /** A record that no hub has yet may take a request id from one that counts for now. */

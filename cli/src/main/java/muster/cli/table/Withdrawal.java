@@ -63,20 +63,30 @@ final class Withdrawal {
     });
     Branches branches = new Branches();
     Restatements restatements = new Restatements(entry.kind(), branches);
-    OwnHistory.Reach reach =
-        history.visit(
-            branches,
-            (record, id, _) -> {
-              RowId row = RowId.of(record);
-              boolean own = row != null && !row.undoes() && row.importId().equals(entry.id());
-              if (row != null && own && record.op() == Op.ADD) {
-                oppose(record, row.index(), id, blob, out);
-              } else {
-                for (RecordId target : restatements.shownBy(record, id, own)) {
-                  supersede(target, blob, out);
-                }
+    var visitor =
+        new OwnHistory.Visitor() {
+          @Override
+          public void visit(FieldRecord record, RecordId id, boolean superseded)
+              throws IOException {
+            boolean own = RowId.importOf(record).equals(entry.id());
+            if (own && record.op() == Op.ADD) {
+              oppose(record, Objects.requireNonNull(RowId.of(record)).index(), id, blob, out);
+            } else {
+              for (RecordId target : restatements.shownBy(record, id, own)) {
+                supersede(target, blob, out);
               }
-            });
+            }
+          }
+
+          // A restatement goes with the row that it names, which may be a repeat by now.
+          @Override
+          public void passOver(FieldRecord record, RecordId id) throws IOException {
+            if (record.op() == Op.SET && RowId.importOf(record).equals(entry.id())) {
+              supersede(id, blob, out);
+            }
+          }
+        };
+    OwnHistory.Reach reach = history.visit(branches, visitor);
     if (entry.rows() > 0 && reach.from() > entry.from()) {
       // A running unit has trimmed the outbox since it was last read.
       throw OwnHistory.hubNeeded("all of import " + entry.id());

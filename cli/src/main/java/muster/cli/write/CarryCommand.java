@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,9 +62,11 @@ public final class CarryCommand implements Callable<Integer> {
         Spool spool = new Spool(newFolder)) {
       // Wrong folders are named at once. The cut-off that counts is the one that a hub has now.
       cutOff(old, submitter.folder(), submitter.folder().roster());
-      Unit unit = requireUnused(submitter);
+      Unit unit = submitter.ownUnit();
+      requireSettled(unit);
       read(old, cutOff(old, submitter.folder(), unit.roster()), spool, unit.id());
-      Span span = submitter.appendCarried(spool);
+      Iterator<FieldRecord> copies = spool.iterator();
+      Span span = submitter.appendCarried(skipCarried(unit.entry(), copies), copies);
       return delivery.await(submitter, span.from(), span.to()).print(output);
     }
   }
@@ -100,22 +104,39 @@ public final class CarryCommand implements Callable<Integer> {
     return known.cutOff();
   }
 
-  /** So that a repeat cannot count anything twice, and no old report follows a newer one. */
-  private Unit requireUnused(Submitter submitter) throws IOException {
-    Unit unit = submitter.ownUnit();
-    Duration wait = Collections.max(List.of(delivery.patience(), LEAST_HUB_WAIT));
-    String obstacle = unit.entry().size() > 0 ? null : unit.settle(wait);
-    if (unit.entry().size() > 0) {
-      throw CommandFailure.badInput(
-          newFolder + " has records already, and carried ones must be its first.",
-          "If they are from an earlier `carry`, it is done; `muster flush` sends what is unsaved.");
-    }
+  /** A restored unit moves up to the end of its saved log here. */
+  private void requireSettled(Unit unit) throws IOException {
+    String obstacle = unit.settle(Collections.max(List.of(delivery.patience(), LEAST_HUB_WAIT)));
     if (obstacle != null) {
-      throw CommandFailure.failed(
-          newFolder + " is not known to be unused: " + obstacle + ".",
-          "Nothing was written. Run `muster carry` again with a current hub in reach.");
+      throw unit.entry().size() > 0
+          ? inUse("Once `muster flush` has sent them, `carry` finishes one that was cut short.")
+          : CommandFailure.failed(
+              newFolder + " is not known to be unused: " + obstacle + ".",
+              "Nothing was written. Run `muster carry` again with a current hub in reach.");
     }
-    return unit;
+  }
+
+  /**
+   * Passes over the copies that the log has, as after a restore while hubs had only some. It must
+   * have nothing else, so that nothing counts twice, and no old report follows a newer one.
+   */
+  private Peaks skipCarried(Entry end, Iterator<FieldRecord> copies) {
+    Peaks carried = Peaks.EMPTY;
+    while (carried.size() < end.size() && copies.hasNext()) {
+      carried = carried.append(copies.next().leafHash());
+    }
+    if (end.size() > 0 && !copies.hasNext()) {
+      throw inUse("If they are from an earlier `carry`, it is done.");
+    }
+    if (!Entry.of(end.unit(), carried).equals(end)) {
+      throw inUse("Nothing was written. See what it lacks with `muster query HUB --unit NAME`.");
+    }
+    return carried;
+  }
+
+  private CommandFailure inUse(String advice) {
+    return CommandFailure.badInput(
+        newFolder + " has records already, and carried ones must be its first.", advice);
   }
 
   private void read(UnitFolder old, Entry cutOff, Spool spool, long newUnit) throws IOException {

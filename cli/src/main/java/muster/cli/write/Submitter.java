@@ -6,6 +6,7 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -20,7 +21,9 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,8 +97,8 @@ public final class Submitter implements Closeable {
   }
 
   /** See {@link Unit#appendCarried}. */
-  Span appendCarried(Spool records) throws IOException {
-    Span span = ownUnit().appendCarried(records.iterator());
+  Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
+    Span span = ownUnit().appendCarried(carried, rest);
     hasAppended = true;
     return span;
   }

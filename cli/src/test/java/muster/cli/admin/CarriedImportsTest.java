@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cut-off falls inside an import of u0, and the rest is carried to the folder {@code new}. */
 class CarriedImportsTest {
@@ -57,6 +59,51 @@ class CarriedImportsTest {
     carryPast(5);
 
     load("new", "set", rows, "--time=time", "--undo", "--hub", hub).exitedWith(0);
+
+    assertThat(values()).containsExactly("a=7", "b=8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void aReportThatUndosBroughtBackStillGoesWithItsOriginal(int keep) throws IOException {
+    site.append("u0", "60s", report("a", 7)).exitedWith(0);
+    for (String row : List.of("a,1,2021-01-01", "a,2,2021-01-02")) {
+      load("u0", "set", row, "--time=time").exitedWith(0);
+      load("u0", "set", row, "--time=time", "--undo").exitedWith(0);
+    }
+    carryPast(keep);
+    assertThat(values()).containsExactly("a=7");
+
+    String original =
+        muster("query", hub, "--unit", keep == 0 ? "u0" : "u0@1", "--json")
+            .json()
+            .at("/results/0/record_id")
+            .asText();
+    String note =
+        "{'kind':'note','key':'n','op':'log','value':1,'supersedes':['%s']}".formatted(original);
+    site.append("u1", "60s", note).exitedWith(0);
+
+    assertThat(values()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4, 6, 8})
+  void theUndoOfACarriedCorrectionBringsBackWhatItsFirstVersionHid(int keep) throws IOException {
+    site.append("u0", "60s", report("a", 7), report("b", 8)).exitedWith(0);
+    String first = "a,1,2021-01-01\nb,1,2021-01-01";
+    String id =
+        load("u0", "set", first, "--time=time").exitedWith(0).json().path("import").asText();
+    load("u0", "set", "a,2,2021-01-02", "--time=time", "--separate").exitedWith(0);
+    load("u0", "set", "a,2,2021-01-02", "--time=time", "--undo").exitedWith(0);
+    String second = "a,3,2021-01-03\nb,3,2021-01-03\nc,3,2021-01-03";
+    load("u0", "set", second, "--time=time", "--replaces", id).exitedWith(0);
+    carryPast(keep);
+
+    Ran alone = load("new", "set", second, "--time=time", "--undo");
+    if (keep > 0) {
+      assertThat(alone.exitedWith(2).err()).contains("--hub");
+      load("new", "set", second, "--time=time", "--undo", "--hub", hub).exitedWith(0);
+    }
 
     assertThat(values()).containsExactly("a=7", "b=8");
   }

@@ -10,20 +10,26 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Outbox;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -349,12 +355,40 @@ class ExportIngestTest extends OnAFreshCluster {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butItFinishesACarryOfWhichHubsGotOnlyTheStartUnlessItHasWrittenSince(boolean writes)
+      throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1, 10, 100).exitedWith(0);
+    Path successor = successor("new", 0);
+    Path restored = site.copy("new", "restored");
+    UnitFolder old = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    try (Unit unit = Unit.open(successor);
+        Outbox outbox = Outbox.open(old.disk(), old.self().id(), Long.MAX_VALUE)) {
+      List<FieldRecord> copies = new ArrayList<>();
+      new CarriedLog(old.disk(), outbox, Entry.empty(old.self().id()), _ -> {})
+          .copyTo(copies::add, unit.id(), _ -> {});
+      unit.appendCarried(Peaks.EMPTY, copies.subList(0, 1).iterator());
+      assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
+    }
+    if (writes) {
+      muster("flush", restored, "--wait", "60s").exitedWith(0);
+      site.add("restored", "60s", 10).exitedWith(0);
+    }
+
+    muster("carry", site.dir("u0"), restored, "--wait", "60s").exitedWith(writes ? 2 : 0);
+
+    assertThat(site.total("h0")).isEqualTo(writes ? 11 : 111);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void aSecondUseOfAnIdDoesNotStartToCountByBeingCarried(int keep) throws Exception {
     site.start("h1");
     try (Unit unit = Unit.open(site.dir("u0"))) {
       // As 0.1 wrote them, which refused no id.
-      unit.appendCarried(Stream.of(500, 450).map(ExportIngestTest::waybillRecord).iterator());
+      unit.appendCarried(
+          Peaks.EMPTY, Stream.of(500, 450).map(ExportIngestTest::waybillRecord).iterator());
     }
     muster("flush", site.dir("u0"), "--wait", "60s").exitedWith(0);
 

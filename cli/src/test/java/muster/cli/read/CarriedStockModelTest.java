@@ -82,6 +82,7 @@ class CarriedStockModelTest {
   @TempDir private Path outboxes;
   private Random random;
   private Roster roster;
+  private boolean cutsCarries;
 
   private static final class Log {
     final long unit;
@@ -90,9 +91,6 @@ class CarriedStockModelTest {
 
     /** How many of its records the hubs have. */
     int saved;
-
-    /** How many of them a carry wrote. No backup is made during that. */
-    int carried;
 
     Log(long unit) {
       this.unit = unit;
@@ -111,28 +109,23 @@ class CarriedStockModelTest {
   @Test
   void aSumIsTrueOrInDoubtAndOneResolutionEndsEveryDoubt() throws IOException {
     for (int seed = 0; seed < SEEDS; seed++) {
-      begin(seed);
-      for (int step = 0; step < STEPS; step++) {
-        Log log = holder(random.nextInt(NAMES));
-        if (random.nextInt(4) == 0) {
-          upset(log);
-        } else if (!info(log).revoked()) {
-          work(log);
-        }
-        requireTrueOrInDoubt();
-      }
-      Log desk = holder(0);
-      desk = info(desk).revoked() ? succeed(desk, true) : desk;
-      logs.values().forEach(this::save);
-      deliver(desk, 10_000);
-      resolve(desk);
-      assertThat(isInDoubt()).as(this::told).isFalse();
-      requireTrueOrInDoubt();
+      play(seed);
     }
     assertThat(reached)
         .containsOnlyKeys(
             "resolution", "undo", "revocation", "raise", "carry", "loss", "restore", "doubt");
     assertThat(reached.values()).allMatch(count -> count > SEEDS / 5);
+  }
+
+  @Test
+  void alsoIfRestoresCutCarriesShort() throws IOException {
+    cutsCarries = true;
+    for (int seed : new int[] {198, 544, 827, 977}) {
+      play(seed);
+    }
+    for (int seed = 0; seed < SEEDS / 4; seed++) {
+      play(seed);
+    }
   }
 
   @Test
@@ -213,6 +206,26 @@ class CarriedStockModelTest {
     requireTrueOrInDoubt();
   }
 
+  private void play(int seed) throws IOException {
+    begin(seed);
+    for (int step = 0; step < STEPS; step++) {
+      Log log = holder(random.nextInt(NAMES));
+      if (random.nextInt(4) == 0) {
+        upset(log);
+      } else if (!info(log).revoked()) {
+        work(log);
+      }
+      requireTrueOrInDoubt();
+    }
+    Log desk = holder(0);
+    desk = info(desk).revoked() ? succeed(desk, true) : desk;
+    logs.values().forEach(this::save);
+    deliver(desk, 10_000);
+    resolve(desk);
+    assertThat(isInDoubt()).as(this::told).isFalse();
+    requireTrueOrInDoubt();
+  }
+
   private void begin(int seed) {
     random = new Random(new Random(seed).nextLong());
     roster = FIRST_ROSTER;
@@ -267,7 +280,7 @@ class CarriedStockModelTest {
       log.saved = random.nextInt(log.saved + 1);
       story.add("hubs keep %d of %s".formatted(log.saved, nameOf(log)));
       reach("loss");
-      if (random.nextBoolean() && (log.saved == 0 || log.saved >= log.carried)) {
+      if (random.nextBoolean()) {
         restore(log);
       }
     }
@@ -301,9 +314,13 @@ class CarriedStockModelTest {
         new CarriedLog(disk, outbox, info(old).cutOff(), story::add)
             .copyTo(copy -> write(heir, copy), heir.unit, _ -> {});
       }
-      heir.carried = heir.records.size();
       save(heir);
       reach("carry");
+      if (cutsCarries && random.nextBoolean()) {
+        heir.saved = random.nextInt(heir.saved + 1);
+        story.add("hubs keep %d of %s".formatted(heir.saved, nameOf(heir)));
+        restore(heir);
+      }
     }
     return heir;
   }

@@ -358,6 +358,39 @@ class ImportHistoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotWithAnotherThatHasTheSameRow(boolean byReplacement) throws IOException {
+    String row = "k,v,t\nR1,closed,2021-01-05";
+    Path first = Files.writeString(sheet(""), row + "\nR33,open,2021-01-05");
+    Path second = Files.writeString(sheet(""), row);
+    Path slip = Files.writeString(sheet(""), "k,v,t\nR1,open,2021-01-06");
+    String id = idOf(set(first, "--time=t"));
+    set(second, "--time=t").exitedWith(0);
+    set(slip, "--time=t").exitedWith(0);
+    set(slip, "--time=t", "--undo").exitedWith(0);
+    JsonNode said = read().at("/results/0/record_id");
+
+    (byReplacement ? set(second, "--time=t", "--replaces", id) : set(first, "--time=t", "--undo"))
+        .exitedWith(0);
+
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+    assertThat(read().at("/results/0/record_id")).isEqualTo(said);
+  }
+
+  @Test
+  void aSheetThatStandsMayReplaceOthersInAnyOrder() throws IOException {
+    String before = idOf(set(sheet("R9,closed")));
+    Path good = sheet("R1,closed");
+    set(good).exitedWith(0);
+    String slip = idOf(set(sheet("R1,open")));
+
+    set(good, "--replaces", before).exitedWith(0);
+    set(good, "--replaces", slip).exitedWith(0);
+
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"true, false", "false, true"})
   void anUndoBringsBackNoReportThatWasWithdrawn(boolean byItself, boolean withHub)
       throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
@@ -38,6 +40,8 @@ import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an import writes, with no hub running, if the outbox has only a part of the log. */
@@ -167,6 +171,32 @@ class PartOfTheLogTest {
   }
 
   @Test
+  void soIsOneOfReportsThatHadNoTimes() throws IOException {
+    replaceAsTheFirstReleaseDid(0);
+
+    assertThat(run("set", "R1,closed", "--replaces", "a".repeat(16)).exitedWith(2).err())
+        .contains("--replaces " + "b".repeat(16));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifTheyHadTimesTheUserSaysWhetherItWasAnUndo(boolean wasUndo) throws IOException {
+    replaceAsTheFirstReleaseDid(1);
+    String advice = run("set", "R1,closed", "--replaces", "a".repeat(16)).exitedWith(2).err();
+    String undo = advice.replaceAll("(?s).*--replaces ([0-9a-f]+).*", "$1");
+    String second = "b".repeat(16);
+
+    assertThat(run("set", "R1,closed", "--replaces", undo).exitedWith(2).err())
+        .contains("--replaces " + second, "--separate");
+    Ran corrected =
+        wasUndo
+            ? run("set", "R1,closed", "--replaces", undo, "--separate")
+            : run("set", "R1,closed", "--replaces", second);
+    assertThat(corrected.exitedWith(3).json().path("replaced").asText())
+        .isEqualTo(wasUndo ? undo : second);
+  }
+
+  @Test
   void anUndoTakesBackRowsThatAnotherBranchRepeats() throws IOException {
     assertThat(valuesAfterUndoOnOneOfTwoBranches(2)).isEmpty();
   }
@@ -225,6 +255,24 @@ class PartOfTheLogTest {
     Merge merge = new Merge(query, Frontier.of(List.copyOf(branches.keySet())), unit.roster());
     branches.forEach((entry, log) -> log.forEach(record -> merge.add(entry, record)));
     return merge.finish().results();
+  }
+
+  private void replaceAsTheFirstReleaseDid(long commandMillis) throws IOException {
+    String first = "import:" + "a".repeat(16);
+    FieldRecord row = report("open", first + ":0");
+    RecordId id = new RecordId(unit.self().id(), 0, Peaks.EMPTY.append(row.leafHash()).root());
+    append(
+        row,
+        report("flooded", "import:" + "b".repeat(16) + ":0"),
+        FieldRecord.of(
+            "import",
+            "a".repeat(16),
+            Op.LOG,
+            commandMillis,
+            first + ":undo:0",
+            List.of(id),
+            "\"replaced\"".getBytes(StandardCharsets.UTF_8),
+            new byte[0]));
   }
 
   private static FieldRecord report(String value, String id) {

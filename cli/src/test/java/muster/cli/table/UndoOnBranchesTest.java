@@ -8,10 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.ClusterPlan;
 import muster.cli.write.Spool;
@@ -22,6 +25,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Page;
@@ -94,7 +98,45 @@ class UndoOnBranchesTest {
       Map<String, String> latest = new HashMap<>();
       truth.forEach(record -> latest.put(record.key(), record.valueText()));
       assertThat(winners()).as("step %d", step).isEqualTo(latest);
+      requireRivalsToShow("R" + key, truth);
     }
+    winners().keySet().forEach(this::requireOneResolutionToEndItsDoubts);
+  }
+
+  /** Each branch has the reports that were not taken back, and no others. */
+  private void requireRivalsToShow(String key, List<FieldRecord> truth) {
+    Set<FieldRecord> last = new HashSet<>();
+    Set<FieldRecord> overtaken = new HashSet<>();
+    for (List<FieldRecord> branch : Stream.concat(abandoned.stream(), Stream.of(log)).toList()) {
+      List<FieldRecord> said =
+          branch.stream().filter(one -> one.key().equals(key) && truth.contains(one)).toList();
+      if (!said.isEmpty()) {
+        last.add(said.getLast());
+        overtaken.addAll(said.subList(0, said.size() - 1));
+      }
+    }
+    if (last.size() < 2) {
+      assertThat(doubts(key)).isEmpty();
+    }
+    last.removeAll(overtaken);
+    if (last.size() > 1 && doubts(key).isEmpty()) {
+      assertThat(((Result.Latest) value(key).getFirst()).contested()).isTrue();
+    }
+  }
+
+  private void requireOneResolutionToEndItsDoubts(String key) {
+    List<RecordId> ended =
+        Stream.concat(value(key).stream(), doubts(key).stream()).flatMap(Result::ids).toList();
+    log.add(FieldRecord.of("road", key, Op.SET, 99, "", ended, new byte[] {'0'}, new byte[0]));
+    assertThat(doubts(key)).isEmpty();
+  }
+
+  private List<Result> value(String key) {
+    return merge(new Query.Values(Keys.one("road", key), Page.FIRST), log.size());
+  }
+
+  private List<Result> doubts(String key) {
+    return merge(new Query.Doubts(Keys.one("road", key), Page.FIRST), log.size());
   }
 
   private void undo(String id) throws IOException {

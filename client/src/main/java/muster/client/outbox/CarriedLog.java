@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.io.disk.Disk;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
@@ -20,6 +21,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.Carry;
+import muster.proof.merge.Restatement;
 import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -39,8 +41,10 @@ public final class CarriedLog {
   /** Each request id with the digest of a record that stands or has been carried. */
   private final Set<Map.Entry<String, Long>> said = new HashSet<>();
 
-  /** What records past the cut-off supersede, with the id of its copy once it has one. */
-  private final Map<RecordId, RecordId> superseded = new HashMap<>();
+  private final Set<RecordId> superseded = new HashSet<>();
+
+  /** What records past the cut-off supersede or say again, with its copy's id once it has one. */
+  private final Map<RecordId, RecordId> named = new HashMap<>();
 
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
@@ -82,9 +86,9 @@ public final class CarriedLog {
   }
 
   /**
-   * The first copy has the marks of a {@link Carry}. A record that supersedes another of these is
-   * made to name the other's copy. A retry is left out, since a request id is known only within its
-   * own log.
+   * The first copy has the marks of a {@link Carry}. A record that supersedes or restates another
+   * of these is made to name the other's copy. A retry is left out, since a request id is known
+   * only within its own log.
    */
   public void copyTo(Sink sink, long newUnit, Standing standing) throws IOException {
     walk(this::survey);
@@ -104,8 +108,8 @@ public final class CarriedLog {
         } else {
           write(copyOf(record), sink);
         }
-        if (superseded.containsKey(id)) {
-          superseded.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
+        if (named.containsKey(id)) {
+          named.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
         }
       }
     });
@@ -154,7 +158,9 @@ public final class CarriedLog {
     }
     boolean stands = id.position() < cutOff.size();
     if (!stands) {
-      record.supersedes().forEach(older -> superseded.put(older, older));
+      superseded.addAll(record.supersedes());
+      Stream.concat(record.supersedes().stream(), Stream.ofNullable(Restatement.originalOf(record)))
+          .forEach(older -> named.put(older, older));
     }
     if (record.requestId().isEmpty()) {
       return;
@@ -215,7 +221,7 @@ public final class CarriedLog {
     if (!firstStands && carriedIds.add(requestId)) {
       return true;
     }
-    if (superseded.containsKey(id)) {
+    if (superseded.contains(id)) {
       return false;
     }
     if (firstStands && record.op() == Op.ADD) {
@@ -273,15 +279,18 @@ public final class CarriedLog {
   /** An opposite whose row is gone takes back nothing, and still says what replaced the row. */
   private FieldRecord copyOf(FieldRecord record) {
     boolean spent = isOppositeOfLostRow(record);
+    RecordId original = Restatement.originalOf(record);
     return FieldRecord.of(
         record.kind(),
         record.key(),
         record.op(),
         record.timeMillis(),
-        record.requestId(),
+        original == null
+            ? record.requestId()
+            : Restatement.renamed(record, named.getOrDefault(original, original)),
         spent
             ? List.of()
-            : record.supersedes().stream().map(id -> superseded.getOrDefault(id, id)).toList(),
+            : record.supersedes().stream().map(id -> named.getOrDefault(id, id)).toList(),
         spent ? "0".getBytes(UTF_8) : record.value(),
         record.blob());
   }

@@ -173,7 +173,12 @@ public final class Outbox implements UnitLog, Closeable {
    * sharing it, so that readers count and doubt them as before.
    */
   public Span appendCarried(Iterator<FieldRecord> records) throws IOException {
-    return append(Entry.of(unit, Peaks.EMPTY), records, null, false);
+    return appendCarried(Peaks.EMPTY, records);
+  }
+
+  /** The same, for a log that has just the first of those records. */
+  public Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
+    return append(Entry.of(unit, carried), rest, null, false);
   }
 
   /**

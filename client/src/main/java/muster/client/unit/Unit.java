@@ -166,8 +166,8 @@ public final class Unit implements Closeable {
   }
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
-  public Span appendCarried(Iterator<FieldRecord> records) throws IOException {
-    return queued(outbox.appendCarried(records));
+  public Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
+    return queued(outbox.appendCarried(carried, rest));
   }
 
   private Span queued(Span span) throws AppendInDoubtException {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
@@ -226,6 +228,12 @@ final class IndexKeys {
   static byte[] superseded(RecordId id) {
     Encoder out = new Encoder(49).u8(SUPERSEDED);
     return out.i64(id.unit()).i64(id.position()).hash(id.root()).toByteArray();
+  }
+
+  /** The id that {@link #superseded} was given. */
+  static RecordId supersededId(byte[] prefix) {
+    Decoder in = new Decoder(prefix, 1, prefix.length - 1);
+    return new RecordId(in.i64(), in.i64(), Hash.read(in));
   }
 
   static boolean isSuperseded(byte[] key) {

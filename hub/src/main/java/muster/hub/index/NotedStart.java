@@ -6,7 +6,6 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
-import muster.proof.merge.BatchEnd;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.BatchStart;
 import muster.proof.merge.SeenSum;
@@ -15,10 +14,9 @@ import muster.proof.merge.SheetSample;
 /**
  * A strand's first record of a batch in a series, as the index keeps it.
  *
- * @param row see {@link BatchEnd}; 0 unless the batch has rows
  * @param repeat whether its request id came earlier on its own branch
  */
-record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
+record NotedStart(int strand, BatchStart start, boolean repeat) {
   private static final List<BatchName.Role> ROLES = List.of(BatchName.Role.values());
 
   Spot spot() {
@@ -39,7 +37,7 @@ record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
         .list(start.supersedes(), RecordId::write)
         .bytes(seen == null ? new byte[0] : seen.encode())
         .bytes(sample == null ? new byte[0] : sample.encode())
-        .varint(row)
+        .varint(start.row())
         .bool(repeat)
         .toByteArray();
   }
@@ -56,8 +54,8 @@ record NotedStart(int strand, BatchStart start, long row, boolean repeat) {
             Hash.read(in),
             in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read),
             SeenSum.decode(in.bytes(bytes.length)),
-            SheetSample.decode(in.bytes(bytes.length))),
-        in.varint(),
+            SheetSample.decode(in.bytes(bytes.length)),
+            in.varint()),
         in.bool());
   }
 }

@@ -56,10 +56,12 @@ final class RunIndexer {
   /** It lies among the record's superseders, so that a lookup needs no second seek. */
   private void noteOriginal(ReadRun.Item item, long position) {
     RecordId original = Restatement.originalOf(item.record());
-    if (original != null && original.unit() == gap.strand().unit()) {
+    if (original != null) {
       RecordId id =
           new RecordId(
-              original.unit(), position, Postings.Assigned.read(new Decoder(item.body())).root());
+              gap.strand().unit(),
+              position,
+              Postings.Assigned.read(new Decoder(item.body())).root());
       byte[] key = IndexKeys.spot(IndexKeys.superseded(id), gap.strand().id(), position);
       entries.pairs().add(new Pair(key, IndexKeys.superseded(original)));
     }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import muster.hub.index.Fold.Tally;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
 import muster.proof.merge.Fate;
 import muster.proof.merge.HiddenReports;
 import muster.proof.merge.Keys;
@@ -98,11 +99,18 @@ final class SetDoubts {
     return switch (fateOf(last.id())) {
       case STANDS -> {
         Mention newest = tally.newest(last.id().unit());
-        yield newest.timeMillis() == last.timeMillis() && fateOf(newest.id()) != Fate.SETTLED;
+        yield newest.equals(last)
+            || (newest.timeMillis() == last.timeMillis()
+                && fateOf(newest.id()) != Fate.SETTLED
+                && !contentOf(tally, newest).equals(contentOf(tally, last)));
       }
       case WITHDRAWN -> false;
       case SETTLED -> true;
     };
+  }
+
+  private Content contentOf(Tally tally, Mention mention) {
+    return source.report(new Spot(tally.strand(), mention.id().position()), false).content();
   }
 
   /** The counted records of each of these branches that has any, in order. */

@@ -64,7 +64,7 @@ final class SharedBatches {
     }
     BatchStart start = BatchStart.of(strand.unit(), position, record, batch);
     byte[] key = IndexKeys.spot(IndexKeys.batchStarts(series), strand.id(), position);
-    entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, row, repeat).encode()));
+    entries.pairs().add(new Pair(key, new NotedStart(strand.id(), start, repeat).encode()));
     boolean doubtful =
         switch (batch.role()) {
           case IMPORT -> hasOtherStrand(start, series) || mayBeCarriedReplacement(batch);

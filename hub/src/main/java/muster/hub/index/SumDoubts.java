@@ -57,7 +57,7 @@ final class SumDoubts {
         firsts.merge(batch, noted, BinaryOperator.minBy(idOrder));
         if (counts(noted)) {
           lastStarts.merge(
-              batch, new BatchEnd(noted.start().position(), noted.row()), BatchEnd::max);
+              batch, new BatchEnd(noted.start().position(), noted.start().row()), BatchEnd::max);
         }
       }
     }

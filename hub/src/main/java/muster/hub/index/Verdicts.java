@@ -3,19 +3,26 @@ package muster.hub.index;
 import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import muster.proof.log.RecordId;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Fate;
 import muster.proof.merge.Keys;
-import muster.proof.merge.Restatement;
+import muster.proof.merge.Originals;
 
 /** Decides what depends on the frontier: who is superseded, and which of two rivals counts. */
 final class Verdicts implements AutoCloseable {
+  /** A test of a counted record, by its unit and series, that supersedes one of the writer's. */
+  private interface Superseder {
+    boolean passes(long writer, long unit, byte[] series);
+  }
+
   private final Scope scope;
   private final Seeker superseders;
   private final Seeker rivals;
   private final boolean heedsSuspects;
+  private final Originals byAny = supersededBy((_, _, _) -> true);
+  private final Originals byOtherUnit = supersededBy((writer, unit, _) -> unit != writer);
+  private final Map<Keys, Originals> settled = new HashMap<>();
 
   Verdicts(BufferedStore store, Scope scope) {
     this(scope, new Seeker(store.cursor()), new Seeker(store.cursor()), true);
@@ -35,12 +42,12 @@ final class Verdicts implements AutoCloseable {
 
   /** Whether a counted record supersedes this one. Cheapest when asked in id order. */
   boolean superseded(RecordId id) {
-    return superseded(id, (_, _) -> true);
+    return byAny.anyPasses(id);
   }
 
   /** Whether a counted record of another unit does. */
   boolean overruled(RecordId id) {
-    return superseded(id, (unit, _) -> unit != id.unit());
+    return byOtherUnit.anyPasses(id);
   }
 
   /** What has become of a record of this key. */
@@ -48,41 +55,44 @@ final class Verdicts implements AutoCloseable {
     if (!superseded(id)) {
       return Fate.STANDS;
     }
-    BiPredicate<Long, byte[]> settles =
-        (unit, series) ->
-            Fate.under(
-                    scope.roster(),
-                    id.unit(),
-                    unit,
-                    key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
-                == Fate.SETTLED;
-    return superseded(id, settles) ? Fate.SETTLED : Fate.WITHDRAWN;
+    return settled.computeIfAbsent(key, this::settledOn).anyPasses(id)
+        ? Fate.SETTLED
+        : Fate.WITHDRAWN;
   }
 
-  /** Whether a counted record does whose unit and series pass the test. */
-  private boolean superseded(RecordId id, BiPredicate<Long, byte[]> by) {
-    return superseded(IndexKeys.superseded(id), by, Restatement.MAX_ORIGINALS);
+  private Originals settledOn(Keys key) {
+    return supersededBy((writer, unit, series) ->
+        Fate.under(
+                scope.roster(),
+                writer,
+                unit,
+                key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
+            == Fate.SETTLED);
   }
 
-  private boolean superseded(byte[] prefix, BiPredicate<Long, byte[]> by, int originalsLeft) {
-    byte[] ofOriginal = null;
+  private Originals supersededBy(Superseder test) {
+    return new Originals(id -> linkOf(id, test));
+  }
+
+  private Originals.Link linkOf(RecordId id, Superseder test) {
+    byte[] prefix = IndexKeys.superseded(id);
+    RecordId original = null;
     for (byte[] key = superseders.moveTo(prefix);
         key != null && IndexKeys.startsWith(key, prefix);
         key = superseders.step()) {
       int strand = IndexKeys.strandAfter(prefix, key);
       long position = IndexKeys.positionAfter(prefix, key);
-      if (position >= scope.standingEnd(strand)) {
-        continue;
-      }
-      if (IndexKeys.isSuperseded(superseders.value())) {
-        ofOriginal = superseders.value();
-      } else if ((heedsSuspects || !scope.lacksCutOff(strand))
-          && by.test(scope.unitOf(strand), superseders.value())
-          && !outranked(superseders.value(), strand, position)) {
-        return true;
+      byte[] value = superseders.value();
+      if (IndexKeys.isSuperseded(value)) {
+        original = position < scope.end(strand) ? IndexKeys.supersededId(value) : original;
+      } else if (position < scope.standingEnd(strand)
+          && (heedsSuspects || !scope.lacksCutOff(strand))
+          && test.passes(id.unit(), scope.unitOf(strand), value)
+          && !outranked(value, strand, position)) {
+        return new Originals.Link(true, null);
       }
     }
-    return ofOriginal != null && originalsLeft > 0 && superseded(ofOriginal, by, originalsLeft - 1);
+    return new Originals.Link(false, original);
   }
 
   /** Whether a standing record of another branch has this one's request id and a lower id. */

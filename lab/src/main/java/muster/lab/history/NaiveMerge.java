@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Restatement;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
@@ -156,15 +155,12 @@ final class NaiveMerge {
   private boolean isSuperseded(Fact fact, Cut cut) {
     return !superseders.isEmpty()
         && Stream.iterate(fact.id(cluster), Objects::nonNull, id -> originalOf(id, cut))
-            .limit(1 + Restatement.MAX_ORIGINALS)
             .flatMap(id -> superseders.getOrDefault(id, List.of()).stream())
             .anyMatch(other -> cut.holds(other) && !isRepeat(other, cut));
   }
 
   private @Nullable RecordId originalOf(RecordId id, Cut cut) {
     Map.Entry<Fact, RecordId> link = restatements.get(id);
-    return link != null && cut.holds(link.getKey()) && link.getValue().unit() == id.unit()
-        ? link.getValue()
-        : null;
+    return link != null && cut.holds(link.getKey()) ? link.getValue() : null;
   }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param blobHash {@link Hash#ZERO} if it has no blob
  * @param seen null unless it is a correction that says what it was worked out from
  * @param sample null unless it is an import that has one
+ * @param row see {@link BatchEnd}; 0 unless the batch has rows
  */
 public record BatchStart(
     long unit,
@@ -21,7 +22,8 @@ public record BatchStart(
     Hash blobHash,
     List<RecordId> supersedes,
     @Nullable SeenSum seen,
-    @Nullable SheetSample sample) {
+    @Nullable SheetSample sample,
+    long row) {
   /** What the record would start, if it is in a batch. */
   public static @Nullable BatchStart of(long unit, long position, FieldRecord record) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
@@ -37,7 +39,8 @@ public record BatchStart(
         Content.of(record, false).blobHash(),
         record.supersedes(),
         batch.role() == BatchName.Role.CORRECTION ? SeenSum.decode(record.blob()) : null,
-        SheetSample.of(record));
+        SheetSample.of(record),
+        batch.hasRows() ? BatchEnd.at(position, record.requestId()).row() : 0);
   }
 
   /** Whether this is an undo of Muster 0.1, which names neither its rows nor their successor. */

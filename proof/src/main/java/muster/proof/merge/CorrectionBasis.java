@@ -115,6 +115,7 @@ final class CorrectionBasis {
 
   private boolean hasReturned(Part piece) {
     return !reaches(piece.unit(), piece.position())
+        && !pieces.isPastShortCarry(piece)
         && succession.mayStemFrom(seen.revoked(), piece.unit(), piece.position());
   }
 

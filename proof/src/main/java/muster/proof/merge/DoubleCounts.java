@@ -78,7 +78,7 @@ public final class DoubleCounts {
         seenBy.put(correction, seen);
       }
     }
-    pieces = new SumPieces(succession, seenBy.values());
+    pieces = new SumPieces(succession, seenBy);
     if (!all(Role.CORRECTION).isEmpty()) {
       records.accept(pieces);
     }
@@ -305,7 +305,9 @@ public final class DoubleCounts {
   }
 
   private boolean isCopy(BatchStart start) {
-    return succession.isCopy(start.unit(), start.position()) && afterCarry.test(start);
+    return succession.isCopy(start.unit(), start.position())
+        && afterCarry.test(start)
+        && !sheets.startsAnew(start);
   }
 
   /** A correction supersedes the doubts that it ends, but cannot name their later copies. */

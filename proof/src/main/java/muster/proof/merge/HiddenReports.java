@@ -1,15 +1,19 @@
 package muster.proof.merge;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.RecordId;
 
 /**
  * Finds the reports on a {@code set} value that are no candidates, and yet are newer than one that
- * says something else. It also finds candidates that only bring back a settled report.
+ * says something else. It also finds candidates that only bring back a settled report, and reports
+ * that no longer contest their unit's other branches.
  */
 public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, Report> reportOf) {
   /** Each branch has its counted records on the value in order, and at least one. */
@@ -28,15 +32,68 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
     Stream<Mention> misleading =
         revived.stream()
             .filter(one -> sound.stream().allMatch(other -> other.timeMillis() < one.timeMillis()));
-    return Stream.concat(hidden, misleading).toList();
+    Stream<Mention> rivals =
+        branches.stream()
+            .collect(Collectors.groupingBy(branch -> branch.getLast().id().unit()))
+            .values()
+            .stream()
+            .filter(forked -> forked.size() > 1)
+            .flatMap(this::lostRivalsOn);
+    return Stream.of(hidden, misleading, rivals).flatMap(some -> some).distinct().toList();
   }
 
-  /** A restatement of Muster 0.2, or a carried one, does not share the fate of its original. */
+  /**
+   * The last words of a unit's branches that would contest its candidates, but for what was
+   * withdrawn. An undo can bring back only one of them, since it writes to one branch.
+   */
+  private Stream<Mention> lostRivalsOn(List<List<Mention>> forked) {
+    List<Mention> candidates =
+        forked.stream().map(List::getLast).filter(last -> fate(last) == Fate.STANDS).toList();
+    Set<Mention> words = new HashSet<>();
+    Set<Mention> overtaken = new HashSet<>();
+    for (List<Mention> branch : forked) {
+      branch.reversed().stream()
+          .filter(this::isWord)
+          .findFirst()
+          .ifPresent(word -> {
+            words.add(word);
+            overtaken.addAll(branch.subList(0, branch.lastIndexOf(word)));
+          });
+    }
+    return words.stream()
+        .filter(word -> fate(word) == Fate.STANDS && !overtaken.contains(word))
+        .filter(word -> !candidates.isEmpty())
+        .filter(word -> candidates.stream().noneMatch(other -> speaksFor(other, word)))
+        .filter(word -> forked.stream().flatMap(List::stream).noneMatch(one -> settles(one, word)));
+  }
+
+  /** A resolution cannot name a word that was in no doubt, since a candidate agreed with it. */
+  private boolean speaksFor(Mention candidate, Mention word) {
+    return sayTheSame(candidate, word)
+        || (candidate.timeMillis() > word.timeMillis()
+            && !reportOf.apply(candidate).supersedes().isEmpty());
+  }
+
+  private boolean isWord(Mention report) {
+    return fate(report) == Fate.SETTLED
+        || (fate(report) == Fate.STANDS && !Restatement.isId(reportOf.apply(report).requestId()));
+  }
+
+  /** Whether one record is settled, and may be the other, said at another place. */
+  private boolean settles(Mention one, Mention other) {
+    return one.timeMillis() == other.timeMillis()
+        && fate(one) == Fate.SETTLED
+        && sayTheSame(one, other);
+  }
+
+  /** A restatement of Muster 0.2 does not share the fate of its original. */
   private boolean endsInRevival(List<Mention> branch) {
     Mention last = branch.getLast();
     List<Mention> since =
         branch.stream().dropWhile(one -> one.timeMillis() != last.timeMillis()).toList();
-    if (fate(since.getFirst()) != Fate.SETTLED) {
+    Optional<Mention> settled =
+        since.reversed().stream().filter(one -> settles(one, last)).findFirst();
+    if (settled.isEmpty()) {
       return false;
     }
     Report again = reportOf.apply(last);
@@ -44,6 +101,7 @@ public record HiddenReports(Function<RecordId, Fate> fateOf, Function<Mention, R
         && again.supersedes().isEmpty()
         && sayTheSame(since.getFirst(), last)
         && since.stream()
+            .dropWhile(one -> !one.equals(settled.get()))
             .noneMatch(one -> one.timeMillis() > last.timeMillis() && fate(one) == Fate.STANDS);
   }
 

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * original, so whatever supersedes the one supersedes the other, though the unit never saw it.
  */
 public final class Restatement {
-  /** How many originals of originals are followed, since a unit chooses the length of its chain. */
-  public static final int MAX_ORIGINALS = 64;
-
   private static final String PREFIX = "restate1:";
   private static final Pattern FORM =
       Pattern.compile(PREFIX + "[0-9a-f]{16,24}:([0-9a-f]{1,16}-[0-9]{1,18}-[0-9a-f]{64})");
@@ -27,10 +24,20 @@ public final class Restatement {
 
   /** Those of Muster 0.2 have no request id. */
   public static boolean mayHaveId(String requestId) {
-    return requestId.isEmpty() || FORM.matcher(requestId).matches();
+    return requestId.isEmpty() || isId(requestId);
   }
 
-  /** What a record names, or null if it is none. That has an effect only in the same unit's log. */
+  static boolean isId(String requestId) {
+    return FORM.matcher(requestId).matches();
+  }
+
+  /** The request id of a restatement, once its original has been copied to that id. */
+  public static String renamed(FieldRecord restatement, RecordId copy) {
+    String id = restatement.requestId();
+    return id.substring(0, id.lastIndexOf(':') + 1) + copy.text();
+  }
+
+  /** What a record names, or null if it is none. After a carry that may be another unit's. */
   public static @Nullable RecordId originalOf(FieldRecord record) {
     if (record.op() != Op.SET || !record.requestId().startsWith(PREFIX)) {
       return null;

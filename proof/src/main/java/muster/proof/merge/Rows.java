@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -125,7 +126,7 @@ final class Rows {
     }
   }
 
-  /** Takes a {@link Restatement} that is not excluded. */
+  /** Takes a {@link Restatement}. One that is excluded may still link two that are not. */
   void restate(RecordId id, RecordId original) {
     superseded.addRestatement(id, original);
   }
@@ -219,12 +220,13 @@ final class Rows {
 
   private Result.Latest latest(Tips tips) {
     Map<Mention, Content> contents = new HashMap<>();
+    Predicate<RecordId> isOverruled = superseded.orAnOriginal(overruled::contains);
     tips.byBranch().values().forEach(tip -> contents.put(tip.mention(), tip.content()));
     List<Mention> standing =
         contents.keySet().stream()
             .filter(mention ->
                 query instanceof Query.Overruled
-                    ? superseded.withOriginals(mention.id()).anyMatch(overruled::contains)
+                    ? isOverruled.test(mention.id())
                     : !superseded.contains(mention.id()))
             .sorted(Comparator.comparing(Mention::id))
             .toList();

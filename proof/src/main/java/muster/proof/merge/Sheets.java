@@ -71,13 +71,21 @@ final class Sheets {
   List<BatchStart> live() {
     return byOrigin.values().stream()
         .filter(one -> lastRow(undosOf(one.getFirst())) < lastRow(one))
-        .flatMap(one -> one.stream().filter(rows -> !continues(rows, one.getFirst())))
+        .map(List::getFirst)
         .toList();
   }
 
-  /** A copy that goes no further has repeated the rows. */
-  private boolean continues(BatchStart rows, BatchStart first) {
-    return ends.apply(rows).row() > ends.apply(first).row();
+  /**
+   * Whether an import has rows again that stand at its origin. A carry leaves those out, so it is
+   * no copy: a restore has cut the carry short, and the unit has written on.
+   */
+  boolean startsAnew(BatchStart start) {
+    long origin = succession.origin(start.unit(), start.position());
+    BatchStart standing = byUnit.get(new Named(origin, start.batch().name()));
+    return start.batch().role() == BatchName.Role.IMPORT
+        && origin != start.unit()
+        && standing != null
+        && start.row() <= ends.apply(standing).row();
   }
 
   List<BatchStart> undosOf(BatchStart rows) {
@@ -99,7 +107,8 @@ final class Sheets {
     Stream<Long> origins =
         undo.supersedes().isEmpty()
             ? Stream.of(origin(undo).unit())
-            : Stream.of(undo.supersedes().getFirst()).map(this::origin);
+            : Stream.of(undo.supersedes().getFirst())
+                .map(row -> origin(row.unit(), row.position(), name));
     Stream<Long> writers =
         Stream.concat(
             Stream.of(undo.unit()),
@@ -131,10 +140,15 @@ final class Sheets {
   }
 
   private Named origin(BatchStart start) {
-    return new Named(succession.origin(start.unit(), start.position()), start.batch().name());
+    String name = start.batch().name();
+    return new Named(origin(start.unit(), start.position(), name), name);
   }
 
-  private long origin(RecordId id) {
-    return succession.origin(id.unit(), id.position());
+  /** Of a record of the import of this name, or of its undo. */
+  private long origin(long unit, long position, String name) {
+    BatchStart own = byUnit.get(new Named(unit, name));
+    return own != null && own.position() <= position && startsAnew(own)
+        ? unit
+        : succession.origin(unit, position);
   }
 }

@@ -1,7 +1,6 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,14 +46,21 @@ public final class SumPieces {
   /** Each unit's stretches, by the last position that they may have. */
   private final Map<Long, NavigableMap<Long, Stretch>> stretches = new HashMap<>();
 
+  /** Corrections in the places of copies, which were made after those copies' unit was revoked. */
+  private final List<BatchStart> inPlaceOfCopies = new ArrayList<>();
+
   private final Map<Long, Forked> forked = new HashMap<>();
   private boolean hasExcluded;
 
-  SumPieces(Succession succession, Collection<SeenSum> seen) {
+  SumPieces(Succession succession, Map<BatchStart, SeenSum> seenBy) {
     this.succession = succession;
-    seen.stream()
-        .flatMap(sum -> sum.parts().stream())
-        .forEach(part -> stretchesOf(part.unit()).put(part.position(), new Stretch()));
+    seenBy.forEach((correction, seen) -> {
+      seen.parts().forEach(part -> stretchesOf(part.unit()).put(part.position(), new Stretch()));
+      if (succession.isCopy(correction.unit(), correction.position())
+          && seen.revoked().contains(succession.origin(correction.unit(), correction.position()))) {
+        inPlaceOfCopies.add(correction);
+      }
+    });
   }
 
   /** Takes a record of a unit that has several branches, with the indexes of those that have it. */
@@ -146,7 +152,22 @@ public final class SumPieces {
         .filter(heir -> succession.predecessors(heir).contains(unit))
         .flatMap(this::of)
         .filter(piece -> succession.isCopy(piece.unit(), piece.position()))
+        .filter(piece -> !isPastShortCarry(piece))
         .sorted(IN_ORDER);
+  }
+
+  /**
+   * Whether a record is surely no copy, though the marks may say so: a restore has cut the carry
+   * short, and the unit has written on. On a fork, another branch may have all the copies.
+   */
+  boolean isPastShortCarry(Part record) {
+    return inPlaceOfCopies.stream()
+        .filter(correction -> correction.unit() == record.unit())
+        .anyMatch(correction ->
+            forked.containsKey(record.unit())
+                ? record.position() == correction.position()
+                    && record.sum().toString().equals(correction.amount())
+                : record.position() >= correction.position());
   }
 
   private NavigableMap<Long, Stretch> stretchesOf(long unit) {

@@ -3,12 +3,11 @@ package muster.proof.merge;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import muster.proof.log.RecordId;
 
-/** The ids that counted records supersede. */
+/** The ids that counted records supersede. Ask only once all have been added. */
 final class Supersessions {
   private final Map<RecordId, Fate> fates = new HashMap<>();
 
@@ -16,15 +15,17 @@ final class Supersessions {
   private final Set<RecordId> suspect = new HashSet<>();
 
   private final Map<RecordId, RecordId> originals = new HashMap<>();
+  private final Predicate<RecordId> isSuperseded = orAnOriginal(fates::containsKey);
+  private final Predicate<RecordId> isSettled = orAnOriginal(id -> fates.get(id) == Fate.SETTLED);
+  private final Predicate<RecordId> isSuspect = orAnOriginal(suspect::contains);
 
   void addRestatement(RecordId id, RecordId original) {
     originals.put(id, original);
   }
 
-  /** The id, and those of the reports that it says again. */
-  Stream<RecordId> withOriginals(RecordId id) {
-    return Stream.iterate(id, Objects::nonNull, originals::get)
-        .limit(1 + Restatement.MAX_ORIGINALS);
+  /** Whether a record passes the test, or a report that it says again does. */
+  Predicate<RecordId> orAnOriginal(Predicate<RecordId> test) {
+    return new Originals(id -> new Originals.Link(test.test(id), originals.get(id)))::anyPasses;
   }
 
   void addSuspect(RecordId id) {
@@ -33,7 +34,7 @@ final class Supersessions {
 
   /** Whether any record supersedes it, suspect or not. */
   boolean anyNames(RecordId id) {
-    return contains(id) || withOriginals(id).anyMatch(suspect::contains);
+    return contains(id) || isSuspect.test(id);
   }
 
   void add(RecordId id, Fate fate) {
@@ -41,14 +42,13 @@ final class Supersessions {
   }
 
   Fate fateOf(RecordId id) {
-    return originals.containsKey(id)
-        ? withOriginals(id)
-            .map(one -> fates.getOrDefault(one, Fate.STANDS))
-            .reduce(Fate.STANDS, Fate::and)
-        : fates.getOrDefault(id, Fate.STANDS);
+    if (!contains(id)) {
+      return Fate.STANDS;
+    }
+    return isSettled.test(id) ? Fate.SETTLED : Fate.WITHDRAWN;
   }
 
   boolean contains(RecordId id) {
-    return fateOf(id) != Fate.STANDS;
+    return isSuperseded.test(id);
   }
 }

@@ -179,7 +179,7 @@ final class UnitMerge {
       if (status == Status.COUNTED) {
         rows.supersede(unit, seen.selected() != null, suspect, seen.supersedes());
       }
-      if (status != Status.EXCLUDED && seen.original() != null && seen.original().unit() == unit) {
+      if (seen.original() != null) {
         rows.restate(seen.id(), seen.original());
       }
       if (seen.selected() != null) {

@@ -89,6 +89,6 @@ class AlikeImportsTest {
 
   private static BatchStart start(long unit, int position, SheetSample sample) {
     BatchName name = new BatchName(BatchName.Role.IMPORT, "%016x".formatted(position));
-    return new BatchStart(unit, position, name, "1", Hash.ZERO, List.of(), null, sample);
+    return new BatchStart(unit, position, name, "1", Hash.ZERO, List.of(), null, sample, 0);
   }
 }

@@ -14,6 +14,7 @@ import muster.proof.log.RecordId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
@@ -287,6 +288,63 @@ class DoubtRulesTest {
   }
 
   @Test
+  void soIsOneThatTheReleaseBeforeSaidAgainTwiceAndThatWasSupersededInBetween() {
+    TestLog once = log(U1, set("open", 5), set("closed", 3), set("open", 5));
+    TestLog twice = log(once, set("closed", 4), set("open", 5));
+
+    expect(NONE, NONE, twice);
+    expect(NONE, "open", twice, log(U0, record("b", Op.SET, "1", 7, "", lastId(once))));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/undo-of-02-revived-a-report.md")
+  void andAReadOfItsWholeKindSaysSo() {
+    TestLog said = log(U1, set("open", 5));
+    TestLog again = log(said, set("closed", 3), set("open", 5));
+    TestLog withdrawing = log(U0, record("b", Op.SET, "open", 7, "", lastId(said)));
+
+    assertThat(ask(new Query.Doubts(Keys.all("k"), Page.FIRST), roster, again, withdrawing))
+        .isNotEmpty();
+  }
+
+  @Test
+  void aReportThatNoLongerContestsAnotherBranchIsInDoubt() {
+    TestLog hidden = log(U1, set("closed", 5), set("typo", 6));
+    FieldRecord undo = record("b", Op.SET, "1", 8, "", lastId(hidden));
+    TestLog agreeing = log(U1, undo, set("closed", 7));
+
+    expect(NONE, "closed", hidden, log(U1, undo, set("open", 7)));
+    expect(NONE, NONE, hidden, agreeing);
+    expect(NONE, NONE, hidden, log(agreeing, set("open", 9, lastId(agreeing))));
+    expect(NONE, NONE, hidden, log(U1, set("closed", 5), undo, set("open", 7)));
+  }
+
+  @Test
+  void aRestatementGoesWithItsOriginalHoweverLongTheChain() {
+    TestLog said = log(U1, set("open", 5));
+    TestLog again = said;
+    for (int i = 0; i < 1_000; i++) {
+      again = log(again, restating(again));
+    }
+    TestLog withdrawing = log(U0, record("b", Op.SET, "1", 7, "", lastId(said)));
+
+    assertThat(ask(new Query.Values(Keys.one("k", "a"), Page.FIRST), roster, again, withdrawing))
+        .isEmpty();
+  }
+
+  @Test
+  void andAfterACarryThoughALinkIsExcluded() {
+    TestLog said = log(U0, set("open", 5));
+    TestLog again = log(said, restating(said));
+    TestLog carried = carriedPast(said, restating(again));
+    TestLog withdrawing = log(U1, record("b", Op.SET, "1", 7, "", lastId(said)));
+    Query value = new Query.Values(Keys.one("k", "a"), Page.FIRST);
+
+    assertThat(ask(value, roster, again, carried)).hasSize(1);
+    assertThat(ask(value, roster, again, carried, withdrawing)).isEmpty();
+  }
+
+  @Test
   void butNotARowThatIsImportedAgainNorAReportThatItsUnitHasConfirmed() {
     TestLog said = log(U1, set("open", 5));
     TestLog withdrawing = log(U0, record("b", Op.SET, "open", 7, "", lastId(said)));
@@ -374,6 +432,17 @@ class DoubtRulesTest {
     revoke(honest);
 
     expect(NONE, "1000", robbed, honest, log(U1, seeing(1, 1000, robbed)));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/short-carry-hides-a-doubt.md")
+  void anEditedSheetInThePlaceOfALostCopyIsInDoubt() {
+    TestLog sheet = log(U0, sampled(SHEET, 100, 1, 2));
+    TestLog undone = log(sheet, undo(SHEET, -100, EDITED, lastId(sheet)));
+    TestLog cutShort = carriedPast(undone, rows(EDITED, 101), 2);
+
+    assertThat(doubts(DoubtRules.SECOND, undone, log(cutShort, sampled("e".repeat(16), 102, 1, 2))))
+        .isEqualTo("101 102");
   }
 
   @Test
@@ -541,10 +610,15 @@ class DoubtRulesTest {
 
   /** Revokes u0 there, and starts the log of its successor with one copy. */
   private TestLog carriedPast(TestLog cutOff, FieldRecord copy) {
+    return carriedPast(cutOff, copy, 1);
+  }
+
+  /** The same, where the marks promise so many copies. */
+  private TestLog carriedPast(TestLog cutOff, FieldRecord copy, int copies) {
     revoke(cutOff);
     var heir = new RosterChange.NewUnit("u0", "", TestCluster.key("u3").verifyingKey(), List.of(0));
     roster = roster.apply(new RosterChange.EnrolUnits(List.of(heir)).toRecord(0));
-    Carry carry = new Carry(List.of(new Carry.Step(U0.unit(), cutOff.size(), 1)));
+    Carry carry = new Carry(List.of(new Carry.Step(U0.unit(), cutOff.size(), copies)));
     return log(CLUSTER.log(3), carry.mark(copy));
   }
 
@@ -636,6 +710,10 @@ class DoubtRulesTest {
   private static FieldRecord correction(int name, int amount, RecordId... doubted) {
     String id = "resolve:%016x:0".formatted(name);
     return record("a", Op.ADD, Integer.toString(amount), 7, id, doubted);
+  }
+
+  private static FieldRecord restating(TestLog last) {
+    return record("a", Op.SET, "open", 5, Restatement.requestId(SHEET, lastId(last)));
   }
 
   private static FieldRecord set(String value, long timeMillis, RecordId... supersedes) {
