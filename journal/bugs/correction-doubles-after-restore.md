@@ -25,5 +25,5 @@ readers raise `imported_twice` only across units.
 In the control, step 2 imports only `second.csv`, with no `--replaces`.
 
 **Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
-has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+has read its log with `--hub`. Once is enough. `--separate` got round that, [until it doubled a sum](separate-then-restore-doubles.md).
 `ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

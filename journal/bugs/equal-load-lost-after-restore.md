@@ -10,7 +10,7 @@ Kind: Loss. **Found by** an independent test of the fixes to imports, on real pr
 
 **Fix.** Every import under `--separate` has its file's name and time in its id. So another file counts, and the same file again does not.
 
-**Cost.** A restored unit that has not read its log believes `--separate`. If the file was fetched again, or 0.2 imported it, its rows count twice.
-Those are the same files and commands as a second load, and `--hub` tells them apart. After a carry, such an import is held to the stricter doubts of a replacement.
+**Cost.** A retry then [counted twice](separate-then-restore-doubles.md), so a unit that knows it was restored now reads its log first. At one that does not know, the log forks,
+and a retry that counts twice is in doubt. After a carry, such an import is held to the stricter doubts of a replacement.
 
-**Test.** `SameRowsTest.afterARestoreAnEqualLoadHasIdsOfItsOwnAndARetryHasItsOldOnes`.
+**Test.** `SameRowsTest.afterAnUnnoticedRestoreAnEqualLoadHasIdsOfItsOwnAndARetryHasItsOldOnes`.

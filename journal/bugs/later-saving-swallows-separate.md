@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The plain run noted the file's new time on the old import, and the file then no longer looked later.
 
-**Fix.** Under `--separate` a file is compared with the time of the rows that were written.
+**Fix.** The note keeps the time of the saving that was written beside that of the one passed over, and under `--separate` only the first counts.
 
 **Test.** `SameRowsTest.aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate`, which failed without the fix. The script that showed it now exits with 0.

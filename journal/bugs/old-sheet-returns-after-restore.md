@@ -24,5 +24,5 @@ import, made with no gap, had the plain id, so the rows are no repeats. `LaterRe
 The control does not put the copy back.
 
 **Fix.** A unit whose outbox has a hole that the book has not seen takes no unknown rows, and takes none back, until it
-has read its log with `--hub`. Once is enough. `--separate` is the way out for a unit with no token.
+has read its log with `--hub`. Once is enough. `--separate` got round that, [until it doubled a sum](separate-then-restore-doubles.md).
 `ImportHistoryTest.aRestoredUnitReadsItsLogOnceBeforeItImportsAgain` shows it.

@@ -147,7 +147,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private ImportPlan plan(Imports imports, Sheet sheet) throws IOException {
-    ImportPlan plan = ImportPlan.of(imports, sheet, replaces, separate);
+    ImportPlan plan = new ImportPlanner(imports, sheet, separate).plan(replaces);
     ImportEntry entry = plan.entry();
     // Rows that lie in a hole were checked when they first came.
     boolean outOfSight = entry.to() > 0 && entry.to() <= imports.reach().from();
@@ -178,7 +178,7 @@ public final class ImportCommand implements Callable<Integer> {
     String path = file.toRealPath().toString();
     ImportEntry found;
     try {
-      found = ImportPlan.standing(imports, Sheet.of(check(spool), file));
+      found = new ImportPlanner(imports, Sheet.of(check(spool), file), false).standing();
     } catch (CommandFailure | MalformedException refused) {
       found = takenByEarlierRelease(imports, path);
       if (found == null) {

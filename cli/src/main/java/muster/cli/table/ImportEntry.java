@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param cells the fingerprint of its cells alone, or ""
  * @param someRows the lowest of its {@link CheckedRows#timedRows}, if they are known
  * @param timed whether its times came from a column
- * @param fileMillis the time that its file last had, or 0 if that is not known
+ * @param fileMillis the time that its file had, or 0 if that is not known
+ * @param lastFileMillis that, or the time of a later saving for which it stands
  * @param from no row lies before this position
  * @param to the position after its records, or 0 if their append was not seen to end
  */
@@ -33,6 +34,7 @@ record ImportEntry(
     Op op,
     boolean timed,
     long fileMillis,
+    long lastFileMillis,
     long rows,
     long from,
     long to,
@@ -59,6 +61,7 @@ record ImportEntry(
         rows.op(),
         rows.hasTimes(),
         sheet.fileMillis(),
+        sheet.fileMillis(),
         rows.count(),
         0,
         0,
@@ -81,7 +84,7 @@ record ImportEntry(
     String none = Hash.ZERO.hex();
     String undoId = idOf(Hash.ZERO) + suffixOf(id);
     return new ImportEntry(
-        VERSION, undoId, none, none, List.of(), file, kind, op, timed, 0, 0, 0, 0, null);
+        VERSION, undoId, none, none, List.of(), file, kind, op, timed, 0, 0, 0, 0, 0, null);
   }
 
   boolean has(Hash rowsPrint) {
@@ -93,42 +96,18 @@ record ImportEntry(
   }
 
   ImportEntry at(long newFrom, long newTo) {
-    return new ImportEntry(
-        VERSION,
-        id,
-        content,
-        cells,
-        someRows,
-        file,
-        kind,
-        op,
-        timed,
-        fileMillis,
-        rows,
-        newFrom,
-        newTo,
-        replacedBy);
+    return with(lastFileMillis, newFrom, newTo, replacedBy);
   }
 
-  ImportEntry savedAt(long millis) {
-    return new ImportEntry(
-        version,
-        id,
-        content,
-        cells,
-        someRows,
-        file,
-        kind,
-        op,
-        timed,
-        millis,
-        rows,
-        from,
-        to,
-        replacedBy);
+  ImportEntry standingFor(Sheet later) {
+    return with(later.fileMillis(), from, to, replacedBy);
   }
 
   ImportEntry replaced(@Nullable String successor) {
+    return with(lastFileMillis, from, to, successor);
+  }
+
+  private ImportEntry with(long lastMillis, long newFrom, long newTo, @Nullable String successor) {
     return new ImportEntry(
         version,
         id,
@@ -140,9 +119,10 @@ record ImportEntry(
         op,
         timed,
         fileMillis,
+        lastMillis,
         rows,
-        from,
-        to,
+        newFrom,
+        newTo,
         successor);
   }
 }

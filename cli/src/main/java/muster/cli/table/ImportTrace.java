@@ -125,6 +125,7 @@ final class ImportTrace {
             firstRow.op(),
             timesDiffer,
             0,
+            0,
             rows.length(),
             from,
             to,

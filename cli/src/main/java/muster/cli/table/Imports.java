@@ -103,8 +103,8 @@ final class Imports {
    * Has an import stand for a later saving of its rows, which is then no news if it comes again.
    */
   ImportEntry noteSaving(ImportEntry entry, Sheet sheet) throws IOException {
-    note(noted.getOrDefault(entry.id(), entry).savedAt(sheet.fileMillis()));
-    return entry.savedAt(sheet.fileMillis());
+    note(noted.getOrDefault(entry.id(), entry).standingFor(sheet));
+    return entry.standingFor(sheet);
   }
 
   private boolean isSeen(ImportEntry entry) {

@@ -18,6 +18,18 @@ import muster.proof.log.Op;
  * @param savedMillis that, or now if that is earlier; it is the time of rows that have none
  */
 record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
+  /** A file with one name and one time, beside an import of the same rows. */
+  enum Saving {
+    /** The one that was imported. */
+    SAME,
+    /** A later one, which was not written since it said nothing new. */
+    PASSED_OVER,
+    LATER_REPORT,
+    /** Files that were copied together have one time, and only their names tell them apart. */
+    SIBLING_REPORT,
+    OTHER
+  }
+
   static Sheet of(CheckedRows rows, Path file) throws IOException {
     long millis = Files.getLastModifiedTime(file).toMillis();
     return new Sheet(
@@ -47,27 +59,31 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
     return Path.of(entry.file()).endsWith(Path.of(path).getFileName());
   }
 
-  /** Whether an import of these rows was of this file, as it is saved now. */
-  boolean isSavingOf(ImportEntry entry, ImportBook book) throws IOException {
-    return entry.id().endsWith(occasion())
-        || (hasNameOf(entry)
-            && (entry.fileMillis() == 0
-                ? book.isAsImported(entry, Path.of(path))
-                : fileMillis == entry.fileMillis()));
+  /** How the file, as it is saved now, stands to an import of the same rows. */
+  Saving savingBeside(ImportEntry entry, ImportBook book) throws IOException {
+    boolean named = hasNameOf(entry);
+    if (entry.id().endsWith(occasion()) || (named && fileMillis == entry.fileMillis())) {
+      return Saving.SAME;
+    }
+    if (named && fileMillis == entry.lastFileMillis()) {
+      return Saving.PASSED_OVER;
+    }
+    if (isReport() && fileMillis == entry.fileMillis()) {
+      return Saving.SIBLING_REPORT;
+    }
+    if (isReport() && isNewerThan(entry, book)) {
+      return Saving.LATER_REPORT;
+    }
+    return named && entry.fileMillis() == 0 && book.isAsImported(entry, Path.of(path))
+        ? Saving.SAME
+        : Saving.OTHER;
   }
 
-  /** Files that were copied together have one time, and only their names tell them apart. */
-  boolean isSiblingOf(ImportEntry entry) {
-    return fileMillis == entry.fileMillis() && !hasNameOf(entry);
-  }
-
-  boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {
+  private boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {
     AtomicLong latest = new AtomicLong(Long.MIN_VALUE);
     book.forEachRecord(entry, row -> latest.accumulateAndGet(row.timeMillis(), Math::max));
     // An entry that has no note of its file's time may be of this very file, if that is ahead.
-    boolean resaved =
-        entry.fileMillis() == 0 ? fileMillis == savedMillis : fileMillis != entry.fileMillis();
-    return resaved && savedMillis > latest.get();
+    return savedMillis > latest.get() && (entry.fileMillis() != 0 || fileMillis == savedMillis);
   }
 
   /** The records to append. */

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
@@ -49,7 +50,7 @@ class ImportHistoryTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 50 + SEEDS);
+    cluster = new RunningCluster(temp, 60 + SEEDS);
   }
 
   @AfterAll
@@ -163,6 +164,109 @@ class ImportHistoryTest {
     assertThat(add(file, "--replaces", id).exitedWith(2).err()).contains("Give --hub");
     add(file, "--replaces", id, "--hub", cluster.folder.hub(0)).exitedWith(0);
     assertThat(values()).isEqualTo(Map.of("water", "120"));
+  }
+
+  /**
+   * A load of 100 is imported in each way, and then its rows come again in each way, first with no
+   * hub and then with one. The model adds them only from another file under --separate. A clone
+   * that has met no hub cannot know, so its sum may be higher if it is in doubt.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"untroubled", "restored", "cloned"})
+  void rowsThatComeAgainCountJustIfTheyAreAnotherLoad(String mishap) throws IOException {
+    record Repeat(String key, Path file, Object[] options, boolean isNew) {}
+    Map<String, Integer> model = new TreeMap<>();
+    List<Repeat> firsts = new ArrayList<>();
+    List<Repeat> seconds = new ArrayList<>();
+    for (String first : List.of("plain", "separate", "replacing", "twin")) {
+      for (String file : List.of("untouched", "refetched", "other")) {
+        for (boolean separate : List.of(false, true)) {
+          String key = String.join(" ", first, file, "" + separate);
+          Path load = sheet(key + ",100");
+          Object[] options =
+              switch (first) {
+                case "plain" -> new Object[0];
+                case "replacing" -> new Object[] {"--replaces", idOf(add(sheet(key + ",7")))};
+                default -> new Object[] {"--separate"};
+              };
+          if (first.equals("twin")) {
+            add(sheet(key + ",100")).exitedWith(0);
+          }
+          model.put(key, first.equals("twin") ? 200 : 100);
+          firsts.add(new Repeat(key, load, options, true));
+          seconds.add(
+              new Repeat(
+                  key,
+                  file.equals("other") ? sheet(key + ",100") : load,
+                  separate ? new Object[] {"--separate"} : new Object[0],
+                  separate && file.equals("other")));
+        }
+      }
+    }
+    Path backup = copy(unit);
+    for (Repeat first : firsts) {
+      add(first.file(), first.options()).exitedWith(0);
+      if (first.key().contains("refetched")) {
+        saved(first.file(), Instant.now());
+      }
+    }
+    Map<String, Integer> before = Map.copyOf(model);
+    Consumer<Object[]> round =
+        more -> {
+          for (Repeat again : seconds) {
+            Object[] options = Stream.of(again.options(), more).flatMap(Stream::of).toArray();
+            if (attempt("add", again.file(), options).exitCode() != 2 && again.isNew()) {
+              model.put(again.key(), before.get(again.key()) + 100);
+            }
+          }
+        };
+
+    if (mishap.equals("restored")) {
+      restore(backup);
+    } else if (mishap.equals("cloned")) {
+      replace(unit, backup);
+      withNoHub(() -> round.accept(new Object[0]));
+    }
+    for (Object[] more : List.of(new Object[0], new Object[] {"--hub", cluster.folder.hub(0)})) {
+      muster("flush", unit, "--wait", "60s").exitedWith(0);
+      round.accept(more);
+      List<String> doubted = read().path("doubts").findValuesAsText("key");
+      assertThat(values())
+          .containsOnlyKeys(model.keySet())
+          .allSatisfy((key, sum) -> {
+            int most = mishap.equals("cloned") && doubted.contains(key) ? 400 : model.get(key);
+            assertThat(Integer.parseInt(sum)).as(key).isBetween(model.get(key), most);
+          });
+    }
+    // The log does not name files, so a unit that has lost its notes may need the loads told apart.
+    for (Repeat load : seconds.stream().filter(Repeat::isNew).toList()) {
+      if (model.get(load.key()).equals(before.get(load.key()))) {
+        assertThat(mishap).isEqualTo("restored");
+        assertThat(add(load.file(), "--separate").err()).contains("a column that tells");
+        Files.writeString(load.file(), "k,v,truck\n" + load.key() + ",100,second");
+        add(load.file(), "--separate").exitedWith(0);
+        assertThat(values()).containsEntry(load.key(), "" + (before.get(load.key()) + 100));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredUnitDoesNotReopenARoadUnderSeparateOrWithALaterSaving(boolean separate)
+      throws IOException {
+    Path roads = saved(sheet("R1,open"), Instant.EPOCH.plusSeconds(60));
+    if (!separate) {
+      set(roads).exitedWith(0);
+    }
+    Path backup = copy(unit);
+    set(saved(roads, Instant.EPOCH.plusSeconds(120))).exitedWith(0);
+    report(index, "R1", "closed", "");
+    restore(backup);
+
+    assertThat((separate ? set(roads, "--separate") : set(roads)).exitedWith(2).err())
+        .contains("--hub");
+    set(roads, "--hub", cluster.folder.hub(0));
+    assertThat(values()).isEqualTo(Map.of("R1", "closed"));
   }
 
   @Test
@@ -666,12 +770,16 @@ class ImportHistoryTest {
   }
 
   private Ran run(String op, Path file, Object... options) {
+    Ran ran = attempt(op, file, options);
+    return offline ? ran.exitedWith(3) : ran;
+  }
+
+  private Ran attempt(String op, Path file, Object... options) {
     List<Object> words =
         new ArrayList<>(List.of("import", unit, file, "--json", "--kind", kind, "--op", op));
     words.addAll(List.of("--key", "k", "--value", "v", "--wait", offline ? "0s" : "60s"));
     words.addAll(List.of(options));
-    Ran ran = muster(words.toArray());
-    return offline ? ran.exitedWith(3) : ran;
+    return muster(words.toArray());
   }
 
   private static String idOf(Ran ran) {

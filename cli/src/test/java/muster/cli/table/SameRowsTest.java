@@ -26,7 +26,6 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files with rows that the unit has had before. No hub runs, so a write exits with 3. */
 class SameRowsTest {
@@ -80,18 +79,16 @@ class SameRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/separate-then-restore-doubles.md",
-      withExceptions = AssertionError.class)
-  void aRefetchedFileHasTheSameIdsAtAUnitThatHasForgottenIt() throws IOException {
+  void aRefetchedFileIsNotWrittenAtAUnitThatKnowsItHasForgotten() throws IOException {
     run(save("one", 0, "water,100,"), "add --separate").exitedWith(3);
-    String id = kept().getFirst().requestId();
-    Files.move(temp.resolve("c"), temp.resolve("lost"));
-    enrol();
+    Peaks log = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(kept()));
+    restoreFromBeforeAllRecords();
+    // As when it has met a hub.
+    Outbox.startAt(unit.disk(), unit.self().id(), log);
 
-    run(save("one", 1, "water,100,"), "add --separate").exitedWith(3);
-
-    assertThat(kept().getFirst().requestId()).isEqualTo(id);
+    assertThat(run(save("one", 1, "water,100,"), "add --separate").exitedWith(2).err())
+        .contains("Give --hub");
+    assertThat(kept()).isEmpty();
   }
 
   @Test
@@ -128,7 +125,7 @@ class SameRowsTest {
   }
 
   @Test
-  void afterARestoreAnEqualLoadHasIdsOfItsOwnAndARetryHasItsOldOnes() throws IOException {
+  void afterAnUnnoticedRestoreAnEqualLoadHasIdsOfItsOwnAndARetryHasItsOldOnes() throws IOException {
     Path first = save("one", 0, "rice,100,");
     String id = idOf(run(first, "add --separate"));
     restoreFromBeforeAllRecords();
@@ -232,14 +229,11 @@ class SameRowsTest {
     run(save("may1", 2, "water,100,2025-05-01"), "add --time day").exitedWith(3);
   }
 
-  /** It goes on at the end of its log, as when it has met a hub. */
   private void restoreFromBeforeAllRecords() throws IOException {
-    Peaks log = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(kept()));
     Path aside = Files.createTempDirectory(temp, "lost");
     Files.move(unit.path().resolve("data"), aside.resolve("data"));
     Files.move(unit.path().resolve("imports"), aside.resolve("imports"));
     unit = UnitFolder.read(unit.path(), UnitOptions.defaults());
-    Outbox.startAt(unit.disk(), unit.self().id(), log);
   }
 
   private Path save(String name, int minute, String rows) throws IOException {
