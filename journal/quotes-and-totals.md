@@ -14,7 +14,7 @@ Now all delimiters count, and the question of prose comes second.
 | If two of a cell's lines have a row's delimiters | Then |
 |---|---|
 | One of its quotes would be a cell by itself | Refused, and `--multiline` takes it |
-| It has a delimiter outside a number that is spaced as in the row above, and under `add` a line that could hide an amount | The same |
+| It has a delimiter outside a number that is spaced as in the row above | The same |
 | Otherwise | One cell, and the command names its line |
 
 Refusing all three would be plainer, but refuses an address of two lines. Refusing only the first loses the rows between an unclosed

@@ -9,19 +9,18 @@ Kind: Wrong, as in 0.2. **Found by** the work on [quotes](../quotes-and-totals.m
 **Cause.** A comma with a space after it was always taken for prose, and a file of two columns was never refused.
 
 **Fix.** A cell's lines are compared with the file's own rows. A delimiter counts if it is written as in the row above, at any number of columns.
-Under `add`, a line that has a word where the amount belongs is no row, so a note such as `rice,oil,salt` is no longer refused.
 
-| 600 generated sheets each: right / refused / wrong | Before | Now, under `add` | Now, under `set` |
+| 600 generated sheets each: right / refused / wrong | Before | If a word for an amount made a line no row | Now |
 |---|---|---|---|
 | An unclosed quote and an inch mark | 0 / 447 / 153 | 0 / 600 / 0 | 0 / 600 / 0 |
 | A ditto mark, and another or an inch mark | 0 / 600 / 0 | 0 / 600 / 0 | 0 / 600 / 0 |
 | Valid notes, full of commas | 600 / 0 / 0 | 600 / 0 / 0 | 600 / 0 / 0 |
 | The same, with lines such as `rice,oil,salt` and blank ones | 404 / 196 / 0 | 505 / 95 / 0 | 404 / 196 / 0 |
 
-These sheets have three to five columns, and are not those of the earlier table.
+These sheets have three to five columns, and are not those of the earlier table. The last column was measured under `set`. `add` had the rule of the middle one,
+which [lost rows](stray-quote-swallows-row-with-no-amount.md).
 
-**Cost.** A valid note that has a comma with no space after it now needs `--multiline` in a `set` file of two columns. Under `add`, a swallowed row
-whose amount is a word, such as `n/a`, is only named, where the file was refused.
+**Cost.** A valid note that has a comma with no space after it now needs `--multiline` in a file of two columns.
 
 **Why no fix is possible for the rest.** This file has two meanings:
 

@@ -16,7 +16,7 @@ samples and their variants, with the same ids and totals.
 
 The rule was [replaced again](../quotes-and-totals.md).
 
-**What no rule can tell.** Such a file is valid CSV. An inch mark that opens a cell in a file of two columns still passes, and
-a line such as `Gorkha,Gandaki,Nepal` in a note of a narrow file is refused.
+**What no rule can tell.** Such a file is valid CSV. A line such as `Gorkha,Gandaki,Nepal` in a note of a narrow file is refused.
+What still passes has [its own file](inch-mark-closes-stray-quote.md).
 
 **Test.** `CheckedRowsTest`. Six of its new unclear files were seen to pass without the fix.

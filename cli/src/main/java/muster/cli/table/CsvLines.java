@@ -36,13 +36,8 @@ public final class CsvLines implements Closeable {
   /** With {@code multiline}, the user has said that no quote is a stray one. */
   public CsvLines(Path file, Charset encoding, char delimiter, boolean multiline)
       throws IOException {
-    this(file, encoding, delimiter, multiline, StrayQuotes.NO_AMOUNTS);
-  }
-
-  CsvLines(Path file, Charset encoding, char delimiter, boolean multiline, int amountColumn)
-      throws IOException {
     text = new TextFile(file, encoding, "\n" + END);
-    this.strayQuotes = new StrayQuotes(delimiter, amountColumn);
+    this.strayQuotes = new StrayQuotes(delimiter);
     this.multiline = multiline;
     records =
         CsvReader.builder()

@@ -59,10 +59,7 @@ final class CsvTable implements Table {
     }
   }
 
-  /** {@code amounts} names the column that is to be added, if any. */
-  CsvTable(
-      Path file, Charset encoding, List<String> wanted, @Nullable String amounts, boolean multiline)
-      throws IOException {
+  CsvTable(Path file, Charset encoding, List<String> wanted, boolean multiline) throws IOException {
     header = findHeader(file, encoding, wanted);
     List<String> names = header.columns.names();
     MalformedException.require(
@@ -70,8 +67,7 @@ final class CsvTable implements Table {
     indexes = new HashMap<>();
     wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
     keyIndex = header.columns.indexOf(wanted.getFirst());
-    int amountColumn = amounts == null ? StrayQuotes.NO_AMOUNTS : header.columns.indexOf(amounts);
-    lines = new CsvLines(file, encoding, header.delimiter, multiline, amountColumn);
+    lines = new CsvLines(file, encoding, header.delimiter, multiline);
   }
 
   @Override

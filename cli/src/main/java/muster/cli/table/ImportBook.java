@@ -93,21 +93,28 @@ final class ImportBook implements Closeable {
     }
   }
 
-  /** Goes through the copy, and says whether it was there and could be read to its end. */
+  /**
+   * Goes through the copy, and says whether it was there and could be read to its end. One that was
+   * made from the log may lack the first rows.
+   */
   boolean forEachRecord(ImportEntry entry, Consumer<FieldRecord> action) throws IOException {
     if (!hasCopy(entry)) {
       return entry.rows() == 0;
     }
     long count = 0;
+    FieldRecord last = null;
     try (InputStream in = Files.newInputStream(copyOf(entry))) {
       Spool.Source source = Spool.source(in);
       for (FieldRecord record; (record = source.next()) != null; count++) {
         action.accept(record);
+        last = record;
       }
     } catch (MalformedException damaged) {
       return false;
     }
-    return count == entry.rows();
+    RowId end = last == null ? null : RowId.of(last);
+    return count == entry.rows()
+        || (entry.content().isEmpty() && end != null && end.index() == entry.rows() - 1);
   }
 
   boolean hasCopy(ImportEntry entry) {

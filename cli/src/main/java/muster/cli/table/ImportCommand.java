@@ -225,7 +225,7 @@ public final class ImportCommand implements Callable<Integer> {
     try (Table table =
         geoJson
             ? new GeoJsonTable(file, charset)
-            : new CsvTable(file, charset, mapping.columns(), mapping.amountColumn(), multiline)) {
+            : new CsvTable(file, charset, mapping.columns(), multiline)) {
       CheckedRows rows = new CheckedRows(table, mapping, spool, new ReadProgress(output));
       if (!rows.problems().isEmpty()) {
         throw refusal(rows.problems());

@@ -56,6 +56,9 @@ final class ImportPlanner {
     if (same != null) {
       return repeating(same);
     }
+    if (separate) {
+      requireNoOlderReading();
+    }
     // New rows must count even if a copy of the unit that it has not heard of has the same.
     String suffix = separate ? sheet.occasion() : "";
     String id = ImportEntry.idOf(sheet.content()) + suffix;
@@ -119,7 +122,7 @@ final class ImportPlanner {
         return again(same);
       }
       // Under set the last record wins, so rows that an import has overtaken must come again.
-      if (same.op() != Op.SET || same.to() > old.to()) {
+      if (same.op() != Op.SET || same.from() >= old.to()) {
         return new ImportPlan(same, !imports.isQueued(same), old);
       }
     }
@@ -170,6 +173,24 @@ final class ImportPlanner {
       }
     }
     return true;
+  }
+
+  /** An earlier release may have made other records of the same file under the same options. */
+  private void requireNoOlderReading() throws IOException {
+    List<ImportEntry> entries = imports.entries();
+    for (ImportEntry entry : entries) {
+      ImportEntry successor = successorOf(entries, entry);
+      if (entry.version() < ImportEntry.VERSION
+          && entry.rows() > 0
+          && (successor == null || successor.rows() > 0)
+          && sheet.mayBeFileOf(entry, imports.book())) {
+        throw CommandFailure.badInput(
+            "An earlier release made other records of this file, as import %s. Nothing was written."
+                .formatted(entry.id()),
+            "To have it read anew, give --replaces %s. If its rows are new, give the file another name."
+                .formatted(entry.id()));
+      }
+    }
   }
 
   /** Once an undo has come after these rows, no later version counts for them. */

@@ -14,10 +14,12 @@ import muster.proof.log.Op;
 
 /**
  * Refuses rows that may be another version of an earlier import's, whatever their file is called.
- * An edited file would count twice under {@code add} and {@code log}. It keeps 8 to 24 bytes in
+ * An edited file would count twice under {@code add} and {@code log}. It keeps 8 to 32 bytes in
  * memory for each row.
  */
 final class Repeats {
+  private static final int MINUTES_A_DAY = 24 * 60;
+
   private final CheckedRows rows;
   private final ImportEntry fresh;
   private final ImportBook book;
@@ -28,16 +30,27 @@ final class Repeats {
     KEY,
     KEY_AND_AMOUNT,
     /** Spreadsheets drop seconds. */
-    KEY_AND_MINUTE;
+    KEY_AND_MINUTE,
+    /** Another zone moves a time by less than a day. The next day's equal row is a whole day on. */
+    KEY_AND_VALUE_WITHIN_A_DAY;
 
     long mark(FieldRecord record) {
+      long minute = Math.floorDiv(record.timeMillis(), 60_000);
       Encoder mark = new Encoder().text(record.key());
       switch (this) {
         case KEY -> {}
-        case KEY_AND_AMOUNT -> mark.bytes(record.value());
-        case KEY_AND_MINUTE -> mark.i64(Math.floorDiv(record.timeMillis(), 60_000));
+        case KEY_AND_AMOUNT, KEY_AND_VALUE_WITHIN_A_DAY -> mark.bytes(record.value());
+        case KEY_AND_MINUTE -> mark.i64(minute);
       }
-      return Hash.of(mark).w0();
+      return Hash.of(mark).w0() + (this == KEY_AND_VALUE_WITHIN_A_DAY ? minute : 0);
+    }
+
+    boolean isAmong(long[] sortedMarks, FieldRecord record) {
+      long slack = this == KEY_AND_VALUE_WITHIN_A_DAY ? MINUTES_A_DAY - 1 : 0;
+      long mark = mark(record);
+      int found = Arrays.binarySearch(sortedMarks, mark - slack);
+      int next = found < 0 ? -found - 1 : found;
+      return next < sortedMarks.length && sortedMarks[next] <= mark + slack;
     }
   }
 
@@ -52,22 +65,31 @@ final class Repeats {
     if (!earlier.isLike(fresh)) {
       return;
     }
-    boolean timed = earlier.timed() && fresh.timed();
     if (earlier.file().equals(fresh.file())) {
       throw repeat(earlier, "it has the same name");
     } else if (earlier.cells().equals(fresh.cells())) {
       throw repeat(earlier, "it has the same cells");
-    } else if (timed) {
+    }
+    // The log does not show whether rows that all have one time took it from a column.
+    if (fresh.timed() && (earlier.timed() || earlier.content().isEmpty())) {
       requireUnlike(earlier, Likeness.KEY_AND_MINUTE, " at one time");
-      // Other options may have read another time from the same cell.
-      if (earlier.someRows().stream()
-          .anyMatch(row -> Arrays.binarySearch(rows.timedRows(), row) >= 0)) {
-        throw repeat(earlier, "a row of each has the same cells");
-      }
+    }
+    if (fresh.timed() && earlier.timed()) {
+      requireNoRowReadOtherwise(earlier);
     } else if (fresh.op() == Op.ADD) {
       requireUnlike(earlier, Likeness.KEY_AND_AMOUNT, " with one amount");
     } else {
       requireUnlike(earlier, Likeness.KEY, "");
+    }
+  }
+
+  /** Other options may have read another time from the same cell. */
+  private void requireNoRowReadOtherwise(ImportEntry earlier) throws IOException {
+    if (earlier.someRows().isEmpty()) {
+      requireUnlike(earlier, Likeness.KEY_AND_VALUE_WITHIN_A_DAY, " with one value within a day");
+    } else if (earlier.someRows().stream()
+        .anyMatch(row -> Arrays.binarySearch(rows.timedRows(), row) >= 0)) {
+      throw repeat(earlier, "a row of each has the same cells");
     }
   }
 
@@ -78,7 +100,7 @@ final class Repeats {
         book.forEachRecord(
             earlier,
             record -> {
-              if (Arrays.binarySearch(own, likeness.mark(record)) >= 0) {
+              if (likeness.isAmong(own, record)) {
                 throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
               }
             });

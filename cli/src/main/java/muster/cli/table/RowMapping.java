@@ -167,10 +167,6 @@ final class RowMapping {
     return timeColumn != null;
   }
 
-  @Nullable String amountColumn() {
-    return op == Op.ADD ? valueColumn : null;
-  }
-
   List<String> columns() {
     List<String> columns = new ArrayList<>(keyColumns);
     if (valueColumn != null) {
@@ -244,7 +240,7 @@ final class RowMapping {
     StringJoiner key = new StringJoiner("/");
     for (String column : keyColumns) {
       if (row.text(column).isEmpty()) {
-        throw new MalformedException("the key (" + column + ") is blank");
+        throw blank("the key (" + column + ")");
       }
       key.add(row.text(column));
     }
@@ -257,7 +253,7 @@ final class RowMapping {
     }
     String text = row.text(timeColumn);
     if (text.isEmpty()) {
-      throw new MalformedException(timeColumn + " is blank");
+      throw blank(timeColumn);
     }
     long millis = parse(timeColumn, text);
     if (millis < YEAR_1900_MILLIS || millis > latestMillis) {
@@ -266,6 +262,13 @@ final class RowMapping {
               .formatted(timeColumn, text, Instant.ofEpochMilli(millis)));
     }
     return millis;
+  }
+
+  private MalformedException blank(String cell) {
+    return new MalformedException(
+        cell
+            + " is blank"
+            + (op == Op.ADD ? "; fill it in, or name all the totals with --totals-at" : ""));
   }
 
   private long parse(String column, String text) {

@@ -65,6 +65,8 @@ final class RowSums {
   /** Totals that are no sum of the rows above, and so must head the rows below. */
   private final List<Seen> unexplained = new ArrayList<>();
 
+  private final Subtotals subtotals = new Subtotals();
+
   private String lastKey = "";
   private @Nullable Entry lastAdded;
   private @Nullable Entry largest;
@@ -100,6 +102,7 @@ final class RowSums {
       heading = all.equals(atKey) ? entry : null;
     }
     all = all.with(entry.amount());
+    subtotals.add(entry.amount());
     for (String part : Set.copyOf(TotalLabel.namesIn(entry.key()))) {
       if (byName.size() < MAX_NAMES || byName.containsKey(part)) {
         byName.put(part, byName.getOrDefault(part, NONE).with(entry.amount()));
@@ -164,6 +167,10 @@ final class RowSums {
 
   /** At the end: a row that was added, though it is the sum of others, or null. */
   @Nullable Entry addedTotal() {
+    // A sheet has one word for all its totals, so only a sheet with none may have unknown ones.
+    if (sumsAtTotals.isEmpty() && subtotals.coverAllRows()) {
+      return lastAdded;
+    }
     if (largest == null || sum().signum() == 0 || all.rows() <= FEW_ROWS) {
       return countedTotal;
     }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.cli.write.Spool;
@@ -77,6 +79,22 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
     return named && entry.fileMillis() == 0 && book.isAsImported(entry, Path.of(path))
         ? Saving.SAME
         : Saving.OTHER;
+  }
+
+  /** Whether that import may be of this file, untouched or fetched again, but read otherwise. */
+  boolean mayBeFileOf(ImportEntry entry, ImportBook book) throws IOException {
+    if (!entry.kind().equals(rows.kind()) || entry.op() != rows.op() || !hasNameOf(entry)) {
+      return false;
+    }
+    boolean untouched = book.isAsImported(entry, Path.of(path));
+    if (entry.cells().equals(rows.fingerprint().cells().hex())) {
+      return untouched || !isReport();
+    }
+    // Other rows may have been left out as totals. A new file may have an old time.
+    String key = Objects.requireNonNull(rows.records().next()).key();
+    AtomicBoolean hasKey = new AtomicBoolean();
+    book.forEachRecord(entry, row -> hasKey.compareAndSet(false, row.key().equals(key)));
+    return untouched && hasKey.get();
   }
 
   private boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {

@@ -1,7 +1,5 @@
 package muster.cli.table;
 
-import static muster.cli.table.CsvHeader.cellAt;
-
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -10,8 +8,6 @@ import java.util.regex.Pattern;
  * Both are valid CSV, and can be the same to the byte.
  */
 final class StrayQuotes {
-  static final int NO_AMOUNTS = -1;
-
   /** How a row's cells read, from the surest to the least. */
   enum Reading {
     CELLS,
@@ -21,7 +17,6 @@ final class StrayQuotes {
   }
 
   private final String delimiter;
-  private final int amountColumn;
 
   /** A quote that would be a cell by itself. */
   private final Pattern ditto;
@@ -34,9 +29,8 @@ final class StrayQuotes {
   private int widest;
   private List<String> above = List.of();
 
-  StrayQuotes(char delimiter, int amountColumn) {
+  StrayQuotes(char delimiter) {
     this.delimiter = String.valueOf(delimiter);
-    this.amountColumn = amountColumn;
     String mark = Pattern.quote(this.delimiter);
     ditto = Pattern.compile("\\A *+(?:\\R|%1$s)|%1$s *+\\z".formatted(mark));
     spaced = Pattern.compile("(?!(?<=\\d),-?\\d)%s(?![\\r\\n])".formatted(mark));
@@ -56,9 +50,7 @@ final class StrayQuotes {
       }
       List<List<String>> lines = asPlainText(cell, column, cells.size() - column - 1);
       if (lines.stream().filter(line -> line.size() >= width).count() > 1) {
-        boolean unclear =
-            ditto.matcher(cell).find()
-                || (delimiterAsAbove().matcher(cell).find() && mayHideRow(lines, column, width));
+        boolean unclear = ditto.matcher(cell).find() || delimiterAsAbove().matcher(cell).find();
         reading = unclear ? Reading.UNCLEAR : Reading.PROBABLY_CELLS;
       }
     }
@@ -80,25 +72,5 @@ final class StrayQuotes {
     return !later.isEmpty() && later.stream().allMatch(cell -> cell.startsWith(" "))
         ? spaced
         : bare;
-  }
-
-  /**
-   * A line with a word for its amount is no row. An extra delimiter may lie on either side of the
-   * amount. The first or the last line has the amount that is read anyway.
-   */
-  private boolean mayHideRow(List<List<String>> lines, int column, int width) {
-    return amountColumn == NO_AMOUNTS
-        || lines
-            .subList(amountColumn < column ? 1 : 0, lines.size() - (amountColumn > column ? 1 : 0))
-            .stream()
-            .anyMatch(line ->
-                line.size() > amountColumn
-                    && (!isWord(line.get(amountColumn))
-                        || !isWord(cellAt(line, amountColumn + Math.max(0, line.size() - width)))));
-  }
-
-  private static boolean isWord(String cell) {
-    return cell.codePoints().anyMatch(Character::isLetter)
-        && cell.codePoints().noneMatch(Character::isDigit);
   }
 }

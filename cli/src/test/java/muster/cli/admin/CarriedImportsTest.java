@@ -52,6 +52,16 @@ class CarriedImportsTest {
   }
 
   @Test
+  void aSplitImportHoldsUpOnlySheetsThatAreLikeIt() throws IOException {
+    load("u0", "add", "a,1\nb,2\nc,4").exitedWith(0);
+    carryPast(1);
+
+    assertThat(load("new", "add", "a,3\nb,2\nc,4").exitedWith(2).err()).contains("both have");
+    load("new", "add", "d,8").exitedWith(0);
+    assertThat(values()).containsExactly("a=1", "b=2", "c=4", "d=8");
+  }
+
+  @Test
   void anUndoBringsBackWhatTheRowsInTheOldLogHid() throws IOException {
     site.append("u0", "60s", report("a", 7), report("b", 8)).exitedWith(0);
     String rows = "a,1,2021-01-01\na,2,2021-01-02\nb,3,2021-01-03\nb,4,2021-01-04\nc,5,2021-01-05";

@@ -50,6 +50,10 @@ class CheckedRowsTest {
           k, n, note~A, 1, "~B, 2, x~C, 3, " | add | line 2: a stray quote
           k,x,n~A,"5 in,~B,pipe 2",2       | add | line 2: a stray quote
           k,n,x~A,1,"wet~B,12 kg,pipe 2"   | add | line 2: a stray quote
+          k,n,x~A,1,"wet~B,n/a,pipe 2"     | add | line 2: a stray quote
+          k,n,x~A,1,"Sent:~rice,oil,salt"  | add | line 2: a stray quote
+          k,x,n~A,"rice,oil~tents,rope",1  | add | line 2: a stray quote
+          k,n~A,"5 in~B,pipe 2"            | set | line 2: a stray quote
           k,n,note~4,120,"~5,100,"         | add | line 2: a stray quote
           k,n,2024~A,1,5~k,amount,2025~B,9,2 | set | line 3: it is the header of another table
           k,n~A,1~B,1,420,                 | add | line 3: it has 4 cells
@@ -78,6 +82,10 @@ class CheckedRowsTest {
           k,n~a,1~b,2~c,3~d,4~A yht.,10~e,5~f,6~g,7~h,8~B yht.,26~Kaikki,36 | add --totals skip | line 12: "Kaikki" is the sum
           t,k,n,x~2027-01-05,A,1,sum~,B,2,sum | add --time t | line 3:
           t,k,n,x~2027-01-05,A,2,~,B,2,total loss | add --time t --totals skip | line 3: t is blank
+          k,i,n~N,x,1~N,y,2~,N Total,3     | add --totals skip | line 4: the key (k) is blank; fill it in, or name all the totals with --totals-at
+          t,k,i,n~2027-01-05,N,x,1~,N,All,1 | add --time t | line 3: t is blank; fill it in, or name all the totals with --totals-at
+          k,n~a,12~b,30~A yht.,42~c,7~d,8~e,9~B yht.,24 | add --totals skip | line 8: "B yht." is the sum
+          k,i,n~N,x,5~N,y,5~N,Yht.,10~W,x,3~W,Yht.,3~S,x,7~S,y,8~S,Yht.,15 | add | line 9: "S" is the sum
           k,n~A,1~B,2                      | add --totals-at 1 | names line 1, where no row starts
           """)
   void anUnclearFileIsRefused(String text, String options, String cause) throws IOException {
@@ -102,8 +110,8 @@ class CheckedRowsTest {
           k,n,x~A,1,"Ward 4~Gorkha, Gandaki, Nepal" | add | A=1
           k,x,n~A,"Kerala, 7 May~in camps, wet",1 | add | A=1
           k,n,x~A,1,"so far~about 1,200,000." | add | A=1
-          k,n,x~A,1,"Sent:~rice,oil,salt"  | add | A=1
-          k,x,n~A,"rice,oil~tents,rope",1  | add | A=1
+          k,n~A,1~B,2~C,3~D,4~E,4~F,5~G,5  | add | A=1 B=2 C=3 D=4 E=4 F=5 G=5
+          k,n~A,5~B,0~C,5~D,0~E,7~F,7~G,0~H,0~I,0 | add | A=5 B=0 C=5 D=0 E=7 F=7 G=0 H=0 I=0
           k,i,n~G,minor,1~G,partial,2~G,total,4 | add | G=1 G=2 G=4
           k,n,m~A,1,420                    | add | A=1
           k,n~A,1~\uFEFF"K","N"~B,2,       | set | A=1 B=2
@@ -138,6 +146,7 @@ class CheckedRowsTest {
           k,n~A,1~B,2~N 集計,3~C,4~S 集計,4~総計,7 | add --totals skip | A=1 B=2 C=4
           k,n~A,1~B,2~N 요약,3~C,4~S 요약,4~총합계,7 | add --totals skip | A=1 B=2 C=4
           k,"i,j",n~A,x,1                  | add --key "i,j" | A/x=1
+          k,i,n~N,x,1~N,y,2~,N Total,3     | add --totals-at 4 | N=1 N=2
           k,n~A,100~Total fuel station,900~,1000 | add --totals-at 4 | A=100 Total fuel station=900
           """)
   void anOrdinaryFileGivesItsRows(String text, String options, String rows) throws IOException {
@@ -189,7 +198,7 @@ class CheckedRowsTest {
       strings = {"No,Shelter,Beds", "North,5 Jan,Form B\nNo,Shelter,Beds", "No,Shelter,12"})
   void aTitleThatIsAHeadingIsNotTakenForTheHeader(String below) throws IOException {
     Path file = Files.writeString(temp.resolve("sheet"), "SHELTER,,\n" + below + "\n1,School,40\n");
-    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), null, false).close())
+    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), false).close())
         .hasMessageContaining("could each be the header");
   }
 
@@ -199,7 +208,7 @@ class CheckedRowsTest {
       withExceptions = AssertionError.class)
   void norIsOneAsWideAsTheHeader() throws IOException {
     Path file = Files.writeString(temp.resolve("sheet"), "SHELTER,5 Jan\nNo,Shelter\n1,School\n");
-    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), null, false).close())
+    assertThatThrownBy(() -> new CsvTable(file, UTF_8, List.of("Shelter"), false).close())
         .hasMessageContaining("could each be the header");
   }
 
@@ -230,6 +239,12 @@ class CheckedRowsTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/short-sheet-adds-unlabelled-total.md")
+  void norIsAShortSheetsOnlyTotalUnderAnUnknownWord() throws IOException {
+    assertThat(csv("k,n~A,1~B,2~Kaikki,3", "add --totals skip")).doesNotContain("Kaikki=3");
+  }
+
+  @Test
   void anInchMarkDoesNotCloseAStrayQuote() throws IOException {
     assertThat(csv("k, n, note~A, 1, \"wet~B, 2, pipe 2\"~C, 3, dry", "add"))
         .contains("a stray quote");
@@ -253,8 +268,7 @@ class CheckedRowsTest {
   static String csv(Path temp, String text, String options) throws IOException {
     RowMapping mapping = mapping(options);
     Path file = Files.writeString(temp.resolve("sheet"), text.replace('~', '\n'));
-    return read(
-        temp, new CsvTable(file, UTF_8, mapping.columns(), mapping.amountColumn(), false), mapping);
+    return read(temp, new CsvTable(file, UTF_8, mapping.columns(), false), mapping);
   }
 
   private static RowMapping mapping(String options) {

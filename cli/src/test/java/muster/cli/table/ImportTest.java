@@ -174,7 +174,7 @@ class ImportTest {
 
   @Test
   void aCellThatCouldBeRowsIsNeverReadAsOneInSilence() throws IOException {
-    Path unclear = csv("depot,n,note\nA,1,\"got\nrice,2,salt\"\n");
+    Path unclear = csv("depot,n,note\nA,1,\"got\nrice,oil,salt\"\n");
     assertThat(run("lines", unclear, ADD).exitedWith(2).err()).contains("line 2", "--multiline");
     run("lines", unclear, ADD + " --multiline").exitedWith(0);
     assertThat(values("lines")).isEqualTo(Map.of("A", "1"));

@@ -26,9 +26,15 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files with rows that the unit has had before. No hub runs, so a write exits with 3. */
 class SameRowsTest {
+  private static final String LEDGER = "water,100,3/2/2025\nwater,45,4/2/2025";
+  private static final String DATED = " --time day --date-format ";
+
   @TempDir private Path temp;
   private UnitFolder unit;
 
@@ -227,6 +233,71 @@ class SameRowsTest {
     assertThat(run(grown, "add --time day --zone Asia/Kathmandu").exitedWith(2).err())
         .contains("--replaces " + id);
     run(save("may1", 2, "water,100,2025-05-01"), "add --time day").exitedWith(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, Asia/Kathmandu", "add, America/Lima", "log, Pacific/Kiritimati"})
+  void soIsOneWhoseNoteWasMadeFromTheLog(String op, String zone) throws IOException {
+    String id = idOf(importLedgerAndLoseItsNote(op));
+    Path grown = save("feb5", 1, LEDGER + "\nwater,9,5/2/2025");
+    assertThat(run(grown, op + DATED + "d/M/yyyy --zone " + zone).exitedWith(2).err())
+        .contains("--replaces " + id);
+    run(save("ration", 2, "water,45,5/2/2025"), op + DATED + "d/M/yyyy").exitedWith(3);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/old-ledger-with-other-dates-doubles.md")
+  void andOneWhoseDatesWereMisread() throws IOException {
+    importLedgerAndLoseItsNote("add");
+    run(save("june1", 1, LEDGER + "\nwater,9,6/1/2025"), "add" + DATED + "M/d/yyyy");
+    assertThat(sum()).isLessThanOrEqualTo(154);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, 0", "log, 0", "set, 0", "add, 10000000"})
+  void aFileThatAnEarlierReleaseReadOtherwiseDoesNotCountAgainUnderSeparate(String op, int minute)
+      throws IOException {
+    String id = idOf(run(save("load", 0, LEDGER), op + DATED + "d/M/yyyy"));
+    Path note = unit.path().resolve("imports").resolve(id + ".json");
+    Files.writeString(note, Files.readString(note).replace("\"version\":2", "\"version\":1"));
+    String now = op + DATED + "d/M/yyyy --zone Asia/Kolkata --separate";
+
+    Path again = save("load", minute, LEDGER);
+    assertThat(run(again, now).exitedWith(2).err()).contains("--replaces " + id);
+    if (op.equals("add") && minute == 0) {
+      run(again, now + " --totals-at 3").exitedWith(2);
+    }
+    run(again, now + " --replaces " + id).exitedWith(3);
+    assertThat(run(again, now).exitedWith(3).json().path("changed").asBoolean(true)).isFalse();
+  }
+
+  @Test
+  void aDaysSheetWhoseNoteWasMadeFromTheLogIsKnownByItsDate() throws IOException {
+    String id = idOf(run(save("day", 0, "water,41,2025-01-05"), "add --time day"));
+    Files.move(unit.path().resolve("imports"), temp.resolve("lost"));
+    assertThat(run(save("day", 1, "water,410,2025-01-05"), "add --time day").exitedWith(2).err())
+        .contains("--replaces " + id);
+  }
+
+  @Test
+  void aStandingSheetHasTheLastWordAfterItHasReplacedTwoOthers() throws IOException {
+    String first = idOf(run(save("first", 0, "R2,closed,"), "set"));
+    Path good = save("good", 1, "R1,closed,");
+    run(good, "set").exitedWith(3);
+    String slip = idOf(run(save("slip", 2, "R1,open,"), "set"));
+
+    run(good, "set --replaces " + first).exitedWith(3);
+    run(good, "set --replaces " + slip).exitedWith(3);
+
+    assertThat(kept().stream().filter(record -> record.key().equals("R1")))
+        .extracting(FieldRecord::valueText)
+        .containsSubsequence("\"open\"", "\"closed\"");
+  }
+
+  private Ran importLedgerAndLoseItsNote(String op) throws IOException {
+    Ran ran = run(save("ledger", 0, LEDGER), op + DATED + "d/M/yyyy");
+    Files.move(unit.path().resolve("imports"), temp.resolve("lost"));
+    return ran;
   }
 
   private void restoreFromBeforeAllRecords() throws IOException {
