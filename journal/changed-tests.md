@@ -101,7 +101,7 @@ A third independent review read every changed or deleted line of a test, with it
 
 | Test | What changed | Verdict and why |
 |---|---|---|
-| `ImportTest`, a cell that could be rows | `rice,oil,salt` became `rice,2,salt`. `CheckedRowsTest` now demands that the first is read | **Weakened,** with the product: under `add`, a swallowed row whose amount is a word [is named, no longer refused](bugs/inch-mark-closes-stray-quote.md) |
+| `ImportTest`, a cell that could be rows | `rice,oil,salt` became `rice,2,salt`. `CheckedRowsTest` demanded that the first is read | **Weakened,** with the product, and [since restored](bugs/stray-quote-swallows-row-with-no-amount.md) with it. The two rows of `CheckedRowsTest` now demand a refusal |
 | `CheckedRowsTest`, inch mark | The mark is gone, and a refusal is demanded. Another case is expected to fail | Stricter. The new case has the bytes of a valid file, so it can never pass |
 | `DispatchModelTest` | After a count that missed a queued delivery, it demands a no-go, resolves, and then demands the old verdict | Justified: [those logs are the bug's](time-of-a-count.md). Seeds and draws are the same. It costs a `resolve` on a right sum |
 | `StockModelTest` | A count includes other units' queued records, and records have times | Stricter, though a seed now gives another history |

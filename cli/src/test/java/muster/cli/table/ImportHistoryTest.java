@@ -174,7 +174,7 @@ class ImportHistoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"untroubled", "restored", "cloned"})
   void rowsThatComeAgainCountJustIfTheyAreAnotherLoad(String mishap) throws IOException {
-    record Repeat(String key, Path file, Object[] options, boolean isNew) {}
+    record Repeat(String key, Path file, List<Object> options, boolean isNew) {}
     Map<String, Integer> model = new TreeMap<>();
     List<Repeat> firsts = new ArrayList<>();
     List<Repeat> seconds = new ArrayList<>();
@@ -183,11 +183,11 @@ class ImportHistoryTest {
         for (boolean separate : List.of(false, true)) {
           String key = String.join(" ", first, file, "" + separate);
           Path load = sheet(key + ",100");
-          Object[] options =
+          List<Object> options =
               switch (first) {
-                case "plain" -> new Object[0];
-                case "replacing" -> new Object[] {"--replaces", idOf(add(sheet(key + ",7")))};
-                default -> new Object[] {"--separate"};
+                case "plain" -> List.of();
+                case "replacing" -> List.of("--replaces", idOf(add(sheet(key + ",7"))));
+                default -> List.of("--separate");
               };
           if (first.equals("twin")) {
             add(sheet(key + ",100")).exitedWith(0);
@@ -198,23 +198,23 @@ class ImportHistoryTest {
               new Repeat(
                   key,
                   file.equals("other") ? sheet(key + ",100") : load,
-                  separate ? new Object[] {"--separate"} : new Object[0],
+                  separate ? List.of("--separate") : List.of(),
                   separate && file.equals("other")));
         }
       }
     }
     Path backup = copy(unit);
     for (Repeat first : firsts) {
-      add(first.file(), first.options()).exitedWith(0);
+      add(first.file(), first.options().toArray()).exitedWith(0);
       if (first.key().contains("refetched")) {
         saved(first.file(), Instant.now());
       }
     }
     Map<String, Integer> before = Map.copyOf(model);
-    Consumer<Object[]> round =
+    Consumer<List<Object>> round =
         more -> {
           for (Repeat again : seconds) {
-            Object[] options = Stream.of(again.options(), more).flatMap(Stream::of).toArray();
+            Object[] options = Stream.concat(again.options().stream(), more.stream()).toArray();
             if (attempt("add", again.file(), options).exitCode() != 2 && again.isNew()) {
               model.put(again.key(), before.get(again.key()) + 100);
             }
@@ -225,11 +225,11 @@ class ImportHistoryTest {
       restore(backup);
     } else if (mishap.equals("cloned")) {
       replace(unit, backup);
-      withNoHub(() -> round.accept(new Object[0]));
+      withNoHub(() -> round.accept(List.of()));
     }
-    for (Object[] more : List.of(new Object[0], new Object[] {"--hub", cluster.folder.hub(0)})) {
+    for (boolean withHub : List.of(false, true)) {
       muster("flush", unit, "--wait", "60s").exitedWith(0);
-      round.accept(more);
+      round.accept(withHub ? List.of("--hub", cluster.folder.hub(0)) : List.of());
       List<String> doubted = read().path("doubts").findValuesAsText("key");
       assertThat(values())
           .containsOnlyKeys(model.keySet())
@@ -267,6 +267,21 @@ class ImportHistoryTest {
         .contains("--hub");
     set(roads, "--hub", cluster.folder.hub(0));
     assertThat(values()).isEqualTo(Map.of("R1", "closed"));
+  }
+
+  @Test
+  void norDoesItImportInPlaceOfAnUndo() throws IOException {
+    Path file = sheet("water,100");
+    add(file).exitedWith(0);
+    String undo = idOf(add(file, "--undo"));
+    Path backup = copy(unit);
+    add(file, "--replaces", undo).exitedWith(0);
+    restore(backup);
+    Path edited = sheet("water,100~rice,7");
+
+    assertThat(add(edited, "--replaces", undo).exitedWith(2).err()).contains("Give --hub");
+    add(edited, "--replaces", undo, "--hub", cluster.folder.hub(0)).exitedWith(2);
+    assertThat(values()).isEqualTo(Map.of("water", "100"));
   }
 
   @Test
