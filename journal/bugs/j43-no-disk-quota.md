@@ -24,6 +24,6 @@ promise 5 for a cluster with one large writer. It was not kept.
 **Why no hub can do it alone.** To keep room, the smaller hubs would have to refuse those pushes too, each at its own limit. Some records could then be saved by the `W` roomiest hubs, and the others could never
 hold them, nor be complete. So the limit must be the same everywhere, and only the roster can say it.
 
-**What holds.** Nothing is lost, since a full hub refuses and records stay in their outboxes. MusterDiskFilling warns a day ahead. Revoke such a unit while there is room, since a full hub takes no change of the roster either.
+**What holds.** Nothing is lost, since a full hub refuses and records stay in their outboxes. MusterDiskFilling warns a day ahead. A full hub [still takes a change of the roster](full-retired-hubs-prove-stale.md), so such a unit can be revoked.
 
 **Test.** `OverloadTest.aUnitThatWritesMoreThanTheDisksHoldLeavesRoomForOthers`, expected to fail.

@@ -79,8 +79,9 @@ final class RosterEnquiry {
     }
   }
 
+  /** The hub must see the last record, though its disk may never take the first. */
   private void store(SignedRoster signed) {
-    signed.runs().forEach(run -> ingest.apply(run).join());
+    signed.runs().stream().map(ingest).toList().forEach(CompletableFuture::join);
   }
 
   private void ask(HubInfo peer, HubView own) {

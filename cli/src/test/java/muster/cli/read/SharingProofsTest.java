@@ -354,6 +354,7 @@ class SharingProofsTest {
     return new HubView(
         view.hub(),
         view.enrolled(),
+        view.storingRoster(),
         view.holdings(),
         standing,
         view.writable(),

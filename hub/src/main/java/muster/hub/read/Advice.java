@@ -62,6 +62,9 @@ final class Advice {
           "The authority has undone a change of hubs or an enrolment, under which records may have"
               + " been saved. Export from the hubs that served under it, sign `muster roster set"
               + " AUTHDIR --force --seen EXPORT`, and ingest the exports.";
+      case ROSTER_UNSTORED ->
+          "The hubs have changed, and this hub's disk has not yet taken the new roster. Ask another"
+              + " hub, and check this one's disk if that lasts.";
       case NOT_ENROLLED ->
           "Only an abandoned branch of the roster has this hub. Export its records, ingest them at"
               + " a hub in service, and stop it.";

@@ -56,6 +56,7 @@ final class FrozenLogs {
     return new HubView(
         view.hub(),
         view.enrolled(),
+        view.storingRoster(),
         shown(view.holdings()),
         view.standing(),
         view.writable(),

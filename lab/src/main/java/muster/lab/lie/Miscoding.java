@@ -46,6 +46,7 @@ public final class Miscoding {
     return new HubView(
         view.hub(),
         view.enrolled(),
+        view.storingRoster(),
         shown,
         view.standing(),
         view.writable(),

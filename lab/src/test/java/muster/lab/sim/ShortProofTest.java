@@ -91,6 +91,7 @@ class ShortProofTest {
         new HubView(
             0,
             true,
+            false,
             withTwo.holdings(),
             withTwo.standing(),
             true,

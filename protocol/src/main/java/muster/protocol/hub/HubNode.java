@@ -503,6 +503,9 @@ public final class HubNode implements Node {
     }
     refreshStanding();
     publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits());
+    if (publisher.isStalled()) {
+      ingestion.stalled();
+    }
     behindRecords = SyncSummary.behindNeighbours(peers, witnesses, ledger.stored());
   }
 }

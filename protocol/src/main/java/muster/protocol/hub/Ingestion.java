@@ -2,7 +2,9 @@ package muster.protocol.hub;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import muster.proof.log.Run;
+import muster.proof.log.UnitId;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.node.Effect;
@@ -11,7 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes runs that are brought by hand, and answers for each once it is durable. */
 final class Ingestion {
-  private record Unsynced(long mark, Effect.Ingested done) {}
+  private static final String NOT_YET_STORED =
+      "the hub's disk takes no writes, though the hub will store and spread the change if it mends";
+
+  private record Unsynced(long mark, long unit, Effect.Ingested done) {}
 
   private final Ledger ledger;
   private final Intake intake;
@@ -26,14 +31,16 @@ final class Ingestion {
 
   void take(long ticket, Run run) {
     long before = intake.addedRecords() + intake.mendedRecords();
-    String refusal = intake.pressure() < 1 ? refusal(run) : "the hub's disk is full or far behind";
+    String refusal =
+        intake.hasRoomFor(run.unit()) ? refusal(run) : "the hub's disk is full or far behind";
     if (refusal != null) {
       turn.emit(new Effect.Ingested(ticket, 0, refusal));
     } else {
       // Runs that waited for this one are stored with it.
       long stored = intake.addedRecords() + intake.mendedRecords() - before;
       long fresh = Math.min(stored, run.records().size());
-      unsynced.add(new Unsynced(intake.mark(), new Effect.Ingested(ticket, fresh, null)));
+      unsynced.add(
+          new Unsynced(intake.mark(), run.unit(), new Effect.Ingested(ticket, fresh, null)));
       synced();
     }
   }
@@ -41,6 +48,17 @@ final class Ingestion {
   void synced() {
     while (!unsynced.isEmpty() && unsynced.getFirst().mark() <= ledger.syncedMark()) {
       turn.emit(unsynced.removeFirst().done());
+    }
+  }
+
+  /** The roster is taken whatever the state of the disk, so nobody may be left to wait for it. */
+  void stalled() {
+    for (Iterator<Unsynced> each = unsynced.iterator(); each.hasNext(); ) {
+      Unsynced run = each.next();
+      if (run.unit() == UnitId.ROSTER) {
+        each.remove();
+        turn.emit(new Effect.Ingested(run.done().ticket(), 0, NOT_YET_STORED));
+      }
     }
   }
 

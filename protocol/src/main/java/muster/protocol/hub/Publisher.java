@@ -76,6 +76,11 @@ final class Publisher {
     return intake.writable() && !stall.isStalled();
   }
 
+  /** Whether the disk has long left a write undone. */
+  boolean isStalled() {
+    return stall.isStalled();
+  }
+
   /** Whether readers now see all that was saved before that moment. */
   boolean isCurrentSince(Moment asked) {
     HubView view = published;
@@ -100,6 +105,7 @@ final class Publisher {
         new HubView(
             peers.self(),
             currentStanding.identity().isEnrolled(),
+            currentStanding.isStoringRoster(),
             ledger.holdings(),
             currentStanding.standing(),
             takesWrites(),

@@ -92,6 +92,14 @@ public final class Intake {
   }
 
   /**
+   * Whether more of a log may be taken now. The roster always may: only the authority can make it
+   * grow, and a hub that turned it away would go on proving for hubs that have been replaced.
+   */
+  public boolean hasRoomFor(long unit) {
+    return unit == UnitId.ROSTER || pressure() < 1;
+  }
+
+  /**
    * Whether it takes good copies of damaged records although the disk refuses others. They are
    * written in place, so a disk that is only full has room for them.
    */

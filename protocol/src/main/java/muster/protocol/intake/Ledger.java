@@ -71,7 +71,7 @@ public final class Ledger {
   /** The logs whose seal is that of an append since the start, which a later start could find. */
   private final Set<Long> appended = new HashSet<>();
 
-  /** The records of the roster's written branches, by root. Only durable ones are folded. */
+  /** The records of the roster's written branches, by root. */
   private final Map<Hash, List<FieldRecord>> rosterRecords = new HashMap<>();
 
   private List<Roster> rosters = List.of();
@@ -121,6 +121,22 @@ public final class Ledger {
 
   public Roster roster() {
     return holdings.roster();
+  }
+
+  /**
+   * Whether records of the roster that are written, and not yet durable, end the epoch in force or
+   * put its branch in doubt. No quorum of that epoch could show such a change if it was forced.
+   */
+  public boolean awaitsChangeOfHubs() {
+    if (written(UnitId.ROSTER).equals(durableOf(UnitId.ROSTER))) {
+      return false;
+    }
+    List<Roster> branches = written(UnitId.ROSTER).stream().map(this::rosterOf).toList();
+    Roster next = Roster.choose(branches);
+    return next == null
+        || !next.hasPrefix(roster().entry())
+        || next.quorum().epoch() != roster().quorum().epoch()
+        || branches.stream().anyMatch(next::undoes);
   }
 
   public long syncedMark() {

@@ -37,6 +37,8 @@ public record Reasons(
     ROSTER_FORKED,
     /** The chosen branch of the roster undoes another, and no loss has been declared. */
     ROSTER_UNDONE,
+    /** It has seen a change of hubs that its disk has yet to take. */
+    ROSTER_UNSTORED,
     /** Only an abandoned branch of the roster has this hub. */
     NOT_ENROLLED,
     /** Too few peers have told it that it has never run before. */
@@ -78,6 +80,8 @@ public record Reasons(
       faults.add(Fault.ROSTER_FORKED);
     } else if (!view.enrolled()) {
       faults.add(Fault.NOT_ENROLLED);
+    } else if (view.storingRoster()) {
+      faults.add(Fault.ROSTER_UNSTORED);
     } else if (view.standing().settledEpoch() == Standing.NO_EPOCH && !view.damaged()) {
       boolean undone = view.holdings().rosterBranches().stream().anyMatch(view.roster()::undoes);
       faults.add(undone ? Fault.ROSTER_UNDONE : Fault.NEW);

@@ -21,6 +21,7 @@ import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
@@ -109,10 +110,22 @@ final class Needs {
     return Arrays.stream(draws).sorted().mapToInt(draw -> (int) draw).toArray();
   }
 
+  /** Whether some hub's newest inventory names a roster that has not been written here. */
+  boolean lacksRoster(List<WitnessLog> logs) {
+    return logs.stream()
+        .map(WitnessLog::newest)
+        .anyMatch(offer -> offer != null && !ledger.hasWritten(offer.standing().roster()));
+  }
+
   /** Roster records, other branches and damaged ranges: all that sizes alone do not show. */
-  List<Want> particular(ReceivedInventory offer, PullSource source, List<Damage> damage) {
+  List<Want> particular(
+      ReceivedInventory offer, PullSource source, List<Damage> damage, boolean withBranches) {
     List<Want> wants = new ArrayList<>(0);
-    if (!intake.mendsOnly()) {
+    Entry roster = offer.standing().roster();
+    if (roster.unit() == UnitId.ROSTER && !roster.equals(ledger.holdings().roster().entry())) {
+      wantBranch(roster, source, wants);
+    }
+    if (withBranches) {
       wantBranches(offer, source, wants);
     }
     wantCopies(offer, damage, wants);
@@ -121,10 +134,6 @@ final class Needs {
 
   private void wantBranches(ReceivedInventory offer, PullSource source, List<Want> wants) {
     Holdings held = ledger.holdings();
-    Entry roster = offer.standing().roster();
-    if (roster.unit() == UnitId.ROSTER && !roster.equals(held.roster().entry())) {
-      wantBranch(roster, source, wants);
-    }
     for (Entry entry : forks.wanted(offer)) {
       int ordinal = held.ordinalOf(entry.unit());
       boolean alone = List.of(entry).equals(offer.spelled().get(ordinal));

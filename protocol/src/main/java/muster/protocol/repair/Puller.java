@@ -174,7 +174,8 @@ public final class Puller {
     if (!late || !asked.source().wasOutrun(asked)) {
       time(asked, bytes, late);
     }
-    if (intake.pressure() < 1 || intake.mendsOnly()) {
+    if (intake.mendsOnly()
+        || asked.pull().wants().stream().allMatch(want -> intake.hasRoomFor(want.unit()))) {
       take(asked, pulled.runs());
     }
     if (asked.pull().lane() == Lane.BULK
@@ -239,7 +240,7 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
-    if (intake.mendsOnly()) {
+    if (intake.mendsOnly() && !intake.hasRoomFor(run.unit())) {
       intake.mend(run);
       return true;
     }
@@ -276,7 +277,7 @@ public final class Puller {
 
   private void plan() {
     boolean mends = intake.mendsOnly() && !replica.damage().isEmpty();
-    if (!window.isOpen() || (intake.pressure() > MAX_PRESSURE && !mends)) {
+    if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
     }
     plannedAtMillis = turn.millis();
@@ -293,7 +294,7 @@ public final class Puller {
     order.sort(
         Comparator.<PullSource, Boolean>comparing(source -> source.isResting(turn.millis()))
             .thenComparingDouble(source -> source.rank));
-    List<Damage> damage = replica.damage();
+    List<Damage> damage = isPressed() && !mends ? List.of() : replica.damage();
     BitSet offeredByRested = new BitSet();
     long agedMillis = turn.millis() - graceMillis();
     for (PullSource source : order) {
@@ -302,6 +303,11 @@ public final class Puller {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
+  }
+
+  /** Whether the disk is too full or too far behind for more of any unit's log. */
+  private boolean isPressed() {
+    return intake.pressure() > MAX_PRESSURE;
   }
 
   /** How long what a peer lists may still be on its way here, or be waiting for this hub. */
@@ -321,7 +327,7 @@ public final class Puller {
   private void pullFrom(
       PullSource source, ReceivedInventory offer, List<Damage> damage, BitSet offeredByRested) {
     boolean resting = source.isResting(turn.millis());
-    BitSet lacking = intake.mendsOnly() ? new BitSet() : needs.lacking(offer);
+    BitSet lacking = isPressed() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
     if (resting) {
       lacking.andNot(offeredByRested);
@@ -334,7 +340,8 @@ public final class Puller {
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
     // One that keeps failing would otherwise hold up these logs each time that its turn came.
     boolean mayProbe = !resting || random.nextInt(8) == 0;
-    List<Want> wants = mayProbe ? needs.particular(offer, source, damage) : new ArrayList<>();
+    List<Want> wants =
+        mayProbe ? needs.particular(offer, source, damage, !isPressed()) : new ArrayList<>();
     int bytes = 0;
     for (Want want : wants) {
       needs.ask(want);

@@ -27,6 +27,7 @@ public final class CurrentStanding {
   private final Map<Long, Long> damaged = new TreeMap<>();
 
   private Standing standing;
+  private boolean storingRoster;
 
   public CurrentStanding(
       Identity identity, RosterRepair repair, Ledger ledger, Replica replica, Turn turn) {
@@ -52,6 +53,11 @@ public final class CurrentStanding {
     Roster roster = ledger.roster();
     return identity.maySign()
         && standing.countsFor(identity.hub(), roster, roster.quorum().epoch());
+  }
+
+  /** Whether it counts for nothing until its disk has taken a change of hubs that it has seen. */
+  public boolean isStoringRoster() {
+    return storingRoster;
   }
 
   public boolean isMending() {
@@ -85,6 +91,7 @@ public final class CurrentStanding {
     if (!whole) {
       logs.add(UnitId.ROSTER);
     }
-    return identity.standing(held, whole, logs);
+    storingRoster = ledger.awaitsChangeOfHubs();
+    return identity.standing(held, whole && !storingRoster, logs);
   }
 }

@@ -147,7 +147,7 @@ public final class Identity {
     return sureOfRoster;
   }
 
-  /** {@code whole} is false while part of the roster awaits repair. */
+  /** {@code whole} is false while part of the roster awaits repair, or the disk. */
   Standing standing(Holdings held, boolean whole, List<Long> damaged) {
     newcomer.check(held.roster().quorum());
     boolean lost = written.lost() || durable.lost();

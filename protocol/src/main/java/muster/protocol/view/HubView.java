@@ -16,6 +16,7 @@ import muster.proof.roster.Roster;
  * All that a read needs to know of a hub at one moment.
  *
  * @param enrolled false if the branch of the roster that enrolled this hub has been abandoned
+ * @param storingRoster whether it has seen a change of hubs that its disk has yet to take
  * @param standing what the hub would say of itself now; lost and damaged show here at once
  * @param witnesses by hub id, this hub included
  * @param own this hub's recent inventories, oldest first
@@ -24,6 +25,7 @@ import muster.proof.roster.Roster;
 public record HubView(
     int hub,
     boolean enrolled,
+    boolean storingRoster,
     Holdings holdings,
     Standing standing,
     boolean writable,
