@@ -3,6 +3,7 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -15,6 +16,9 @@ import muster.cli.Output;
 import muster.cli.cluster.ClusterPlan.Address;
 import muster.client.join.Introduction;
 import muster.client.read.Words;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
 import muster.hub.HubFolder;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
@@ -27,6 +31,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.unit.Progress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,6 +41,8 @@ import picocli.CommandLine.Parameters;
 /** {@code muster join}. */
 @Command(name = "join", description = "Set up an enrolled hub or unit, or refresh its roster.")
 public final class JoinCommand implements Callable<Integer> {
+  private static final Duration SENDING_TURN = Duration.ofSeconds(30);
+
   @Parameters(paramLabel = "DIR", description = "The folder that `muster keygen` made.")
   private Path dir;
 
@@ -71,13 +78,43 @@ public final class JoinCommand implements Callable<Integer> {
     if (hub != null && rosterFile != null) {
       requireSubmitted(rosterFile, hub, key, roster);
     }
-    NodeFolder folder = NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
+    NodeFolder folder =
+        hub == null && intactRoster() != null
+            ? enrolMakingRoom(key, signed)
+            : NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
     // The mark goes first: a crash may leave a new hub lost, but never a lost hub new.
     boolean unused = Files.deleteIfExists(dir.resolve(KeygenCommand.UNUSED));
     FolderDisk.at(dir).syncFolder();
     String start = hub == null ? null : prepareHub(folder, unused, told.ranBefore(), roster);
     report(new Joined(name, hub == null ? "unit" : "hub", roster.size(), start));
     return Exit.DONE;
+  }
+
+  /** A backlog that fills the disk gives way only once it is saved, which may take this roster. */
+  private NodeFolder enrolMakingRoom(SigningKey key, SignedRoster signed) throws IOException {
+    long savedBefore = -1;
+    Progress sent = null;
+    while (true) {
+      try {
+        return NodeFolder.enrol(dir, key, signed.roster().cluster(), signed.whole());
+      } catch (IOException refused) {
+        String problem = dir + " cannot store the roster (" + refused.getMessage() + ").";
+        if (sent == null) {
+          output.progress(problem + " Sending its backlog, to make room.");
+        } else if (sent.unsaved() == 0 || sent.saved() <= savedBefore) {
+          throw CommandFailure.failed(
+              problem + " It has " + Words.count(sent.unsaved(), "unsaved record") + ".",
+              "Make room on its disk, or see that the hubs can save, and run `muster join` again.");
+        } else {
+          savedBefore = sent.saved();
+        }
+      }
+      UnitOptions options = UnitOptions.defaults();
+      try (Unit unit =
+          Unit.open(UnitFolder.read(dir, options).following(signed.whole()), options)) {
+        sent = unit.flush(SENDING_TURN);
+      }
+    }
   }
 
   private Introduction introduction(SigningKey key, Hash cluster) throws IOException {

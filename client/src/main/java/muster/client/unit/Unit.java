@@ -67,10 +67,14 @@ public final class Unit implements Closeable {
    * @throws UnitBusyException if it is already open, in this process or another
    */
   public static Unit open(Path path, UnitOptions options) throws IOException {
-    UnitFolder folder = UnitFolder.read(path, options);
-    FolderLock lock = FolderLock.tryTake(path);
+    return open(UnitFolder.read(path, options), options);
+  }
+
+  /** The same, for a folder that has been read with these options. */
+  public static Unit open(UnitFolder folder, UnitOptions options) throws IOException {
+    FolderLock lock = FolderLock.tryTake(folder.path());
     if (lock == null) {
-      throw new UnitBusyException(path);
+      throw new UnitBusyException(folder.path());
     }
     try {
       Outbox outbox = Outbox.open(folder.disk(), folder.self().id(), options.keptBytes());

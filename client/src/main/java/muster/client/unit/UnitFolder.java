@@ -49,6 +49,16 @@ public record UnitFolder(
     return new UnitFolder(path, folder.key(), self, follower.roster(), seal, disk);
   }
 
+  /** The folder as if it had stored this roster, unless its own is as new or is the chosen one. */
+  public UnitFolder following(Run offered) {
+    RosterFollower follower = new RosterFollower(roster, new SharedChecks());
+    Run newer = follower.offer(offered);
+    UnitInfo now = follower.roster().unitWithKey(key.verifyingKey());
+    return newer == null || now == null
+        ? this
+        : new UnitFolder(path, key, now, follower.roster(), newer.seal(), disk);
+  }
+
   void storeRoster(Run whole) {
     try {
       RosterFile.write(disk, whole);
