@@ -31,7 +31,7 @@ import picocli.CommandLine.Parameters;
 /** {@code muster export}. */
 @Command(
     name = "export",
-    description = "Write a hub's records, or a unit's unsaved ones, to a file.")
+    description = "Write a hub's records, or those that a unit keeps, to a file.")
 public final class ExportCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "HUB",
@@ -110,7 +110,7 @@ public final class ExportCommand implements Callable<Integer> {
     output.result(
         new Exported(
             file.toString(), records, Files.size(file), frontierOf(file).root().hex(), false),
-        "Wrote %s: %s not yet saved. It is not encrypted. Give it to a hub with `muster ingest`."
+        "Wrote %s: %s, saved or not. It is not encrypted. Give it to a hub with `muster ingest`."
             .formatted(file, Words.count(records, "record")));
     return Exit.DONE;
   }

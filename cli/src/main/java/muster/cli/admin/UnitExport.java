@@ -20,7 +20,10 @@ import muster.protocol.Moment;
 import muster.protocol.unit.Signer;
 import muster.protocol.unit.UnitLog.Stretch;
 
-/** A unit's unsaved records as a transfer file, for when no hub can or will take them from it. */
+/**
+ * All that a unit keeps of its log as a transfer file, for when no hub can or will take it from the
+ * unit. Saved records go too, since hubs that were restored from a backup may lack them.
+ */
 final class UnitExport {
   /** With the one record that may pass it, a run still fits in a request to ingest it. */
   private static final int RUN_BYTES = 512 << 10;
@@ -52,16 +55,18 @@ final class UnitExport {
           file.add(run);
         }
         Moment now = new Moment(System.nanoTime(), System.currentTimeMillis());
-        for (long from = outbox.saved(); from < end.size(); ) {
+        long records = 0;
+        for (long from = outbox.keptFrom(0); from < end.size(); ) {
           Stretch stretch = outbox.read(from, end.size(), RUN_BYTES);
           if (stretch == null) {
             throw new IOException("The outbox is damaged at position " + from + ".");
           }
           file.add(signer.run(stretch, true, now));
-          from = stretch.after().size();
+          records += stretch.records().size();
+          from = outbox.keptFrom(stretch.after().size());
         }
         file.finish();
-        return end.size() - outbox.saved();
+        return records;
       }
     }
   }

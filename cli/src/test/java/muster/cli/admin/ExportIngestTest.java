@@ -230,6 +230,63 @@ class ExportIngestTest extends OnAFreshCluster {
   }
 
   @Test
+  void aRevokedUnitGivesBackByFileWhatWasSavedAfterTheLastExport() throws Exception {
+    write("u0", 3, 1, 2, 3);
+    Path backup = export("h0", "backup");
+    site.start("h1");
+    site.add("u0", "60s", 10).exitedWith(0);
+    successor("new", 4);
+    site.stop("h0", "h1");
+    restoreFrom(backup);
+
+    ingest("h3", export("u0", "kept")).exitedWith(0);
+
+    assertThat(site.total("h3")).isEqualTo(16);
+  }
+
+  @Test
+  void aUnitsExportGoesOnPastWhatARestoreSkipped() throws Exception {
+    site.start("h1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    Path restored = site.copy("u0", "restored");
+    site.add("u0", "60s", 10).exitedWith(0);
+    muster("flush", restored, "--wait", "60s").exitedWith(0);
+    try (Unit unit = Unit.open(restored, UnitOptions.defaults().withHubs(List.of()))) {
+      unit.append(waybillRecord(100));
+    }
+
+    assertThat(fresh(ingest("h0", export("restored", "kept")).exitedWith(0))).isEqualTo(1);
+
+    assertThat(site.total("h0")).isEqualTo(111);
+  }
+
+  @Test
+  void joinSendsTheBacklogOfAUnitThatCannotStoreTheRoster() throws Exception {
+    write("u0", 3, 1, 2, 3);
+    Path backup = export("h0", "backup");
+    site.stop("h0");
+    site.add("u0", "0s", 10).exitedWith(3);
+    restoreFrom(backup);
+    Files.createDirectories(site.dir("u0").resolve("roster.tmp/in-the-way"));
+
+    Ran joined = muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change);
+
+    assertThat(site.total("h3")).isEqualTo(16);
+    assertThat(joined.exitedWith(1).err()).contains("cannot store the roster", "0 unsaved");
+  }
+
+  /** Replaces all hubs by h3 and h4, which have only this backup. */
+  private void restoreFrom(Path backup) throws Exception {
+    Path hubs = site.csv(List.of("h3", "h4"));
+    site.sign("add", hubs, "--retire", "h0,h1,h2", "--force", "--seen", backup).exitedWith(0);
+    for (String hub : List.of("h3", "h4")) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start("h3", "h4");
+    ingest("h3", backup).exitedWith(0);
+  }
+
+  @Test
   void aRetryOfARecordThatStandsIsNotCarried() throws Exception {
     site.start("h1");
     String waybill = "{'kind':'supply','key':'water','op':'add','value':7,'id':'w-1'}";
