@@ -29,5 +29,6 @@ After that it is like [any hub that missed the change](retired-hubs-that-know-no
 
 **Tests.** `DiskFaultsTest.fullHubsPassOnAForcedChangeAndStillKnowItAfterARestart` and `aHubWhoseDiskCannotStoreAForcedChangeNeitherProvesNorCounts`,
 both seen to fail without the fix, and `aHubWhoseDiskCannotStoreAnotherChangeIsStillAWitness`. The script now exits with 0.
+With every write of three real hubs made to fail, they were `provisional` and said why. After their disks mended and they were killed and restarted, the one asked knew that it was retired.
 
 **Cost.** In a change of hubs, a hub may stop counting one sync earlier. No format changes.
