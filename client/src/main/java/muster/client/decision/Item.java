@@ -6,7 +6,8 @@ import muster.proof.merge.Keys;
 
 /** One key that a decision reads, written {@code KIND:KEY}. A kind with a colon is in quotes. */
 public record Item(Keys keys) {
-  private static final Pattern QUOTED_KIND = Pattern.compile("\"([^\":]*+:[^\"]*+)\":(.+)");
+  static final String QUOTED_KIND = "\"[^\":]*+:[^\"]*+\"(?=:)";
+  private static final Pattern QUOTED_FORM = Pattern.compile("(" + QUOTED_KIND + "):(.+)");
 
   /** The key may hold colons. Throws {@link IllegalArgumentException} with advice. */
   public static Item parse(String text) {
@@ -15,9 +16,9 @@ public record Item(Keys keys) {
 
   /** Without {@code quoting}, as in decisions of 0.1 and 0.2, a quote is like any character. */
   static Item parse(String text, boolean quoting) {
-    Matcher quoted = QUOTED_KIND.matcher(text);
+    Matcher quoted = QUOTED_FORM.matcher(text);
     if (quoting && quoted.matches()) {
-      return new Item(Keys.one(quoted.group(1), quoted.group(2)));
+      return new Item(Keys.one(quoted.group(1).replace("\"", ""), quoted.group(2)));
     }
     int colon = text.indexOf(':');
     if (colon < 1 || colon == text.length() - 1) {

@@ -26,13 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 public record Requirement(Item item, String field, String comparison, String expected) {
   private static final String AGE = "@age";
+  private static final String PLAIN_KIND = "[^:]+";
   private static final String PLAIN_FIELD = "[^:=!<>]*";
 
   /** Quotes enclose only a name that cannot be written without them. */
   private static final String QUOTED_FIELD = "\"[^\":=!<>]*+[:=!<>][^\"]*+\"";
 
-  private static final Pattern FORM = formWith(QUOTED_FIELD + "|" + PLAIN_FIELD);
-  private static final Pattern UNQUOTED_FORM = formWith(PLAIN_FIELD);
+  private static final Pattern FORM =
+      formWith(Item.QUOTED_KIND + "|" + PLAIN_KIND, QUOTED_FIELD + "|" + PLAIN_FIELD);
+  private static final Pattern UNQUOTED_FORM = formWith(PLAIN_KIND, PLAIN_FIELD);
 
   /**
    * Text that is surely a number, as in an imported row. "1.420" may mean thousands, and is not.
@@ -70,8 +72,8 @@ public record Requirement(Item item, String field, String comparison, String exp
     return parsed;
   }
 
-  private static Pattern formWith(String field) {
-    return Pattern.compile("([^:]+:.+?):(" + field + ")(!=|>=|<=|=|>|<)([^=<>].*)");
+  private static Pattern formWith(String kind, String field) {
+    return Pattern.compile("((?>" + kind + "):.+?):(" + field + ")(!=|>=|<=|=|>|<)([^=<>].*)");
   }
 
   public String text() {

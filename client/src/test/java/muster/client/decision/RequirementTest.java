@@ -172,6 +172,8 @@ class RequirementTest {
           road:R:12:"a:b">=18     | road     | R:12    | a:b    | road     | R:12:"a  | b"
           site:S1:"age <5"=3      | site     | S1      | age <5 |          |          |
           "osm:road":R12:state=3  | osm:road | R12     | state  | "osm     | road":R12 | state
+          "a:b":way=7:state=3     | a:b      | way=7   | state  | "a       | b"       | way
+          "a:b":A->B:state=3      | a:b      | A->B    | state  |          |          |
           road:R12:"state"=3      | road     | R12     | "state" | road    | R12      | "state"
           road:A:"b:c":state=3    | road     | A:"b:c" | state  | road     | A:"b:c"  | state
           road:R12:note=x:"a:b"=3 | road     | R12     | note   | road     | R12      | note
