@@ -17,7 +17,8 @@ With the check of what it saw, that is one rule: a correction stands while all t
 
 A sum that is always being written always has records on their way, and a slow clock dates more of them before the count. No `resolve`
 could end its doubt. A fixed margin would miss a delivery that was queued just before the count of a quiet sum. So `resolve` reads a sum
-twice, and for each unit that added to it in between, dates the count by that unit's newest head if that is up to 5 minutes earlier. Two earlier versions
+twice, and for each unit that added to it in between, dates the count by that unit's newest head if that is up to 5 minutes earlier,
+[less the time that `resolve` has taken](bugs/slow-busy-unit-keeps-doubt.md). Two earlier versions
 [missed queued deliveries even with right clocks](bugs/late-waybills-backdate-count.md). The times are in the correction's blob.
 
 On real processes, under the second version, beside a unit that added about 20 records a second, the first `resolve` ended the doubt 4 times of 4 with a right clock, and
@@ -26,6 +27,7 @@ On real processes, under the second version, beside a unit that added about 20 r
 ## Limits
 
 - A delivery that the count included passes for a new one if it is dated after the count. That is [an open bug](bugs/counted-delivery-dated-later.md).
+- What moves while `resolve` runs [is added to the count](bugs/resolve-absorbs-later-take.md), unless [its clock is slow](bugs/slow-take-during-resolve.md), which is open.
 - A unit whose clock is slow, or a sheet whose rows are dated before the count, brings a right sum into doubt. Each `resolve` ends that
   until the next such record. Sums that nobody has resolved are not touched.
 - A correction of 0.2 does not say what it saw, and gets no such check. That is [open too](bugs/late-record-beside-old-resolve.md).

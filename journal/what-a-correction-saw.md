@@ -18,11 +18,10 @@ import, the amount may be taken back twice, whether or not the import was in dou
 The vector has no roots, as a part has none. So an undo on one branch of a forked unit passed for seen by a
 correction that had read further along another. The vector therefore has each unit's count of records too. If a
 forked unit now has more up to that position, the correction is taken to have seen none of its corrections and
-undos that still stand.
+undos that still stand, unless the roots show that it did.
 
-That errs toward doubt. A unit that goes on writing on its shorter branch can bring old corrections into doubt,
-and may have to resolve more than once. Any other unit ends it at once. To tell which amounts it saw, a correction
-[also has the roots that it read](bugs/fork-hides-older-delivery.md).
+A correction [has the roots that it read](bugs/fork-hides-older-delivery.md) for that, and to tell which amounts it saw. By the counts alone, a unit on its
+shorter branch [could have to resolve more than once](bugs/resolve-on-shorter-branch-leaves-doubt.md).
 
 ## The model
 

@@ -7,7 +7,8 @@ Status: open
 **How it shows.** On real processes: the desk counts 200 and resolves the sum. The depot then types in the waybill for 100 that were already on the
 shelf. The sum is 300, `complete`, with no doubt. With the waybill's true `time` it is in doubt. The same happens to a queued record whose clock
 is ahead of the desk's by more than it was early. A unit that adds to the sum while `resolve` reads it is
-[judged by its newest head](../time-of-a-count.md#busy-sums), so it also happens to what that unit wrote while that head was on its way.
+[judged by its newest head](../time-of-a-count.md#busy-sums), so it also happens to what that unit wrote while that head was on its way. A record that `resolve` has read is affected only if it is dated
+[while the command ran](resolve-absorbs-later-take.md), or came between its reads.
 
 **Cause.** Only a record's time says on which side of a count it lies.
 

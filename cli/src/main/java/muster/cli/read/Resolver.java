@@ -1,6 +1,7 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
@@ -62,6 +64,9 @@ public final class Resolver {
   private final String json;
   private final Set<RecordId> seen;
 
+  /** The value is taken to be true as of this moment. */
+  private final long startMillis = System.currentTimeMillis();
+
   /** Unless {@code seen} is empty, nothing is superseded or corrected that it does not show. */
   public Resolver(String kind, String key, String value, List<String> seen) {
     try {
@@ -81,15 +86,19 @@ public final class Resolver {
   /** Reads the key with all that the unit has queued on it, and queues the records. */
   public Resolution resolve(Path unit, OwnLog log, HubClient hub, Duration fresh)
       throws IOException {
-    long startMillis = System.currentTimeMillis();
+    MovesSinceCount moves = null;
     for (int reads = 0; reads < MAX_READS; reads++) {
       OwnKnowledge known = new OwnKnowledge(unit, log, List.of(keys));
       Draft draft = read(hub, fresh, known);
-      Settlement settlement = settle(draft, CountTime.of(startMillis));
+      Settlement settlement = settle(draft, json, CountTime.of(startMillis));
       if (settlement.op() == Op.ADD && draft.reading.complete()) {
         Answer before = draft.values;
+        if (moves == null) {
+          moves = new MovesSinceCount(startMillis, sumsIn(draft), System.currentTimeMillis());
+        }
         draft = read(hub, fresh, known);
-        settlement = settle(draft, countTime(startMillis, before, draft));
+        CountTime countTime = countTime(before, draft);
+        settlement = settle(draft, truthAt(draft, moves, hub), countTime);
       }
       if (!seen.isEmpty()) {
         requireSeen(settlement, draft, hub);
@@ -107,9 +116,10 @@ public final class Resolver {
   /**
    * A unit that adds to the sum between two reads may never stop, and its clock may be slow. Its
    * next records must pass for later than the count, or no doubt on the sum could end. A record may
-   * have waited, but a head is signed as it is sent, and so shows the clock.
+   * have waited, but a head is signed as it is sent, and so shows the clock. The count was earlier
+   * than that by up to the time that has passed since.
    */
-  private CountTime countTime(long startMillis, Answer before, Draft after) {
+  private CountTime countTime(Answer before, Draft after) {
     Series sum = new Series(keys.kind(), keys.text(), Op.ADD);
     Set<Part> earlier = Set.copyOf(Settlement.sumOf(sum, before).parts());
     Set<Long> busy =
@@ -125,6 +135,8 @@ public final class Resolver {
     clocks
         .values()
         .removeIf(millis -> millis >= startMillis || millis < startMillis - MAX_LAG.toMillis());
+    long sinceStartMillis = System.currentTimeMillis() - startMillis;
+    clocks.replaceAll((_, millis) -> millis - sinceStartMillis);
     return new CountTime(startMillis, clocks);
   }
 
@@ -157,14 +169,45 @@ public final class Resolver {
     return new Draft(reading, signed.decoded(), doubted, Evidence.toFile(answers), proof);
   }
 
-  private Settlement settle(Draft draft, CountTime countTime) {
+  /** The count, and what has moved since under the key and its look-alikes. */
+  private String truthAt(Draft draft, MovesSinceCount moves, HubClient hub) throws IOException {
+    Settlement asCounted = settle(draft, json, CountTime.of(startMillis));
+    if (!seen.isEmpty() || asCounted.op() != Op.ADD || !asCounted.isWhole()) {
+      return json;
+    }
+    MovesSinceCount.Tally tally = moves.tally(Set.copyOf(asCounted.superseded()));
+    for (Series sum : sumsIn(draft).stream().map(Result::series).distinct().toList()) {
+      if (newestMillis(sum, draft, hub) > startMillis) {
+        visitHistory(sum, draft, hub, tally::add);
+      }
+    }
+    return new BigInteger(json).add(tally.total()).toString();
+  }
+
+  private static List<Result.Sum> sumsIn(Draft draft) {
+    return Stream.concat(draft.values.results().stream(), draft.doubts.results().stream())
+        .filter(Result.Sum.class::isInstance)
+        .map(Result.Sum.class::cast)
+        .toList();
+  }
+
+  private static long newestMillis(Series sum, Draft draft, HubClient hub) throws IOException {
+    Question newest =
+        Question.of(new Question.NewestOn(sum.kind(), sum.key(), Long.MAX_VALUE, true));
+    return evidenceIn(hub.query(newest.canonicalOnly(), citing(draft))).decoded().results().stream()
+        .mapToLong(row -> row instanceof Report record ? record.timeMillis() : Long.MAX_VALUE)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
+  private Settlement settle(Draft draft, String truth, CountTime countTime) {
     return new Settlement(
         keys,
         draft.values,
         draft.doubts,
         draft.proof.frontier(),
         draft.proof.roster(),
-        json,
+        truth,
         countTime);
   }
 
@@ -199,8 +242,7 @@ public final class Resolver {
   private void requireSeen(Settlement settlement, Draft draft, HubClient hub) throws IOException {
     boolean correctsSum = settlement.op() == Op.ADD;
     List<Series> sums =
-        Stream.concat(draft.values.results().stream(), draft.doubts.results().stream())
-            .filter(row -> row instanceof Result.Sum)
+        sumsIn(draft).stream()
             .filter(row -> keys.contains(row.series()) ? correctsSum : KeyDoubt.isOpen(row))
             .map(Result::series)
             .distinct()
@@ -225,20 +267,27 @@ public final class Resolver {
 
   private Stream<RecordId> unseenIn(Series sum, Draft draft, HubClient hub) throws IOException {
     UnseenAdditions unseen = new UnseenAdditions(seen, draft.proof.frontier());
+    visitHistory(sum, draft, hub, unseen::add);
+    return unseen.ids();
+  }
+
+  private static void visitHistory(Series sum, Draft draft, HubClient hub, Consumer<Report> visitor)
+      throws IOException {
     Question first =
         Question.historyOf(sum.kind(), sum.key()).withLimit(Page.MAX_LIMIT).canonicalOnly();
-    ReadOptions citing =
-        ReadOptions.RECENT.citing(Hash.fromHex(evidenceIn(draft.reading).proofHash()));
     for (Question question = first; question != null; ) {
-      Reading page = hub.query(question, citing);
+      Reading page = hub.query(question, citing(draft));
       for (Result row : evidenceIn(page).decoded().results()) {
         if (row instanceof Report record && record.series().equals(sum)) {
-          unseen.add(record);
+          visitor.accept(record);
         }
       }
       question = page.cursor() == null ? null : first.withCursor(page.cursor());
     }
-    return unseen.ids();
+  }
+
+  private static ReadOptions citing(Draft draft) throws IOException {
+    return ReadOptions.RECENT.citing(Hash.fromHex(evidenceIn(draft.reading).proofHash()));
   }
 
   private static Evidence evidenceIn(Reading reading) throws IOException {

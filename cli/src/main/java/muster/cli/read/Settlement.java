@@ -179,7 +179,7 @@ final class Settlement {
     return row.series().op() == op && keys.contains(row.series());
   }
 
-  private boolean isWhole() {
+  boolean isWhole() {
     return json.matches("-?[0-9]+");
   }
 

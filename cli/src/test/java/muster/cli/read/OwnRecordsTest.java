@@ -23,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -503,6 +505,23 @@ class OwnRecordsTest {
   }
 
   @Test
+  void alsoIfItsRecordsAreDatedBeforeHeadsThatLackThem() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    Supplier<Moment> slow =
+        () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
+    AtomicLong firstMillis = new AtomicLong(Long.MAX_VALUE);
+    try (Unit gate = Unit.open(cluster.folder.unit(2), UnitOptions.defaults().withClock(slow))) {
+      addAfterEachQuery(
+          gate, () -> firstMillis.accumulateAndGet(slow.get().wallMillis(), Math::min));
+
+      resolve("supply", "water", "100").exitedWith(0);
+      decide("T1", "60s", TAKE).exitedWith(0);
+    }
+  }
+
+  @Test
   void butLateWaybillsAreNoSignOfASlowClock() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
     cluster.save(1, row);
@@ -514,6 +533,72 @@ class OwnRecordsTest {
       resolve("supply", "water", "100").exitedWith(0);
       assertThat(decide("T1", "60s", TAKE).exitedWith(1).out()).contains("dated before");
     }
+  }
+
+  @Test
+  void whatMovesWhileAResolutionWaitsForItsHubIsAddedToTheCount() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
+    cluster.save(2, row);
+
+    resolveWhile(
+            WATER.formatted(-60),
+            WATER.formatted(5),
+            WATER.formatted(5).replace("water", "Water"),
+            WATER.formatted("30,'time':'2021-03-01'"),
+            WATER.formatted("-100,'id':'import:0123456789abcdef:undo:0'"))
+        .exitedWith(0);
+    assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);
+  }
+
+  @Test
+  void butNotARetryThatCountsInPlaceOfAnOlderDelivery() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    String delivery = WATER.formatted("30,'id':'waybill'");
+    cluster.save(0, row);
+    cluster.save(2, row);
+    Path device = copy(cluster.folder.unit(1));
+    Path lines = temp.resolve("lines");
+    Files.writeString(lines, (WATER.formatted(1) + "\n" + delivery).replace('\'', '"'));
+    muster("append", device, lines, "--wait=60s").exitedWith(0);
+
+    resolveWhile(delivery).exitedWith(0);
+    assertThat(water().at("/results/0/value").asInt()).isEqualTo(100);
+  }
+
+  @Test
+  void butAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+
+    assertThat(resolveWhile(row.replace("0123", "4567")).exitedWith(1).err())
+        .contains("Nothing was written");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/slow-take-during-resolve.md")
+  void soIsATakeOfThatTimeWhoseClockIsSlow() throws IOException {
+    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
+    cluster.save(1, row);
+    cluster.save(2, row);
+    resolveWhile(WATER.formatted("-60,'time':'" + Instant.now().minusSeconds(60) + "'"));
+
+    decide("T1", "60s", TAKE).exitedWith(1);
+  }
+
+  /** Resolves the water to 100, at a hub that answers only once u1 has saved these lines. */
+  private Ran resolveWhile(String... lines) throws IOException {
+    AtomicBoolean waited = new AtomicBoolean();
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) -> {
+          if (!waited.getAndSet(true)) {
+            assertThatNoException().isThrownBy(() -> cluster.save(1, lines));
+          }
+          return honest.query(question, options);
+        });
+    return resolve("supply", "water", "100");
   }
 
   private void addAfterEachQuery(Unit unit, LongSupplier timeMillis) throws IOException {

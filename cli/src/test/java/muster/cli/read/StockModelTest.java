@@ -170,6 +170,15 @@ class StockModelTest {
 
   @Test
   void aSumIsTrueOrInDoubtAndOneResolutionEndsEveryDoubt() {
+    playDaysThatEndAt(0);
+  }
+
+  @Test
+  void alsoIfTheUnitThatResolvesHasForked() {
+    playDaysThatEndAt(1);
+  }
+
+  private void playDaysThatEndAt(int desk) {
     for (int seed = 0; seed < SEEDS; seed++) {
       begin(seed);
       for (int step = 0; step < STEPS; step++) {
@@ -177,13 +186,13 @@ class StockModelTest {
         requireTrueOrInDoubt(viewOf(random.nextInt(UNITS)), "seed " + seed + ", step " + step);
       }
       logs.forEach(log -> saved = saved.with(log));
-      deliver(0, key(0), Math.abs(saved.truth()) + 1);
-      requireTrueOrInDoubt(viewOf(0), "seed " + seed);
-      resolve(0, key(0));
+      deliver(desk, key(0), Math.abs(saved.truth()) + 1);
+      requireTrueOrInDoubt(viewOf(desk), "seed " + seed);
+      resolve(desk, key(0));
       for (Keys keys : List.of(Keys.all(KIND), key(0))) {
-        assertThat(viewOf(0).doubts(keys)).as("seed %d: %s", seed, viewOf(0)).isEmpty();
+        assertThat(viewOf(desk).doubts(keys)).as("seed %d: %s", seed, viewOf(desk)).isEmpty();
       }
-      assertThat(viewOf(0).sum(key(0))).as("seed %d", seed).isEqualTo(viewOf(0).truth());
+      assertThat(viewOf(desk).sum(key(0))).as("seed %d", seed).isEqualTo(viewOf(desk).truth());
     }
     assertThat(reached).containsOnlyKeys("go", "resolution", "undo", "fork", "doubt");
     assertThat(reached.values()).allMatch(count -> count > SEEDS / 2);
@@ -302,10 +311,7 @@ class StockModelTest {
     }
   }
 
-  /**
-   * From any earlier state, and with no flush, so what it writes next may fork its log. The first
-   * unit is spared, since one on the shorter branch of a fork may have to resolve more than once.
-   */
+  /** From any earlier state, and with no flush, so what it writes next may fork its log. */
   private void restore(int unit) {
     Branch log = logs.get(unit);
     Branch backup =

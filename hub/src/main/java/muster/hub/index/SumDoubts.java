@@ -165,12 +165,14 @@ final class SumDoubts {
         .store()
         .read(view, series)
         .visitAll(posting -> {
-          if (source.counts(series, posting)) {
+          Spot spot = new Spot(posting.strand(), posting.position());
+          if (source.stands(spot) && !posting.repeat()) {
             Postings.Added added = Postings.Added.read(posting.body());
             long unit = scope.unitOf(posting.strand());
             Part record = new Part(unit, added.sum(), 1, posting.position(), added.timeMillis());
-            if (scope.forked(posting.strand())) {
-              Spot spot = new Spot(posting.strand(), posting.position());
+            if (!source.counts(series, posting)) {
+              pieces.addOutranked(record, branchesOf(spot));
+            } else if (scope.forked(posting.strand())) {
               pieces.add(record, entry -> branchesWith(spot.strand(), entry), branchesOf(spot));
             } else {
               pieces.add(record);

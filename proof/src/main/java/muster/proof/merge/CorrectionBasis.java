@@ -36,6 +36,8 @@ final class CorrectionBasis {
     holds &= seen.revoked().isEmpty() || pieces.singles().noneMatch(this::hasReturned);
     missedOlder |=
         pieces.oldest().anyMatch(one -> isOlder(one) && !reaches(one.unit(), one.position()));
+    // The retry that counts in its place may be dated later.
+    missedOlder |= pieces.outrankedBeyond(seen).anyMatch(this::isOlder);
   }
 
   /** Whether all that counted for it still counts, and nothing that was excluded does. */
@@ -53,8 +55,12 @@ final class CorrectionBasis {
     return reaches(start.unit(), start.position());
   }
 
-  boolean surelySaw(BatchStart start) {
-    return reaches(start) && !mixed.contains(start.unit());
+  /** {@code branches} are those of its unit that have the start. */
+  boolean surelySaw(BatchStart start, List<Integer> branches) {
+    long unit = start.unit();
+    return reaches(start)
+        && (!mixed.contains(unit)
+            || pieces.isWithin(seen.entriesOf(unit), start.position(), branches));
   }
 
   /** Whether records count that an earlier correction saw, and that were lost for this one. */

@@ -243,7 +243,8 @@ public final class DoubleCounts {
           || (basis.missedOlder() && isLast(start))
           || sheets.batches().anyMatch(batch -> sawOnlyPartOf(batch, basis))
           || bases.entrySet().stream()
-              .anyMatch(other -> basis.surelySaw(other.getKey()) && basis.missed(other.getValue()));
+              .anyMatch(
+                  other -> surelySaw(basis, other.getKey()) && basis.missed(other.getValue()));
     }
     return switch (start.batch().role()) {
       case CORRECTION -> supersedesExcluded(start) || (mayHaveLostBasis(start) && isLast(start));
@@ -257,7 +258,7 @@ public final class DoubleCounts {
   private boolean mayHaveLostBasis(BatchStart correction) {
     return pieces.hasExcluded()
         || all(Role.UNDO).stream()
-            .filter(undo -> !undo.isBareUndo() && !corrected.containsKey(spot(undo)))
+            .filter(undo -> !undo.isBareUndo() && correctionsOver(undo).isEmpty())
             .filter(undo -> !precedes(undo, correction))
             .map(sheets::rowsOf)
             .anyMatch(rows -> rows != null && mayHaveSeen(correction, rows));
@@ -269,9 +270,14 @@ public final class DoubleCounts {
         !corrected.containsKey(spot(rows))
             && all(Role.IMPORT).stream()
                 .filter(other -> other.batch().content().equals(rows.batch().content()))
-                .anyMatch(
-                    same -> corrected.getOrDefault(spot(same), Set.of()).contains(correction));
+                .anyMatch(same -> correctionsOver(same).contains(correction));
     return rows.sample() == null || !(laterCopy || precedes(correction, rows));
+  }
+
+  /** On a fork, what they supersede may be another record in the start's place. */
+  private Set<BatchStart> correctionsOver(BatchStart start) {
+    Set<BatchStart> atSpot = corrected.get(spot(start));
+    return atSpot != null && superseded.test(start) ? atSpot : Set.of();
   }
 
   private boolean precedes(BatchStart one, BatchStart other) {
@@ -322,7 +328,7 @@ public final class DoubleCounts {
   /** The other corrections that surely saw a start. */
   private Stream<BatchStart> correctionsAfter(BatchStart start) {
     return bases.entrySet().stream()
-        .filter(other -> !other.getKey().equals(start) && other.getValue().surelySaw(start))
+        .filter(other -> !other.getKey().equals(start) && surelySaw(other.getValue(), start))
         .map(Map.Entry::getKey);
   }
 
@@ -334,7 +340,11 @@ public final class DoubleCounts {
     CorrectionBasis basis = bases.get(correction);
     return basis != null
         && basis.reaches(other)
-        && (basis.surelySaw(other) || superseded.test(other));
+        && (surelySaw(basis, other) || superseded.test(other));
+  }
+
+  private boolean surelySaw(CorrectionBasis basis, BatchStart start) {
+    return basis.surelySaw(start, branches.apply(start));
   }
 
   /** The test is the dearer step, so it is made only if it can matter. */

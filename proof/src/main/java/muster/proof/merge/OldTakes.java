@@ -1,8 +1,11 @@
 package muster.proof.merge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongFunction;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +40,7 @@ public final class OldTakes {
    */
   public @Nullable String next(FieldRecord record) {
     if (record.op() == Op.LOG && record.kind().equals(NewestReport.DECISION_KIND)) {
-      decisionId = record.requestId();
+      decisionId = decisionIdOf(record);
       decisionMillis = record.timeMillis();
       left = MAX_TAKES;
       return null;
@@ -45,6 +48,15 @@ public final class OldTakes {
     boolean take = left > 0 && hasTheForm(record, decisionMillis);
     left = take ? left - 1 : 0;
     return take ? decisionId + ":" : null;
+  }
+
+  /**
+   * The parts of a large proof follow their decision. They have its ref as their key, and no id.
+   */
+  private static String decisionIdOf(FieldRecord record) {
+    return record.requestId().isEmpty() && record.valueText().startsWith("{\"proof_part\":")
+        ? "take:" + Hash.of(record.key().getBytes(UTF_8)).hex()
+        : record.requestId();
   }
 
   private static boolean hasTheForm(FieldRecord record, long timeMillis) {

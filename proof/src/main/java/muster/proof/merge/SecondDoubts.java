@@ -41,6 +41,7 @@ final class SecondDoubts implements DoubtedRecords {
   private final Map<SumBatch, BatchEnd> ends = new HashMap<>();
   private final Map<Series, Map<Long, PackedAdditions>> additions = new HashMap<>();
   private final Map<Series, Map<Report, Subtraction>> subtractions = new HashMap<>();
+  private final Map<Series, List<Selected>> outrankedAdditions = new HashMap<>();
   private final Set<Series> withExcluded = new HashSet<>();
 
   SecondDoubts(Keys keys, Succession succession) {
@@ -60,6 +61,9 @@ final class SecondDoubts implements DoubtedRecords {
     }
     if (own && record.outranked() && series.op() == Op.SET && keys.exact()) {
       outranked.add(report);
+    }
+    if (record.outranked() && series.op() == Op.ADD) {
+      outrankedAdditions.computeIfAbsent(series, _ -> new ArrayList<>()).add(record);
     }
     BatchStart start = record.start();
     if (examined && start != null) {
@@ -195,6 +199,9 @@ final class SecondDoubts implements DoubtedRecords {
 
   private void addRecords(Series series, SumPieces pieces) {
     additions.getOrDefault(series, Map.of()).values().forEach(unit -> unit.addTo(pieces));
+    outrankedAdditions
+        .getOrDefault(series, List.of())
+        .forEach(one -> pieces.addOutranked(Part.of(one.report()), one.branches()));
     if (withExcluded.contains(series)) {
       pieces.addExcluded();
     }

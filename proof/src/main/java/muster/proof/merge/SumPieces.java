@@ -1,6 +1,7 @@
 package muster.proof.merge;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,7 @@ public final class SumPieces {
   private final List<BatchStart> inPlaceOfCopies = new ArrayList<>();
 
   private final Map<Long, Forked> forked = new HashMap<>();
+  private final List<OnBranches> outranked = new ArrayList<>();
   private boolean hasExcluded;
 
   SumPieces(Succession succession, Map<BatchStart, SeenSum> seenBy) {
@@ -86,6 +88,20 @@ public final class SumPieces {
     }
   }
 
+  /** Takes a record that would count, but for one with its request id on another branch. */
+  public void addOutranked(Part record, List<Integer> branches) {
+    outranked.add(new OnBranches(record, branches));
+  }
+
+  /** The outranked records that a correction did not read, of open forks that add to the sum. */
+  Stream<Part> outrankedBeyond(SeenSum seen) {
+    return outranked.stream()
+        .filter(one -> isOpenFork(one.record().unit()))
+        .filter(one ->
+            !isWithin(seen.entriesOf(one.record().unit()), one.record().position(), one.branches()))
+        .map(OnBranches::record);
+  }
+
   /** Notes that a revocation excludes a record of the sum. */
   public void addExcluded() {
     hasExcluded = true;
@@ -103,6 +119,15 @@ public final class SumPieces {
   /** Whether a branch of its forked unit begins with the entry. */
   boolean includes(Entry entry) {
     return !branchesWith(entry).isEmpty();
+  }
+
+  /**
+   * Whether one of these entries of a forked unit has the record that those branches have there.
+   */
+  boolean isWithin(List<Entry> entries, long position, List<Integer> branches) {
+    return entries.stream()
+        .filter(entry -> forked.containsKey(entry.unit()) && position < entry.size())
+        .anyMatch(entry -> !Collections.disjoint(branchesWith(entry), branches));
   }
 
   /** The records of a forked unit, by whether they lie within one of these entries of it. */

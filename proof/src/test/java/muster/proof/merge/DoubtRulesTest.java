@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -492,6 +493,16 @@ class DoubtRulesTest {
   }
 
   @Test
+  void alsoIfARetryOnAnotherBranchCountsInItsPlace() {
+    TestLog late =
+        log(U0, record("b", Op.ADD, "1", 1, ""), record("a", Op.ADD, "100", 6, "waybill"));
+    TestLog retried = log(U0, record("a", Op.ADD, "100", 8, "waybill"));
+
+    expect(NONE, "70", late, retried, log(U1, seeing(1, 70)));
+    expect(NONE, NONE, late, retried, log(U1, seeing(1, 70, late, retried)));
+  }
+
+  @Test
   void alsoOnAnotherBranchIfItSawRecordsThatAreNotOlder() {
     TestLog ahead = log(U0, added(10, 1), added(10, 900));
     TestLog desk = log(U1, seeing(1, 70, ahead));
@@ -544,6 +555,39 @@ class DoubtRulesTest {
     expect(NONE, NONE, log(old, record("b", Op.ADD, "-11", 8, id + ":1")));
     expect(NONE, NONE, log(old, record("a", Op.ADD, "-11", 8, "take:" + EDITED + ":1")));
     expect(NONE, NONE, log(first, again, record("a", Op.ADD, "-11", 8, id + ":2")));
+  }
+
+  @Test
+  void alsoIfItsProofCameInParts() {
+    String id = "take:" + Hash.of("T".getBytes(UTF_8)).hex();
+    byte[] value = "{\"proof_part\":0}".getBytes(UTF_8);
+    FieldRecord decision =
+        FieldRecord.of("decision", "T", Op.LOG, 7, id, List.of(), new byte[1], new byte[0]);
+    FieldRecord part = FieldRecord.of("decision", "T", Op.LOG, 7, "", List.of(), value, value);
+    TestLog old = log(first, decision, part, part, added(-10, 7));
+
+    expect(NONE, NONE, old);
+    expect(NONE, "-10 -11", log(old, record("a", Op.ADD, "-11", 8, id + ":1")));
+  }
+
+  @Test
+  void anUndoOnAnotherBranchDoesNotPassForARecordThatACorrectionSupersedes() {
+    TestLog mistyped = log(U2, rows(EDITED, -50));
+    TestLog doubled = log(mistyped, rows(SHEET, 100));
+    TestLog desk = log(first, correction(1, -70, lastId(first), lastId(doubled)));
+
+    expect(NONE, NONE, desk, doubled);
+    expect(NONE, "-70", desk, doubled, log(mistyped, undo(EDITED, 50, "0", lastId(mistyped))));
+  }
+
+  @Test
+  void aCorrectionStillSawWhatItReadOfAUnitThatWritesOnAnotherBranch() {
+    TestLog longer = log(U0, added(1, 1), added(2, 2));
+    TestLog corrected = log(longer, seeing(1, 70, longer));
+    TestLog desk = log(U1, seeing(2, 5, corrected));
+
+    expect(NONE, NONE, corrected, log(U0, added(3, 8)), desk);
+    expect(NONE, "5 70 9", corrected, log(U0, seeing(3, 9)), desk);
   }
 
   @Test
