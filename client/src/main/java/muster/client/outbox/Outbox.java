@@ -40,6 +40,9 @@ public final class Outbox implements UnitLog, Closeable {
   /** A write that fails with less free space than this is taken to have lacked room. */
   private static final long NEARLY_FULL_BYTES = 64L << 20;
 
+  /** In place of a budget for saved records. */
+  private static final long NEVER_TRIMMED = Long.MIN_VALUE;
+
   private final ReentrantLock appending = new ReentrantLock();
   private final ReentrantLock syncing = new ReentrantLock();
   private final Disk disk;
@@ -118,6 +121,11 @@ public final class Outbox implements UnitLog, Closeable {
       }
       throw e;
     }
+  }
+
+  /** Opens an outbox to copy its records out. None is deleted, however full the disk is. */
+  public static Outbox openToRead(Disk disk, long unit) throws IOException {
+    return open(disk, unit, NEVER_TRIMMED);
   }
 
   /** Looks at an outbox without changing it, even while another process has it open. */
@@ -416,7 +424,8 @@ public final class Outbox implements UnitLog, Closeable {
   /** Deletes the oldest saved records while they fill the budget, or half of the disk's room. */
   private synchronized void trim(long budgetBytes) throws IOException {
     requireUsable();
-    while (segments.overflows(durablySaved, 0)
+    while (keptBytes != NEVER_TRIMMED
+        && segments.overflows(durablySaved, 0)
         && segments.overflows(
             durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
       idCheck.sync();

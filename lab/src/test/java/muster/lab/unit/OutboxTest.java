@@ -427,6 +427,22 @@ class OutboxTest {
     assertThat(outbox.saved() - outbox.keptFrom()).isBetween(10L, 20L);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 12_000_000})
+  void noneGivesWayInAnOutboxThatIsOpenedToBeCopied(long freeBytes) throws IOException {
+    try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
+      append(outbox, Records.of("photo", 20, 1_000_000));
+      outbox.markSaved(20);
+    }
+    disk.setFreeBytes(freeBytes);
+
+    for (int copies = 0; copies < 2; copies++) {
+      try (Outbox outbox = Outbox.openToRead(disk, UNIT)) {
+        assertThat(outbox.keptFrom()).isZero();
+      }
+    }
+  }
+
   private static long callsOfAWholeRun() {
     MemoryDisk sound = new MemoryDisk(0);
     assertThat(runUntilFailure(sound, 0)).isEqualTo(16);
