@@ -32,7 +32,7 @@ class PortTest {
     try (Port port = new Port(LinkHooks.NONE, Thread.currentThread().getThreadGroup())) {
       CircuitHandle line = openLine(port);
 
-      // Each round goes on from the first message that was dropped.
+      // Each round goes on from about the first message that was dropped.
       for (int round = 0; round < ROUNDS; round++) {
         int first = taken.get();
         for (int serial = first; serial < first + count / ROUNDS; serial++) {
@@ -50,7 +50,9 @@ class PortTest {
       for (int left = kept; left > 0; left--) {
         port.release(messageBytes);
       }
-      line.tunnelled(packets.with(kept, new byte[messageBytes]));
+      // Hubs take messages in any order, so any that was sent before could be a repeat.
+      int neverSent = kept + count / ROUNDS;
+      line.tunnelled(packets.with(neverSent, new byte[messageBytes]));
       awaitTasks(port);
       assertThat(taken.get()).isGreaterThan(kept);
     }
