@@ -47,7 +47,7 @@ final class UnitExport {
       if (lock == null) {
         throw new UnitBusyException(folder);
       }
-      try (Outbox outbox = Outbox.openToRead(unit.disk(), signer.unit())) {
+      try (Outbox outbox = Outbox.open(unit.disk(), signer.unit(), Long.MAX_VALUE)) {
         Entry end = Entry.of(signer.unit(), outbox.queued());
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));

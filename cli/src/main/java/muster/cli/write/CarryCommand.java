@@ -144,7 +144,7 @@ public final class CarryCommand implements Callable<Integer> {
       if (lock == null) {
         throw new UnitBusyException(oldFolder);
       }
-      try (Outbox outbox = Outbox.openToRead(old.disk(), cutOff.unit())) {
+      try (Outbox outbox = Outbox.open(old.disk(), cutOff.unit(), Long.MAX_VALUE)) {
         Lineage lineage = outbox.place(cutOff);
         if (lineage != Lineage.ON_LOG && lineage != Lineage.NOT_KEPT) {
           throw CommandFailure.badInput(

@@ -40,9 +40,6 @@ public final class Outbox implements UnitLog, Closeable {
   /** A write that fails with less free space than this is taken to have lacked room. */
   private static final long NEARLY_FULL_BYTES = 64L << 20;
 
-  /** In place of a budget for saved records. */
-  private static final long NEVER_TRIMMED = Long.MIN_VALUE;
-
   private final ReentrantLock appending = new ReentrantLock();
   private final ReentrantLock syncing = new ReentrantLock();
   private final Disk disk;
@@ -121,11 +118,6 @@ public final class Outbox implements UnitLog, Closeable {
       }
       throw e;
     }
-  }
-
-  /** Opens an outbox to copy its records out. None is deleted, however full the disk is. */
-  public static Outbox openToRead(Disk disk, long unit) throws IOException {
-    return open(disk, unit, NEVER_TRIMMED);
   }
 
   /** Looks at an outbox without changing it, even while another process has it open. */
@@ -424,8 +416,7 @@ public final class Outbox implements UnitLog, Closeable {
   /** Deletes the oldest saved records while they fill the budget, or half of the disk's room. */
   private synchronized void trim(long budgetBytes) throws IOException {
     requireUsable();
-    while (keptBytes != NEVER_TRIMMED
-        && segments.overflows(durablySaved, 0)
+    while (segments.overflows(durablySaved, 0)
         && segments.overflows(
             durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
       idCheck.sync();
@@ -543,10 +534,11 @@ public final class Outbox implements UnitLog, Closeable {
     queued = covered.size() > queued.size() ? covered : queued;
     segments.synced(done);
     // Marks inside an unfinished append could still be undone with it.
-    if (segments.end().log().size() == appended.size()) {
-      durablySaved = Math.max(durablySaved, marks.saved());
+    if (segments.end().log().size() == appended.size() && marks.saved() > durablySaved) {
+      durablySaved = marks.saved();
+      // Only now, since hubs that were restored from a backup may have lacked the older records.
+      trim(keptBytes);
     }
-    trim(keptBytes);
     // Without a later frame that says so, rot in these records would pass for a torn write.
     writeMarks();
   }

@@ -429,15 +429,17 @@ class OutboxTest {
 
   @ParameterizedTest
   @ValueSource(longs = {0, 12_000_000})
-  void noneGivesWayInAnOutboxThatIsOpenedToBeCopied(long freeBytes) throws IOException {
+  void noneGivesWayUntilMoreIsAppendedOrSaved(long freeBytes) throws IOException {
     try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
       append(outbox, Records.of("photo", 20, 1_000_000));
       outbox.markSaved(20);
     }
     disk.setFreeBytes(freeBytes);
 
-    for (int copies = 0; copies < 2; copies++) {
-      try (Outbox outbox = Outbox.openToRead(disk, UNIT)) {
+    for (int opened = 0; opened < 2; opened++) {
+      try (Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL)) {
+        outbox.markSaved(20);
+        outbox.sync();
         assertThat(outbox.keptFrom()).isZero();
       }
     }
