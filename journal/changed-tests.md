@@ -106,10 +106,10 @@ A third independent review read every changed or deleted line of a test, with it
 | `DispatchModelTest` | After a count that missed a queued delivery, it demands a no-go, resolves, and then demands the old verdict | Justified: [those logs are the bug's](time-of-a-count.md). Seeds and draws are the same. It costs a `resolve` on a right sum |
 | `StockModelTest` | A count includes other units' queued records, and records have times | Stricter, though a seed now gives another history |
 | `CarriedStockModelTest` | Two marks and the excuse for nameless versions are gone. Units are restored, and a count finds every unit's records | Stricter. A restore [may fall inside a carry](bugs/restore-cuts-carry-short.md) too |
-| `DoubtRulesTest`, third import | The import has a sample | Justified: [this release writes one](bugs/old-resolve-corrected-twice.md). The old form was run, and its last case now has a doubt on a right sum |
+| `DoubtRulesTest`, third import | The import has a sample | Justified: [this release writes one](bugs/old-resolve-corrected-twice.md). The old form was run, and its last case now has a doubt on a right sum. A sample [has since ceased to be enough](bugs/old-resolve-at-new-hub-corrected-twice.md) |
 | `DoubtRulesTest`, others; `OutboxModelTest`; `ExportIngestTest` | A carry marks its first copy and has no record of its own, so one record fewer is kept. Two marks are gone | As strict: the same doubts, records and refusal |
 | `CarriedSumsTest`, `RandomLogs`, `NaiveMergeTest` | Times, old takes and restatements are drawn too | Stricter. The first two now draw other histories from the same seeds |
-| `NaiveMerge` | A restatement is superseded with its original | Justified: [that is the new rule](bugs/undo-revives-report-that-another-unit-withdrew.md). It shares the product's parser and limit, so it cannot check those |
+| `NaiveMerge` | A restatement is superseded with its original | Justified: [that is the new rule](bugs/undo-revives-report-that-another-unit-withdrew.md). It shares the product's parser, so it cannot check that |
 | `ImportHistoryTest`, `PartOfTheLogTest` | A mark is gone, with the case that wanted a doubt for that bug. A restatement must name its original | Stricter: the right value is demanded |
 | `OperatorTrustTest`, new hub | The mark is gone. It stops h0, and no longer waits for the new hub to link. A save has 60 s, not 5 | Justified: [only the bug lets it link](bugs/new-hub-publishes-unchecked-change.md). The refusal and the old epoch are now demanded |
 | `OperatorTrustTest`, wiped hub | The mark is gone. It waits for a `join`, where it opened a socket once | As strict: more must work, but it may take time |
@@ -135,6 +135,24 @@ A fourth independent review read every changed line of a test. None was deleted.
 All 20 tests that were expected to fail at bb20bcd4 were run without their marks. Each failed in the way that its journal file gives, and none in its set-up.
 
 The JavaScript tests now have limits too: 10 minutes for a command, and 20 for a file, or 30 in an upgrade.
+
+## After bb20bcd4
+
+A fifth independent review read every changed or deleted line of a test, and what was added to existing cases. It ran none of them. One is weaker.
+
+| Test | What changed | Verdict and why |
+|---|---|---|
+| `PortTest` | The last message is one that was never sent, not the first that was dropped | **Weakened** a little. The load and bounds are the same, and [the old message could be a repeat](bugs/port-test-repeats-a-message.md). But it no longer shows that a dropped message is taken when it comes again |
+| `SameRowsTest`, refetched file | The case that was expected to fail wanted the same ids at a new unit. Now a restored unit must refuse | Justified: [equal ids would lose a second load](bugs/separate-then-restore-doubles.md). `ImportHistoryTest` checks the sums at a restored unit and at a clone, where one that is too high must be in doubt |
+| `SameRowsTest`, equal load | Its unit no longer knows of the restore | Justified: one that knows must now ask a hub first. The assertions are the same |
+| `OwnRecordsTest`, slow clock | The unit has a slow clock, where its records were only backdated. The doubt must come at 1 ms, not 61 s | Justified: [the old case asserted a bug](bugs/late-waybills-backdate-count.md), and now demands a no-go as a case of its own. The second half is stricter |
+| `DoubtRulesTest`, a correction of 0.2 | One case demands a doubt where it demanded none | Justified: [those logs are the bug's](bugs/old-resolve-at-new-hub-corrected-twice.md). It costs a `resolve` on a right sum. A new case keeps the rule where the order is known |
+| `ImportTest`, `CheckedRowsTest` | `rice,oil,salt` is back, and two files that had to be read must be refused | Stricter about lost rows. Those two valid files now need `--multiline` |
+| `CarriedStockModelTest`, `StockModelTest` | A restore may fall inside a carry, and the unit that resolves may have forked | Stricter, with the same seeds and steps |
+| `UndoOnBranchesTest`, `RequirementTest` | More is asserted, or a mark is gone | Stricter |
+| `NaiveMerge` | A restatement follows its original through any number of links, and across units | Justified: [that is the new rule](bugs/carry-revives-restated-report.md) |
+| The JavaScript tests, `.ci/try-package` | Limits on time | Stricter: they had none |
+| `CarriedLogTest`, `CarriedSumsTest`, `RandomLogs`, `SamplingRig`, `ExportIngestTest` and the rest | New arguments, shared steps or more cases | As strict, with the same draws |
 
 ## Tests that had never been seen to fail
 

@@ -21,8 +21,8 @@ twice, and for each unit that added to it in between, dates the count by that un
 [less the time that `resolve` has taken](bugs/slow-busy-unit-keeps-doubt.md). Two earlier versions
 [missed queued deliveries even with right clocks](bugs/late-waybills-backdate-count.md). The times are in the correction's blob.
 
-On real processes, under the second version, beside a unit that added about 20 records a second, the first `resolve` ended the doubt 4 times of 4 with a right clock, and
-4 of 4 with one that was a minute slow. `OwnRecordsTest.aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum` fails with no allowance.
+On real processes, beside a unit that added 360 records a second with a clock that was a minute slow, `resolve` ended the doubt 10 times of 10.
+`OwnRecordsTest.aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum` fails with no allowance.
 
 ## Limits
 
@@ -34,7 +34,7 @@ On real processes, under the second version, beside a unit that added about 20 r
 
 ## Costs
 
-`resolve` makes one more fresh read of a sum. A hub now walks all postings of a resolved sum for each read of it, as it did if a forked or
+`resolve` makes one more fresh read of a sum, and [reads its history](bugs/resolve-absorbs-later-take.md) if a record is dated after the start. A hub now walks all postings of a resolved sum for each read of it, as it did if a forked or
 revoked unit had a part. For a sum of a million records, a read took about 200 ms after a `resolve` and 35 ms before, in one run on a crowded
 machine. An audit of doubts holds each `add` record of its keys, packed, since it may meet the correction last.
 
@@ -44,6 +44,6 @@ machine. An audit of doubts holds each `add` record of its keys, packed, since i
 had arrived. Its logs are those of the bug, so no rule can pass both. It now demands a no-go exactly there, then one `resolve`, and then
 the verdict that it demanded before. Its seeds and draws are the same.
 
-`StockModelTest` passes 12,000 seeds, and `CarriedStockModelTest` 8,000. At first, at seed 2,623, a unit was restored to the middle of its own carry, after
+When the rule was made, `StockModelTest` passed 12,000 seeds, and `CarriedStockModelTest` 8,000. At first, at seed 2,623, a unit was restored to the middle of its own carry, after
 the hubs had lost the rest. Its next records passed for copies, and one `resolve` at that unit left a doubt. That was
 [a bug of its own](bugs/restore-cuts-carry-short.md).
