@@ -8,7 +8,7 @@ Kind: Promise. **Found by** an independent test of clients at bb20bcd4, on real 
 
 **Cause.** The copy that is made from the heir's log has only the carried rows, and a copy with too few rows was held to be damaged.
 
-**Fix.** Such a copy is whole if it ends with the import's last row. The rows in the old unit's log are treated like its other imports, which the heir does not compare with, and readers do.
+**Fix.** Such a copy is whole if it ends with the import's last row. Comparing with those rows alone [let corrections through](corrected-split-import-doubles.md).
 
 **Option left aside.** Copying those rows too would make every heir's first import need `--hub`.
 

@@ -162,7 +162,7 @@ public final class ImportCommand implements Callable<Integer> {
       later.requireNoneIn(plan.rivals(imports), imports.book());
       later.requireNoneIn(imports.history());
     } else {
-      Repeats repeats = new Repeats(sheet.rows(), entry, imports.book());
+      Repeats repeats = new Repeats(sheet.rows(), entry, imports);
       for (ImportEntry earlier : plan.rivals(imports)) {
         repeats.requireApartFrom(earlier);
       }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.cli.write.Spool;
@@ -22,7 +24,7 @@ final class Repeats {
 
   private final CheckedRows rows;
   private final ImportEntry fresh;
-  private final ImportBook book;
+  private final Imports imports;
   private final Map<Likeness, long[]> marks = new EnumMap<>(Likeness.class);
 
   /** What an edit, or a spreadsheet's own spelling, is likely to leave alone in some row. */
@@ -54,10 +56,10 @@ final class Repeats {
     }
   }
 
-  Repeats(CheckedRows rows, ImportEntry fresh, ImportBook book) {
+  Repeats(CheckedRows rows, ImportEntry fresh, Imports imports) {
     this.rows = rows;
     this.fresh = fresh;
-    this.book = book;
+    this.imports = imports;
   }
 
   /** Throws unless the rows are plainly not a version of that import's. */
@@ -96,16 +98,24 @@ final class Repeats {
   private void requireUnlike(ImportEntry earlier, Likeness likeness, String how)
       throws IOException {
     long[] own = marks(likeness);
-    boolean whole =
-        book.forEachRecord(
-            earlier,
-            record -> {
-              if (likeness.isAmong(own, record)) {
-                throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
-              }
-            });
-    if (!whole) {
+    AtomicLong seen = new AtomicLong();
+    Consumer<FieldRecord> compare =
+        record -> {
+          seen.incrementAndGet();
+          if (likeness.isAmong(own, record)) {
+            throw repeat(earlier, "both have \"" + Output.plain(record.key()) + "\"" + how);
+          }
+        };
+    if (!imports.book().forEachRecord(earlier, compare)) {
       throw repeat(earlier, "the unit's copy of that is gone or damaged");
+    }
+    if (seen.get() < earlier.rows()) {
+      new InheritedRows(imports, earlier).visit(row -> compare.accept(row.toRecord()));
+    }
+    // The rows that an edit left alone may be those that are out of sight.
+    if (seen.get() < earlier.rows() && likeness != Likeness.KEY) {
+      String unseen = imports.history().hasHub() ? "are not at hand" : "are not seen without --hub";
+      requireUnlike(earlier, Likeness.KEY, ", and the first rows of that import " + unseen);
     }
   }
 

@@ -3,6 +3,7 @@ package muster.cli.table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -91,10 +92,18 @@ record Sheet(CheckedRows rows, String path, long fileMillis, long savedMillis) {
       return untouched || !isReport();
     }
     // Other rows may have been left out as totals. A new file may have an old time.
-    String key = Objects.requireNonNull(rows.records().next()).key();
-    AtomicBoolean hasKey = new AtomicBoolean();
-    book.forEachRecord(entry, row -> hasKey.compareAndSet(false, row.key().equals(key)));
-    return untouched && hasKey.get();
+    FieldRecord first = Objects.requireNonNull(rows.records().next());
+    boolean samePath = entry.file().equals(path);
+    AtomicBoolean hasFirst = new AtomicBoolean();
+    book.forEachRecord(
+        entry,
+        row -> {
+          if (row.key().equals(first.key())
+              && (samePath || Arrays.equals(row.value(), first.value()))) {
+            hasFirst.set(true);
+          }
+        });
+    return untouched && hasFirst.get();
   }
 
   private boolean isNewerThan(ImportEntry entry, ImportBook book) throws IOException {

@@ -62,6 +62,18 @@ class CarriedImportsTest {
   }
 
   @Test
+  void aSplitImportIsKnownThoughItsCarriedRowsAreCorrected() throws IOException {
+    load("u0", "add", "a,1\nb,2\nc,4").exitedWith(0);
+    carryPast(2);
+
+    assertThat(load("new", "add", "a,1\nb,2\nc,5").exitedWith(2).err()).contains("--hub");
+    assertThat(load("new", "add", "a,1\nd,5", "--hub", hub).exitedWith(2).err())
+        .contains("with one amount");
+    load("new", "add", "a,8\nc,16", "--hub", hub).exitedWith(0);
+    assertThat(values()).containsExactly("a=9", "b=2", "c=20");
+  }
+
+  @Test
   void anUndoBringsBackWhatTheRowsInTheOldLogHid() throws IOException {
     site.append("u0", "60s", report("a", 7), report("b", 8)).exitedWith(0);
     String rows = "a,1,2021-01-01\na,2,2021-01-02\nb,3,2021-01-03\nb,4,2021-01-04\nc,5,2021-01-05";

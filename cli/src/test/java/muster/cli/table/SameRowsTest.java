@@ -272,6 +272,26 @@ class SameRowsTest {
   }
 
   @Test
+  void itsNamesakeInAnotherFolderIsNew() throws IOException {
+    String id = idOf(run(save("load", 0, "water,10,"), "add --separate"));
+    Path note = unit.path().resolve("imports").resolve(id + ".json");
+    Files.writeString(note, Files.readString(note).replace("\"version\":2", "\"version\":1"));
+    Files.createDirectory(temp.resolve("tue"));
+
+    run(save("tue/load", 1, "water,10,\nrice,0,"), "add --separate").exitedWith(2);
+    run(save("tue/load", 1, "water,25,"), "add --separate").exitedWith(3);
+    assertThat(sum()).isEqualTo(35);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/old-separate-rerun-doubles-after-restore.md")
+  void aFileThatWasReadOtherwiseDoesNotCountAgainThoughItsNoteIsLost() throws IOException {
+    importLedgerAndLoseItsNote("add");
+    run(save("ledger", 0, LEDGER), "add" + DATED + "d/M/yyyy --zone Asia/Kolkata --separate");
+    assertThat(sum()).isEqualTo(145);
+  }
+
+  @Test
   void aDaysSheetWhoseNoteWasMadeFromTheLogIsKnownByItsDate() throws IOException {
     String id = idOf(run(save("day", 0, "water,41,2025-01-05"), "add --time day"));
     Files.move(unit.path().resolve("imports"), temp.resolve("lost"));
