@@ -10,4 +10,4 @@ Status: fixed
 two are taken. The port is behind at 130,562 of these messages, and lets one more in while it turns a packet into a message. If that is number 130,563, the test's last
 message repeats it. That fits the count, but the run left no trace to prove it.
 
-**Fix.** The last message has a number that no round has sent. The load and the bounds are the same.
+**Fix.** The whole last round is sent again. A first fix sent a new message, and a review found that weaker. The load and the bounds are the same.

@@ -10,7 +10,7 @@ Status: fixed
 **Cause.** `export` asked for no limit on the saved records that are kept. Opening an outbox also applies a second limit, half of the disk's room, which is there for appends.
 `carry` opened the old folder in the same way, and saved records past a cut-off are among those that it copies.
 
-**Fix.** Opening deletes nothing. Saved records give way when a write needs their room, or when more are saved, which shows that the present hubs hold all before.
+**Fix.** Opening applies only the unit's own limit. Saved records give way to a small disk when a write needs their room, or when more are saved, which shows that the present hubs hold all before.
 
 **A wrong guess.** The first fix was a way to open an outbox that never trims, for those two commands. The general rule seemed unsafe, as `import` writes other files first, but
 those writes ask for room themselves. [`join` had the same bug](full-join-deletes-what-hubs-lack.md), and `flush` by the code.

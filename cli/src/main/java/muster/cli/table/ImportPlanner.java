@@ -121,9 +121,13 @@ final class ImportPlanner {
       if (old.replacedBy() != null || same.id().equals(old.id())) {
         return again(same);
       }
-      // Under set the last record wins, so rows that an import has overtaken must come again.
-      if (same.op() != Op.SET || same.from() >= old.to()) {
-        return new ImportPlan(same, !imports.isQueued(same), old);
+      // Taking the other back restates the rows that it hid. A second copy would outlive an undo.
+      boolean queued = imports.isQueued(same);
+      if (queued || same.op() != Op.SET || same.from() >= old.to()) {
+        return new ImportPlan(same, !queued, old);
+      }
+      if (same.from() < imports.reach().from()) {
+        throw OwnHistory.hubNeeded("what became of import " + same.id());
       }
     }
     ImportPlan.requireStanding(old);

@@ -314,6 +314,21 @@ class SameRowsTest {
         .containsSubsequence("\"open\"", "\"closed\"");
   }
 
+  @Test
+  void aStandingSheetThatReplacesALaterOneIsStillOneImport() throws IOException {
+    Path good = save("good", 0, "R1,open,\nR2,open,");
+    String id = idOf(run(good, "set"));
+    String slip = idOf(run(save("slip", 1, "R1,closed,"), "set"));
+    run(save("later", 2, "R2,closed,"), "set").exitedWith(3);
+
+    assertThat(idOf(run(good, "set --replaces " + slip))).isEqualTo(id);
+    run(good, "set --undo").exitedWith(3);
+
+    assertThat(kept().stream().filter(record -> record.kind().equals("import")))
+        .extracting(FieldRecord::key)
+        .containsExactly(slip, id);
+  }
+
   private Ran importLedgerAndLoseItsNote(String op) throws IOException {
     Ran ran = run(save("ledger", 0, LEDGER), op + DATED + "d/M/yyyy");
     Files.move(unit.path().resolve("imports"), temp.resolve("lost"));

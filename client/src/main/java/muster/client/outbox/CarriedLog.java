@@ -46,6 +46,12 @@ public final class CarriedLog {
   /** What records past the cut-off supersede or say again, with its copy's id once it has one. */
   private final Map<RecordId, RecordId> named = new HashMap<>();
 
+  /** The named records that this branch is seen to have. */
+  private final Set<RecordId> onBranch = new HashSet<>();
+
+  /** What restatements say, with the latest copy that says the same and is not superseded. */
+  private final Map<Long, @Nullable RecordId> twins = new HashMap<>();
+
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
 
@@ -100,6 +106,9 @@ public final class CarriedLog {
       if (id.position() >= cutOff.size() && isCarried(record, id)) {
         carried.set(offsetOf(id));
       }
+      if (named.containsKey(id)) {
+        onBranch.add(id);
+      }
     });
     walk((record, id) -> {
       if (id.position() >= cutOff.size() && carried.get(offsetOf(id))) {
@@ -109,11 +118,35 @@ public final class CarriedLog {
           write(copyOf(record), sink);
         }
         if (named.containsKey(id)) {
-          named.put(id, new RecordId(newUnit, copied.size() - 1, copied.root()));
+          named.put(id, lastCopy(newUnit));
+        }
+        if (!twins.isEmpty()
+            && !superseded.contains(id)
+            && twins.containsKey(Restatement.hashOf(record))) {
+          twins.put(Restatement.hashOf(record), lastCopy(newUnit));
         }
       }
     });
     gaps.forEach(this::name);
+  }
+
+  private RecordId lastCopy(long newUnit) {
+    return new RecordId(newUnit, copied.size() - 1, copied.root());
+  }
+
+  /** An original on a branch that is cut away gives way to this branch's copy of the report. */
+  private RecordId originalFor(FieldRecord restatement, RecordId original) {
+    RecordId twin = twins.get(Restatement.hashOf(restatement));
+    return twin != null && isOnOtherBranch(original) && !superseded.contains(original)
+        ? twin
+        : named.getOrDefault(original, original);
+  }
+
+  private boolean isOnOtherBranch(RecordId id) {
+    long at = id.position();
+    return id.unit() == cutOff.unit()
+        && !onBranch.contains(id)
+        && (at >= cutOff.size() || gaps.stream().noneMatch(gap -> gap.from <= at && at < gap.to));
   }
 
   private int offsetOf(RecordId id) {
@@ -161,6 +194,9 @@ public final class CarriedLog {
       superseded.addAll(record.supersedes());
       Stream.concat(record.supersedes().stream(), Stream.ofNullable(Restatement.originalOf(record)))
           .forEach(older -> named.put(older, older));
+      if (Restatement.originalOf(record) != null) {
+        twins.put(Restatement.hashOf(record), null);
+      }
     }
     if (record.requestId().isEmpty()) {
       return;
@@ -287,7 +323,7 @@ public final class CarriedLog {
         record.timeMillis(),
         original == null
             ? record.requestId()
-            : Restatement.renamed(record, named.getOrDefault(original, original)),
+            : Restatement.renamed(record, originalFor(record, original)),
         spent
             ? List.of()
             : record.supersedes().stream().map(id -> named.getOrDefault(id, id)).toList(),

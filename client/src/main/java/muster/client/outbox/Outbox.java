@@ -415,10 +415,15 @@ public final class Outbox implements UnitLog, Closeable {
 
   /** Deletes the oldest saved records while they fill the budget, or half of the disk's room. */
   private synchronized void trim(long budgetBytes) throws IOException {
+    trim(budgetBytes, true);
+  }
+
+  private synchronized void trim(long budgetBytes, boolean forRoom) throws IOException {
     requireUsable();
     while (segments.overflows(durablySaved, 0)
         && segments.overflows(
-            durablySaved, Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES))) {
+            durablySaved,
+            forRoom ? Math.min(budgetBytes, disk.freeBytes() - RESERVE_BYTES) : budgetBytes)) {
       idCheck.sync();
       segments.deleteOldest();
       SpareRoom.hold(disk);
@@ -534,11 +539,11 @@ public final class Outbox implements UnitLog, Closeable {
     queued = covered.size() > queued.size() ? covered : queued;
     segments.synced(done);
     // Marks inside an unfinished append could still be undone with it.
-    if (segments.end().log().size() == appended.size() && marks.saved() > durablySaved) {
-      durablySaved = marks.saved();
-      // Only now, since hubs that were restored from a backup may have lacked the older records.
-      trim(keptBytes);
-    }
+    boolean moreSaved =
+        segments.end().log().size() == appended.size() && marks.saved() > durablySaved;
+    durablySaved = moreSaved ? marks.saved() : durablySaved;
+    // Until more is saved, hubs that were restored from a backup may lack the older records.
+    trim(keptBytes, moreSaved);
     // Without a later frame that says so, rot in these records would pass for a torn write.
     writeMarks();
   }

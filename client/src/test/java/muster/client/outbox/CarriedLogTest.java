@@ -15,6 +15,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Carry;
+import muster.proof.merge.Restatement;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,16 +47,37 @@ class CarriedLogTest {
         .isEqualTo(new Carry(List.of(new Carry.Step(UNIT, 0, records))));
   }
 
+  @Test
+  void aRestatementOfAnotherBranchsRowNamesTheCopyOfItsTwin(@TempDir Path folder)
+      throws IOException {
+    String restating = Restatement.requestId("b".repeat(16), new RecordId(UNIT, 5, Hash.ZERO));
+
+    List<FieldRecord> copies = carry(List.of(report("row"), report(restating)), folder);
+
+    assertThat(Restatement.originalOf(copies.getLast()))
+        .extracting(RecordId::unit, RecordId::position)
+        .containsExactly(8L, 0L);
+  }
+
+  private static FieldRecord report(String requestId) {
+    return FieldRecord.of(
+        "road", "R1", Op.SET, 9, requestId, List.of(), new byte[] {'1'}, new byte[0]);
+  }
+
   private static FieldRecord record(int superseded, int blobBytes) {
     List<RecordId> ids = Collections.nCopies(superseded, new RecordId(9, 0, Hash.ZERO));
     return FieldRecord.of("k", "k", Op.ADD, 0, "", ids, new byte[] {'1'}, new byte[blobBytes]);
   }
 
   private static List<FieldRecord> carry(FieldRecord only, Path folder) throws IOException {
+    return carry(List.of(only), folder);
+  }
+
+  private static List<FieldRecord> carry(List<FieldRecord> log, Path folder) throws IOException {
     Disk disk = FolderDisk.at(folder);
     List<FieldRecord> copies = new ArrayList<>();
     try (Outbox outbox = Outbox.open(disk, UNIT, Long.MAX_VALUE)) {
-      outbox.append(List.of(only).iterator(), null);
+      outbox.append(log.iterator(), null);
       outbox.sync();
       new CarriedLog(disk, outbox, Entry.empty(UNIT), _ -> {}).copyTo(copies::add, 8, _ -> {});
     }

@@ -50,9 +50,10 @@ class PortTest {
       for (int left = kept; left > 0; left--) {
         port.release(messageBytes);
       }
-      // Hubs take messages in any order, so any that was sent before could be a repeat.
-      int neverSent = kept + count / ROUNDS;
-      line.tunnelled(packets.with(neverSent, new byte[messageBytes]));
+      // Hubs take messages in any order, so any one of the last round could be a repeat.
+      for (int serial = kept; serial < kept + count / ROUNDS; serial++) {
+        line.tunnelled(packets.with(serial, new byte[messageBytes]));
+      }
       awaitTasks(port);
       assertThat(taken.get()).isGreaterThan(kept);
     }

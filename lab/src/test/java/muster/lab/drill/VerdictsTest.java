@@ -44,6 +44,8 @@ class VerdictsTest {
   void aHubThatCannotReadItsPeersInventoriesCallsNothingLost() {
     MadeLog log = rig.preload(0, 10_000, others);
     startWithNoRoomAtTheAsker(log);
+    // With any room at all it would store the new roster.
+    asker.disk.setFull(true);
     rig.change(others.getFirst(), new RosterChange.ChangeHubs(List.of(), List.of(4), 1, 1, false));
     rig.runUntil(() -> others.getFirst().shelf.last(log).certificate().epoch() == 1);
     others.getLast().stop();

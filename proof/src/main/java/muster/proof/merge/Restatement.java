@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.log.FieldRecord;
@@ -20,6 +21,21 @@ public final class Restatement {
 
   public static String requestId(String undoneImport, RecordId original) {
     return PREFIX + undoneImport + ":" + original.text();
+  }
+
+  /** The same for a record and its restatements. */
+  public static long hashOf(FieldRecord said) {
+    return FieldRecord.of(
+            said.kind(),
+            said.key(),
+            said.op(),
+            said.timeMillis(),
+            "",
+            List.of(),
+            said.value(),
+            said.blob())
+        .leafHash()
+        .w0();
   }
 
   /** Those of Muster 0.2 have no request id. */
