@@ -6,7 +6,7 @@ A review of 0.2 listed them as J53 to J66. This is where each stands.
 |---|---|---|
 | J53 | Packet clocks prove freshness against a liar | `ForgedClockTest`, which gives a wrong `complete` with the guard taken out |
 | J54 | The promises hold with forced changes, forks, wrong clocks and `decide` | An independent checker has run those on 7 to 20 hubs. Imports and the console have only tests of their own. One machine cannot hold 60 hubs at full load |
-| J55 | The simulator's seeds pass on the code that ships | 11,500 ran shortly before, and the two that failed found [a bug](bugs/new-store-with-only-bad-sectors.md). No sweep of that size has run on the last code |
+| J55 | The simulator's seeds pass on the code that ships | 11,500 ran on earlier code, and the two that failed found [a bug](bugs/new-store-with-only-bad-sectors.md). 20,000 more passed at ce3c83bf. After that, only imports, `carry` and the outbox's trimming changed |
 | J56 | Lazy checks hold with forks and rot | Not in their model. The fault simulator draws both |
 | J57 | The hand-over holds with lost disks | The model now has those. It still has no links or damage |
 | J58 | The simulator stands for the real hub | It still has no threads, TLS or RocksDB. The independent checker does |

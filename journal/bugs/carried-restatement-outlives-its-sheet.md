@@ -13,4 +13,4 @@ After a carry, the heir took the sheet back. The road stayed open with no doubt,
 
 **Not tried.** No independent test has tried the fix. The finder also saw a wrong go if the second sheet too is imported on both branches, and that was not run again.
 
-**Test.** `CarriedLogTest.aRestatementOfAnotherBranchsRowNamesTheCopyOfItsTwin`.
+**Test.** `CarriedLogTest.aRestatementOfAnotherBranchsRowNamesTheCopyOfItsTwin`, which fails without the fix.

@@ -8,7 +8,7 @@ Kind: Wrong. **Found by** an independent test of clients at bb20bcd4, on real pr
 
 **Cause.** Rows come again only if the import that they replace has overtaken them. That was judged by the end of their span, which the first replacement had moved past the third sheet.
 
-**Fix.** They come again unless their span starts after the other's ends. A span only ever grows, so a wrong guess now writes rows that were not needed.
+**Fix.** They come again unless their span starts after the other's ends. A span only ever grows, so a wrong guess wrote rows that were not needed. [That did harm](undo-after-second-replaces-leaves-rows.md), and rows that stand no longer come again.
 
 **Option left aside.** Always writing them again would be refused where a later report of one of the keys stands.
 

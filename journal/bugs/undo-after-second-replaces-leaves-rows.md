@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** A sheet whose rows stand is not written again, since taking the other back restates those that it hid. If the outbox no longer shows whether they stand, `import` asks for `--hub`.
 No independent test has tried the fix.
 
-**Test.** `SameRowsTest.aStandingSheetThatReplacesALaterOneIsStillOneImport`.
+**Test.** `SameRowsTest.aStandingSheetThatReplacesALaterOneIsStillOneImport`, which fails without the fix.
