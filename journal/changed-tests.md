@@ -143,7 +143,7 @@ A fifth independent review read every changed or deleted line of a test, and wha
 | Test | What changed | Verdict and why |
 |---|---|---|
 | `PortTest` | The whole last round is sent again, not only its first message | As strict, in the form that the review asked for. [The old message could be a repeat](bugs/port-test-repeats-a-message.md) |
-| `VerdictsTest.aHubThatCannotReadItsPeersInventoriesCallsNothingLost` | The asker's disk takes no write, where it had 1 MiB free | It kept a hub on an old roster by [a bug](bugs/full-retired-hubs-prove-stale.md) that is now fixed. Its assertions and timing are the same |
+| `VerdictsTest.aHubThatCannotReadItsPeersInventoriesCallsNothingLost` | The asker's pulls are also lost | It kept a hub on an old roster by [a bug](bugs/full-retired-hubs-prove-stale.md) that is now fixed. Its assertions and timing are the same |
 | `SameRowsTest`, refetched file | The case that was expected to fail wanted the same ids at a new unit. Now a restored unit must refuse | Justified: [equal ids would lose a second load](bugs/separate-then-restore-doubles.md). `ImportHistoryTest` checks the sums at a restored unit and at a clone, where one that is too high must be in doubt |
 | `SameRowsTest`, equal load | Its unit no longer knows of the restore | Justified: one that knows must now ask a hub first. The assertions are the same |
 | `OwnRecordsTest`, slow clock | The unit has a slow clock, where its records were only backdated. The doubt must come at 1 ms, not 61 s | Justified: [the old case asserted a bug](bugs/late-waybills-backdate-count.md), and now demands a no-go as a case of its own. The second half is stricter |

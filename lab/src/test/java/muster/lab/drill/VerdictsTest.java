@@ -14,6 +14,7 @@ import muster.proof.roster.RosterChange;
 import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
+import muster.protocol.wire.PeerMessage.Pull;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,8 +45,8 @@ class VerdictsTest {
   void aHubThatCannotReadItsPeersInventoriesCallsNothingLost() {
     MadeLog log = rig.preload(0, 10_000, others);
     startWithNoRoomAtTheAsker(log);
-    // With any room at all it would store the new roster.
-    asker.disk.setFull(true);
+    // Even a full hub takes a roster, so it stays behind only while it cannot fetch one.
+    asker.outgoing = message -> message instanceof Pull ? null : message;
     rig.change(others.getFirst(), new RosterChange.ChangeHubs(List.of(), List.of(4), 1, 1, false));
     rig.runUntil(() -> others.getFirst().shelf.last(log).certificate().epoch() == 1);
     others.getLast().stop();
