@@ -138,7 +138,7 @@ The JavaScript tests now have limits too: 10 minutes for a command, and 20 for a
 
 ## After bb20bcd4
 
-A fifth independent review read every changed or deleted line of a test, and what was added to existing cases. It ran none of them. One is weaker.
+A fifth independent review read every changed or deleted line of a test, and what was added to existing cases. It ran none of them. One was weaker, and is mended.
 
 | Test | What changed | Verdict and why |
 |---|---|---|
