@@ -17,9 +17,9 @@ public final class FreePorts {
   private static final int LOWEST = 20_000;
 
   /** They end below 32,768, from where Linux gives ports to sockets that dial. */
-  private static final int RANGES = 12;
+  private static final int RANGES = 48;
 
-  private static final int RANGE_PORTS = 1_064;
+  private static final int RANGE_PORTS = 266;
 
   /** Holds the first port of this process's range for as long as it runs. */
   private static @Nullable ServerSocket claim;
