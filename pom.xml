@@ -12,6 +12,7 @@
     <module>transport</module>
     <module>protocol</module>
     <module>io</module>
+    <module>testkit</module>
     <module>api</module>
     <module>client</module>
     <module>hub</module>

@@ -46,6 +46,7 @@ test('the product jar has no class of the lab', () => {
   const product = new Set(entries('muster.jar'));
 
   assert.ok(lab.some((name) => name.startsWith('muster/lab/lie/')));
+  assert.ok(lab.includes('muster/testkit/PowerCutDisk.class'));
   assert.ok(product.has('muster/hub/Hub.class'));
   assert.deepEqual(lab.filter((name) => product.has(name)), []);
   assert.deepEqual([...product].filter((name) => name.startsWith('muster/lab/')), []);

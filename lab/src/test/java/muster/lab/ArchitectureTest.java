@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 /** The rules that let the simulator run the real protocol, and keep the checker small. */
 class ArchitectureTest {
   private static final List<String> MODULES_UPWARD =
-      List.of("proof", "transport", "protocol", "io", "client", "hub", "cli", "lab");
+      List.of("proof", "transport", "protocol", "io", "client", "hub", "cli", "testkit", "lab");
   private static final String[] PURE = {
     "muster.proof..", "muster.transport..", "muster.protocol.."
   };

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import muster.cli.cluster.ClusterPlan.Address;
+import muster.io.folder.ClusterPlan.Address;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import muster.hub.HubFolder;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.BadFolderException;
+import muster.io.folder.ClusterPlan;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.log.Run;

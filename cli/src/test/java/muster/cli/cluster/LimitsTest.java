@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import muster.io.disk.FolderDisk;
+import muster.io.folder.ClusterPlan;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.RosterFile;
 import org.junit.jupiter.api.Test;

@@ -18,7 +18,6 @@ import java.util.function.UnaryOperator;
 import muster.cli.Commands;
 import muster.cli.Main;
 import muster.cli.cluster.ClusterFolder;
-import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
@@ -29,6 +28,7 @@ import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
 import muster.hub.read.Reads;
+import muster.io.folder.ClusterPlan;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
 public final class RunningCluster implements AutoCloseable {

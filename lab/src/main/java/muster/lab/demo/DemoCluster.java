@@ -12,11 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.cli.cluster.BackgroundHubs;
 import muster.cli.cluster.ClusterFolder;
-import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.FreePorts;
 import muster.cli.cluster.HubProcess;
-import muster.lab.disk.DiskCopies;
+import muster.io.folder.ClusterPlan;
 import muster.proof.roster.Quorum;
+import muster.testkit.DiskCopies;
 
 /**
  * A cluster in a temporary folder, with a process for each hub. Closing it leaves nothing behind.

@@ -23,9 +23,9 @@ import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.client.read.ReadOptions;
 import muster.hub.HubFolder;
-import muster.lab.disk.DiskCopies;
 import muster.proof.log.FieldRecord;
 import muster.protocol.stripe.Stripe;
+import muster.testkit.DiskCopies;
 
 /** Each drill puts a fleet through one kind of trouble, and notes what it sees. */
 final class Drills {

@@ -10,14 +10,14 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import muster.cli.CommandFailure;
 import muster.cli.cluster.ClusterFolder;
-import muster.cli.cluster.ClusterPlan;
 import muster.cli.cluster.HubProcess;
 import muster.client.read.HubClient;
 import muster.hub.HubFolder;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.DiskCopies;
+import muster.io.folder.ClusterPlan;
+import muster.testkit.DiskCopies;
 
 /** Sixty hub processes on this machine, with the default fault budget. Closing it stops them. */
 final class Fleet implements AutoCloseable {

@@ -17,10 +17,10 @@ import muster.client.read.ReadOptions;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.DiskCopies;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Series;
+import muster.testkit.DiskCopies;
 
 /** The measurements that are taken at each size. */
 final class Measurements {

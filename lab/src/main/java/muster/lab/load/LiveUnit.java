@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
-import muster.lab.disk.PowerCutDisk;
 import muster.lab.scenario.NodeState;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.testkit.PowerCutDisk;
 
 /** A real unit from one start to the next, with the disk and the clock that faults act on. */
 final class LiveUnit {

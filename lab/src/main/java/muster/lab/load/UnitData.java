@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.DiskCopies;
 import muster.lab.scenario.NodeState;
 import muster.lab.scenario.StartDisk;
+import muster.testkit.DiskCopies;
 
 /** A unit's data folder, with its backups and a note of each start beside it. */
 record UnitData(Path folder) {

@@ -10,13 +10,13 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.DiskCopies;
 import muster.lab.load.RunClock;
 import muster.lab.run.Meters.Meter;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.NodeState;
 import muster.lab.scenario.StartDisk;
 import muster.lab.scenario.Timeline;
+import muster.testkit.DiskCopies;
 import org.jspecify.annotations.Nullable;
 
 /**

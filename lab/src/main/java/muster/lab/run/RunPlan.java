@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.lab.scenario.Link;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;

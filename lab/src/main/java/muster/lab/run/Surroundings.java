@@ -11,7 +11,6 @@ import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.PowerCutDisk;
 import muster.lab.lie.Liar;
 import muster.lab.lie.Lies;
 import muster.lab.lie.LyingReads;
@@ -26,6 +25,7 @@ import muster.lab.scenario.World;
 import muster.proof.log.UnitId;
 import muster.protocol.Moment;
 import muster.protocol.wire.Message;
+import muster.testkit.PowerCutDisk;
 import org.jspecify.annotations.Nullable;
 
 /** One hub's network, disk, clock and honesty, which change as the timeline says. */

@@ -22,9 +22,9 @@ import muster.cli.Output;
 import muster.cli.cluster.ClusterFolder;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
-import muster.lab.disk.DiskCopies;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.testkit.DiskCopies;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,12 +9,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import muster.lab.disk.MemoryDisk;
 import muster.lab.lie.Lies;
 import muster.lab.scenario.LieMode;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
 import muster.protocol.view.HubView;
+import muster.testkit.MemoryDisk;
 
 /**
  * Everything that can go wrong, at random and mixed together. Losses of data and lies stay within

@@ -3,8 +3,8 @@ package muster.lab.sim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import muster.lab.disk.MemoryDisk;
 import muster.proof.roster.Roster;
+import muster.testkit.MemoryDisk;
 
 /** What can befall a calm cluster, and only the authority can put right. */
 final class Setbacks {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.cli.admin.ForkResolution;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;

@@ -16,7 +16,6 @@ import muster.hub.index.Tuning;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
-import muster.lab.disk.MemoryDisk;
 import muster.lab.lie.Liar;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -42,6 +41,7 @@ import muster.protocol.view.HubView;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
+import muster.testkit.MemoryDisk;
 import muster.transport.mesh.Mesh;
 import org.jspecify.annotations.Nullable;
 

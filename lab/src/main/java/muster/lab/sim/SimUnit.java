@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
-import muster.lab.disk.MemoryDisk;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -24,6 +23,7 @@ import muster.protocol.unit.UnitNode;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
+import muster.testkit.MemoryDisk;
 import org.jspecify.annotations.Nullable;
 
 /** A unit: the real node and outbox, on a simulated machine. A clone is a second one of these. */

@@ -1,7 +1,7 @@
 package muster.lab.timed;
 
 import java.util.Set;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.lab.history.ClusterFacts;
 import muster.lab.load.Script;
 import muster.lab.run.EmulatedWorlds;

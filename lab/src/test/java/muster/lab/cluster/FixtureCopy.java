@@ -10,7 +10,7 @@ import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
-import muster.lab.disk.DiskCopies;
+import muster.testkit.DiskCopies;
 
 /**
  * A folder of {@code src/test/fixtures} that a test may change.

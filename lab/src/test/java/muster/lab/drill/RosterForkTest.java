@@ -3,7 +3,7 @@ package muster.lab.drill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Tip;
 import muster.lab.history.Read.Label;

@@ -6,10 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import muster.cli.cluster.ClusterPlan;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
-import muster.lab.disk.MemoryDisk;
+import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -34,6 +33,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
+import muster.testkit.MemoryDisk;
 
 /** Two real hub nodes on a made-up clock. Saving needs both, and each has the means to lie. */
 final class TwoHubs {

@@ -3,10 +3,10 @@ package muster.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import muster.lab.disk.MemoryDisk;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.Expect;
+import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -8,8 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import muster.cli.cluster.ClusterPlan;
-import muster.lab.disk.MemoryDisk;
+import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -20,6 +19,7 @@ import muster.proof.merge.Result;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
+import muster.testkit.MemoryDisk;
 
 /** A simulated cluster whose faults a test scripts. The judge watches it as it does any run. */
 final class ScriptedCluster {

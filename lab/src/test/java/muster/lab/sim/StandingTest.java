@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import muster.lab.disk.MemoryDisk;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Deltas;
@@ -19,6 +18,7 @@ import muster.protocol.wire.PeerMessage.Report;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.Wire;
+import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

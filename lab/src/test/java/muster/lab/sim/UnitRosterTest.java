@@ -3,7 +3,7 @@ package muster.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import muster.lab.disk.MemoryDisk;
+import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

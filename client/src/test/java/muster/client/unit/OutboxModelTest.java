@@ -1,0 +1,270 @@
+package muster.client.unit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import muster.client.outbox.CarriedLog;
+import muster.client.outbox.DiskRefusedException;
+import muster.client.outbox.IdInUseException;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.LogMovedException;
+import muster.client.outbox.Outbox;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Carry;
+import muster.protocol.unit.UnitLog.Stretch;
+import muster.testkit.MemoryDisk;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded lives of one outbox, each checked against a plain list of what was confirmed. */
+class OutboxModelTest {
+  private static final long UNIT = 7;
+  private static final int STEPS = 60;
+
+  private SplittableRandom random;
+  private long keptBytes;
+  private MemoryDisk disk;
+  private Outbox outbox;
+  private MemoryDisk backup;
+
+  /** Every record whose append was confirmed, or was found whole after a kill. */
+  private final List<FieldRecord> log = new ArrayList<>();
+
+  /** The positions that restores skipped, now and as of the backup. */
+  private BitSet skipped = new BitSet();
+
+  private BitSet skippedInBackup;
+
+  /** The hubs have this many first records. */
+  private int saved;
+
+  /** Whether an app retries records that only another copy of the unit wrote. */
+  private boolean retriesSkipped;
+
+  private int serial;
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nothingConfirmedIsLostAndNothingCountsTwice(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    keptBytes = random.nextBoolean() ? Long.MAX_VALUE : 3_000_000;
+    retriesSkipped = seed % 2 == 0;
+    open(new MemoryDisk(seed));
+    backUp();
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(12)) {
+        case 0, 1, 2 -> append(batch());
+        case 3 -> retry();
+        case 4 -> refuse();
+        case 5 -> fillDisk();
+        case 6 -> kill();
+        case 7 -> rotACopy();
+        case 8 -> save(random.nextInt(saved, log.size() + 1));
+        case 9 -> backUp();
+        case 10 -> restore();
+        default -> carry();
+      }
+      assertThat(outbox.queued()).as("step %d", step).isEqualTo(Records.peaks(log));
+      assertThat(outbox.saved()).isLessThanOrEqualTo(saved);
+      assertThat(unsavedIn(outbox)).isEqualTo(log.subList((int) outbox.saved(), log.size()));
+    }
+  }
+
+  static LongStream seeds() {
+    // With 147, a kill, a trim and then a power cut test the table of ids.
+    return LongStream.concat(LongStream.of(147), LongStream.range(0, Long.getLong("seeds", 40)));
+  }
+
+  private void open(MemoryDisk found) throws IOException {
+    disk = found;
+    outbox = Outbox.open(disk, UNIT, keptBytes);
+  }
+
+  private List<FieldRecord> batch() {
+    int blobBytes = random.nextInt(5) == 0 ? 600_000 : random.nextInt(20_000);
+    return Stream.generate(() -> record("id" + serial++, blobBytes))
+        .limit(random.nextInt(1, 6))
+        .toList();
+  }
+
+  private static FieldRecord record(String id, int blobBytes) {
+    return FieldRecord.of(
+        "k", "k", Op.ADD, 0, id, List.of(), new byte[] {'1'}, new byte[blobBytes]);
+  }
+
+  private void append(List<FieldRecord> records) throws IOException {
+    outbox.append(Entry.of(UNIT, Records.peaks(log)), records.iterator(), null);
+    outbox.sync();
+    log.addAll(records);
+  }
+
+  /** A record at none of those positions, or null. */
+  private FieldRecord earlier(BitSet but) {
+    int position = random.nextInt(log.size() + 1);
+    return position == log.size() || but.get(position) ? null : log.get(position);
+  }
+
+  private void retry() throws IOException {
+    FieldRecord record = earlier(retriesSkipped ? new BitSet() : skipped);
+    if (record != null) {
+      append(List.of(record));
+    }
+  }
+
+  private void refuse() {
+    Iterator<FieldRecord> failing =
+        Stream.concat(
+                batch().stream(),
+                Stream.<FieldRecord>generate(() -> {
+                  throw new StackOverflowError();
+                }))
+            .iterator();
+    assertThatThrownBy(() -> outbox.append(failing, null)).isInstanceOf(StackOverflowError.class);
+
+    Entry elsewhere = new Entry(UNIT, log.size(), Hash.of(new byte[1]));
+    assertThatThrownBy(() -> outbox.append(elsewhere, batch().iterator(), null))
+        .isInstanceOf(LogMovedException.class);
+
+    FieldRecord used = earlier(skipped);
+    if (used != null) {
+      var clashing = Stream.concat(batch().stream(), Stream.of(record(used.requestId(), 30_000)));
+      assertThatThrownBy(() -> outbox.append(clashing.iterator(), null))
+          .isInstanceOf(IdInUseException.class);
+    }
+  }
+
+  private void fillDisk() throws IOException {
+    disk.setFreeBytes(random.nextInt(100_000));
+    try {
+      append(batch());
+    } catch (DiskRefusedException refused) {
+      assertThat(refused).hasMessageContaining("None of these records is queued");
+    }
+    disk.setFreeBytes(1L << 40);
+  }
+
+  private void kill() throws IOException {
+    List<FieldRecord> records = batch();
+    disk.dieAtCall(disk.calls() + random.nextInt(40));
+    boolean confirmed = true;
+    try {
+      append(records);
+    } catch (IOException killed) {
+      confirmed = false;
+    }
+    disk.dieAtCall(Long.MAX_VALUE);
+    outbox.abort();
+    open(random.nextBoolean() ? disk.afterPowerCut() : disk);
+    if (!confirmed && outbox.queued().size() > log.size()) {
+      log.addAll(records);
+    }
+  }
+
+  /** Either every unsaved record is still there, or the outbox stops and says so. */
+  private void rotACopy() throws IOException {
+    MemoryDisk rotten = copy();
+    List<String> segments =
+        rotten.list().stream().filter(name -> name.startsWith("outbox")).toList();
+    String name =
+        random.nextBoolean() ? segments.getLast() : segments.get(random.nextInt(segments.size()));
+    int size = rotten.readAll(name).length;
+    int near = random.nextInt(Math.min(size, 200));
+    rotten.rot(name, List.of(near, size - 1 - near, random.nextInt(size)).get(random.nextInt(3)));
+    try (Outbox found = Outbox.open(rotten, UNIT, keptBytes)) {
+      List<FieldRecord> unsaved = unsavedIn(found);
+      assertThat(found.saved()).isLessThanOrEqualTo(saved);
+      assertThat(found.queued())
+          .isEqualTo(Records.peaks(log.subList(0, (int) found.queued().size())));
+      assertThat(unsaved).containsAll(log.subList(saved, log.size()));
+    } catch (IOException stopped) {
+      assertThat(stopped).hasMessageContaining("damaged");
+    }
+  }
+
+  private void save(int size) throws IOException {
+    saved = size;
+    outbox.markSaved(size);
+    if (random.nextBoolean()) {
+      outbox.sync();
+    }
+  }
+
+  private void backUp() throws IOException {
+    backup = copy();
+    skippedInBackup = (BitSet) skipped.clone();
+  }
+
+  private void restore() throws IOException {
+    saved = log.size();
+    open(backup);
+    backup = copy();
+    skipped = (BitSet) skippedInBackup.clone();
+    int from = (int) outbox.queued().size();
+    skipped.set(from, log.size());
+    assertThat(outbox.moveUp(from, Records.peaks(log))).isEqualTo(from < log.size());
+    outbox.sync();
+  }
+
+  /** Each id then counts once, or else its record was saved and is named as no longer kept. */
+  private void carry() throws IOException {
+    int cut = random.nextInt(saved + 1);
+    List<FieldRecord> carried = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
+    Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
+    assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
+    new CarriedLog(disk, outbox, cutOff, notes::add)
+        .copyTo(carried::add, UNIT + 1, log.subList(0, cut)::forEach);
+
+    Set<String> counted = new HashSet<>();
+    log.subList(0, cut).forEach(record -> counted.add(record.requestId()));
+    List<FieldRecord> expected = new ArrayList<>();
+    boolean lacksSome = false;
+    for (int position = cut; position < log.size(); position++) {
+      if (skipped.get(position) || position < outbox.keptFrom()) {
+        lacksSome = true;
+      } else if (counted.add(log.get(position).requestId())) {
+        expected.add(log.get(position));
+      }
+    }
+    if (!expected.isEmpty()) {
+      Carry carry = new Carry(List.of(new Carry.Step(UNIT, cut, expected.size())));
+      expected.set(0, carry.mark(expected.getFirst()));
+    }
+    assertThat(carried).isEqualTo(expected);
+    assertThat(notes.stream().anyMatch(note -> note.contains("no longer in"))).isEqualTo(lacksSome);
+  }
+
+  /** The files as a program sees them now. */
+  private MemoryDisk copy() throws IOException {
+    MemoryDisk copy = new MemoryDisk(random.nextLong());
+    for (String name : disk.list()) {
+      copy.replace(name, disk.readAll(name));
+    }
+    return copy;
+  }
+
+  private static List<FieldRecord> unsavedIn(Outbox outbox) throws IOException {
+    List<FieldRecord> records = new ArrayList<>();
+    while (outbox.saved() + records.size() < outbox.queued().size()) {
+      Stretch stretch = outbox.read(outbox.saved() + records.size(), Long.MAX_VALUE, 1 << 20);
+      if (stretch == null) {
+        throw outbox.failure();
+      }
+      records.addAll(stretch.records());
+    }
+    return records;
+  }
+}

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>muster</groupId>
+    <artifactId>muster</artifactId>
+    <version>0.3.0</version>
+  </parent>
+  <artifactId>testkit</artifactId>
+  <name>muster-testkit</name>
+  <description>Disks that fail on purpose, for tests and the lab</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>muster</groupId>
+      <artifactId>io</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

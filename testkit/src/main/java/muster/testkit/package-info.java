@@ -1,0 +1,10 @@
+/**
+ * Disks that fail on purpose.
+ *
+ * <p>{@link muster.testkit.PowerCutDisk} gives real processes real power cuts, and {@link
+ * muster.testkit.MemoryDisk} gives tests and the simulator every fault from a seed.
+ */
+@NullMarked
+package muster.testkit;
+
+import org.jspecify.annotations.NullMarked;
