@@ -9,6 +9,7 @@ import muster.cli.CommandFailure;
 import muster.cli.cluster.InitCommand;
 import muster.io.folder.ClusterPlan.Address;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
@@ -19,7 +20,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster roster set}. */
-@Command(name = "set", description = "Change a node's details, the fault budget or max_age.")
+@Command(
+    name = "set",
+    description = "Change a node's details, the fault budget, max_age or the release.")
 final class RosterSet extends SigningCommand {
   @Parameters(index = "1", arity = "0..1", paramLabel = "NAME", description = "A hub or a unit.")
   private @Nullable String name;
@@ -46,16 +49,23 @@ final class RosterSet extends SigningCommand {
       description = "How old the evidence for a complete read may be.")
   private @Nullable Duration maxAge;
 
+  @Option(
+      names = "--release",
+      paramLabel = "0.4",
+      description = "Turn on that release's formats, once every hub runs it. There is no way back.")
+  private @Nullable String release;
+
   @Mixin private HubChangeOptions epoch;
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     boolean details = newName != null || region != null || address != null || homes != null;
-    if (details != (name != null) || !(details || maxAge != null || epoch.given())) {
+    if (details != (name != null)
+        || !(details || maxAge != null || release != null || epoch.given())) {
       throw CommandFailure.badInput(
           "It is not clear what to set.",
-          "Give a NAME with --name, --region, --address or --homes; or --max-age, --crashes or"
-              + " --liars.");
+          "Give a NAME with --name, --region, --address or --homes; or --max-age, --crashes,"
+              + " --liars or --release.");
     }
     List<RosterChange> changes = new ArrayList<>();
     if (name != null) {
@@ -65,10 +75,23 @@ final class RosterSet extends SigningCommand {
     if (maxAge != null) {
       changes.add(new RosterChange.SetMaxAge(InitCommand.maxAgeMillis(maxAge)));
     }
+    if (release != null) {
+      changes.add(new RosterChange.SetRelease(level(release)));
+    }
     if (epoch.given()) {
       changes.addAll(epoch.changes(own, List.of(), List.of(), sources));
     }
     return new Draft(own, changes, List.of());
+  }
+
+  private static ReleaseLevel level(String text) {
+    ReleaseLevel level = ReleaseLevel.named(text);
+    if (level == null) {
+      throw CommandFailure.badInput(
+          "This program knows no release " + text + ".",
+          "Give --release " + ReleaseLevel.NEWEST.text() + ".");
+    }
+    return level;
   }
 
   private RosterChange setUnit(Roster roster, UnitInfo unit) {

@@ -28,6 +28,7 @@ final class RosterText {
       long rosterSize,
       String root,
       long maxAgeMs,
+      String release,
       int epoch,
       int crashes,
       int liars,
@@ -63,6 +64,7 @@ final class RosterText {
         roster.size(),
         roster.entry().root().hex(),
         roster.maxAgeMillis(),
+        roster.release().text(),
         quorum.epoch(),
         quorum.crashes(),
         quorum.liars(),
@@ -77,7 +79,9 @@ final class RosterText {
     Listing all = listing(roster);
     List<String> lines = new ArrayList<>();
     lines.add("Cluster " + all.cluster());
-    lines.add(title(roster) + "; max_age " + Words.duration(all.maxAgeMs()) + ".");
+    lines.add(
+        "%s; release %s; max_age %s."
+            .formatted(title(roster), all.release(), Words.duration(all.maxAgeMs())));
     lines.add(budget(roster.quorum()) + (all.forced() ? " A change of hubs was FORCED." : ""));
     for (Hub hub : all.hubs()) {
       lines.add(
@@ -176,6 +180,7 @@ final class RosterText {
           "Set hub %s: region \"%s\", address %s:%d."
               .formatted(c.name(), c.region(), c.host(), c.port());
       case RosterChange.SetMaxAge c -> "Set max_age to " + Words.duration(c.maxAgeMillis()) + ".";
+      case RosterChange.SetRelease c -> "Turn on the formats of release " + c.level().text() + ".";
       case RosterChange.Revoke(Entry cutOff) ->
           "Revoke %s, keeping %s."
               .formatted(names.unit(cutOff.unit()), Words.count(cutOff.size(), "record"));

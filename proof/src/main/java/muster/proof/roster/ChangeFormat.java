@@ -17,6 +17,7 @@ import muster.proof.roster.RosterChange.ResolveFork;
 import muster.proof.roster.RosterChange.Revoke;
 import muster.proof.roster.RosterChange.SetHub;
 import muster.proof.roster.RosterChange.SetMaxAge;
+import muster.proof.roster.RosterChange.SetRelease;
 import muster.proof.roster.RosterChange.SetUnit;
 
 /** The bytes of a {@link RosterChange}. */
@@ -48,6 +49,7 @@ final class ChangeFormat {
       case Revoke c -> c.cutOff().write(out.u8(6));
       case ResolveFork c -> out.u8(7).list(c.abandoned(), Entry::write);
       case Expect c -> out.u8(8).list(c.entries(), Entry::write).bool(c.afresh());
+      case SetRelease c -> c.level().write(out.u8(9));
     }
   }
 
@@ -70,6 +72,7 @@ final class ChangeFormat {
       case 6 -> new Revoke(Entry.read(in));
       case 7 -> new ResolveFork(in.list(Roster.MAX_BRANCHES, Entry::read));
       case 8 -> new Expect(in.list(Expect.MAX_ENTRIES, Entry::read), in.bool());
+      case 9 -> new SetRelease(ReleaseLevel.read(in));
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

@@ -21,6 +21,7 @@ import muster.proof.roster.RosterChange.ResolveFork;
 import muster.proof.roster.RosterChange.Revoke;
 import muster.proof.roster.RosterChange.SetHub;
 import muster.proof.roster.RosterChange.SetMaxAge;
+import muster.proof.roster.RosterChange.SetRelease;
 import muster.proof.roster.RosterChange.SetUnit;
 import muster.proof.tree.Merkle;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +45,10 @@ final class Membership {
   final Set<Entry> abandoned = new HashSet<>();
   final List<Entry> expected = new ArrayList<>();
   long maxAgeMillis;
+  ReleaseLevel release;
 
-  Membership(Genesis genesis) {
+  Membership(Genesis genesis, ReleaseLevel release) {
+    this.release = release;
     authority = genesis.authority();
     setMaxAge(genesis.maxAgeMillis());
     changeHubs(
@@ -66,6 +69,7 @@ final class Membership {
     abandoned.addAll(other.abandoned);
     expected.addAll(other.expected);
     maxAgeMillis = other.maxAgeMillis;
+    release = other.release;
   }
 
   /** Applies a change, or throws {@link MalformedException} and changes nothing. */
@@ -80,6 +84,7 @@ final class Membership {
       case Revoke c -> revoke(c.cutOff());
       case ResolveFork c -> abandoned.addAll(c.abandoned());
       case Expect c -> expect(c);
+      case SetRelease c -> setRelease(c.level());
     }
   }
 
@@ -183,6 +188,13 @@ final class Membership {
     MalformedException.require(
         millis > 0 && millis <= LONGEST_MAX_AGE_MILLIS, "max_age must be from 1 ms to 365 days");
     maxAgeMillis = millis;
+  }
+
+  private void setRelease(ReleaseLevel level) {
+    MalformedException.require(
+        !release.includes(level),
+        "the cluster is at release " + release.text() + " already, and never goes back");
+    release = level;
   }
 
   private void revoke(Entry cutOff) {

@@ -42,7 +42,7 @@ public final class Roster {
   public static final long DEFAULT_MAX_AGE_MILLIS = 30_000;
 
   /** What held just after one record. */
-  private record Step(Hash root, int epoch, int unitCount) {}
+  private record Step(Hash root, int epoch, int unitCount, ReleaseLevel release) {}
 
   private final List<FieldRecord> records;
   private final List<Step> steps;
@@ -61,7 +61,8 @@ public final class Roster {
         tryApply(members, record);
       }
       at = at.append(record.leafHash());
-      all.add(new Step(at.root(), members.quorums.size() - 1, members.units.size()));
+      all.add(
+          new Step(at.root(), members.quorums.size() - 1, members.units.size(), members.release));
     }
     this.records = List.copyOf(records);
     this.steps = all;
@@ -79,7 +80,8 @@ public final class Roster {
     if (records.isEmpty() || !(RosterChange.from(records.getFirst()) instanceof Genesis genesis)) {
       throw new MalformedException("a roster must start with its genesis record");
     }
-    return new Roster(records, List.of(), Peaks.EMPTY, new Membership(genesis));
+    Membership founders = new Membership(genesis, Genesis.levelOf(records.getFirst()));
+    return new Roster(records, List.of(), Peaks.EMPTY, founders);
   }
 
   /** The only branch, or the one that abandons all the others. Null while the roster is forked. */
@@ -224,6 +226,20 @@ public final class Roster {
       lastPrefix = prefix;
     }
     return prefix;
+  }
+
+  /** The release whose formats this branch has turned on. */
+  public ReleaseLevel release() {
+    return members.release;
+  }
+
+  public ReleaseLevel releaseAt(long rosterSize) {
+    return step(rosterSize).release();
+  }
+
+  /** Whether that release's formats may be written, such as version 2 records for 0.4. */
+  public boolean allows(ReleaseLevel level) {
+    return release().includes(level);
   }
 
   public long maxAgeMillis() {

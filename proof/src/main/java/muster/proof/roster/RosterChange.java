@@ -2,6 +2,7 @@ package muster.proof.roster;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -36,7 +37,23 @@ public sealed interface RosterChange {
       List<NewHub> hubs,
       int crashes,
       int liars)
-      implements RosterChange {}
+      implements RosterChange {
+    /** Starts a cluster at the newest level. */
+    @Override
+    public FieldRecord toRecord(long timeMillis) {
+      return toRecord(timeMillis, ReleaseLevel.NEWEST);
+    }
+
+    /** The level is the record's value, since a unit of 0.3 must be able to parse the blob. */
+    public FieldRecord toRecord(long timeMillis, ReleaseLevel level) {
+      return record(this, timeMillis, level == ReleaseLevel.V0_3 ? "null" : level.text());
+    }
+
+    /** The level at which that first record starts its cluster. */
+    static ReleaseLevel levelOf(FieldRecord genesis) {
+      return Objects.requireNonNullElse(ReleaseLevel.named(genesis.valueText()), ReleaseLevel.V0_3);
+    }
+  }
 
   record EnrolUnits(List<NewUnit> units) implements RosterChange {}
 
@@ -67,6 +84,9 @@ public sealed interface RosterChange {
     public static final int MAX_ENTRIES = 16_384;
   }
 
+  /** Turns on a release's formats. It begins no epoch, and units of 0.3 pass over it. */
+  record SetRelease(ReleaseLevel level) implements RosterChange {}
+
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");
@@ -91,15 +111,19 @@ public sealed interface RosterChange {
 
   /** The record to append to the roster. */
   default FieldRecord toRecord(long timeMillis) {
-    Encoder blob = new Encoder();
-    write(blob);
     String rule =
         switch (this) {
           case Revoke _ -> SECOND_CUT_OFF_RULE;
           case ResolveFork _ -> SECOND_FORK_RULE;
           default -> "null";
         };
-    byte[] value = rule.getBytes(StandardCharsets.UTF_8);
+    return record(this, timeMillis, rule);
+  }
+
+  private static FieldRecord record(RosterChange change, long timeMillis, String valueText) {
+    Encoder blob = new Encoder();
+    change.write(blob);
+    byte[] value = valueText.getBytes(StandardCharsets.UTF_8);
     return FieldRecord.of(KIND, "", Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
   }
 }

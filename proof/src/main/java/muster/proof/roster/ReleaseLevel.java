@@ -1,0 +1,64 @@
+package muster.proof.roster;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The release whose formats a cluster may use. Installing a release changes nothing that the one
+ * before reads, until the roster turns its level on. A level is never turned off.
+ */
+public enum ReleaseLevel {
+  /** Version 1 records. Also every roster of 0.1 and 0.2. */
+  V0_3(3),
+  /** Version 2 records. Hubs of 0.3 have no part in the cluster. */
+  V0_4(4);
+
+  /** The level of this release, at which new clusters start. */
+  public static final ReleaseLevel NEWEST = V0_4;
+
+  private final int code;
+
+  ReleaseLevel(int code) {
+    this.code = code;
+  }
+
+  /** The level with that {@link #text}, or null if this release knows none. */
+  public static @Nullable ReleaseLevel named(String text) {
+    return Arrays.stream(values())
+        .filter(level -> level.text().equals(text))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The highest that any of these branches has turned on, since its records may exist. */
+  public static ReleaseLevel highestOf(Collection<Roster> branches) {
+    return branches.stream().map(Roster::release).max(Comparator.naturalOrder()).orElse(V0_3);
+  }
+
+  public static ReleaseLevel read(Decoder in) {
+    int code = in.u8();
+    return Arrays.stream(values())
+        .filter(level -> level.code == code)
+        .findAny()
+        .orElseThrow(() -> new MalformedException("unknown release level " + code));
+  }
+
+  public void write(Encoder out) {
+    out.u8(code);
+  }
+
+  /** Whether this is that level or a later one. */
+  public boolean includes(ReleaseLevel other) {
+    return code >= other.code;
+  }
+
+  /** As people write it, such as {@code 0.4}. */
+  public String text() {
+    return "0." + code;
+  }
+}
