@@ -9,7 +9,7 @@ import muster.proof.merge.DoubtRules;
  * @param timeMillis the dispatcher's clock
  */
 record Occasion(int version, long timeMillis) {
-  static final int LATEST_VERSION = 3;
+  static final int LATEST_VERSION = 4;
 
   static Occasion now() {
     return new Occasion(LATEST_VERSION, System.currentTimeMillis());
@@ -27,5 +27,10 @@ record Occasion(int version, long timeMillis) {
   /** Whether it was made by 0.1 or 0.2. */
   boolean isBeforeThirdVersion() {
     return version < 3;
+  }
+
+  /** Whether it was made by 0.3 or an earlier release. */
+  boolean isBeforeFourthVersion() {
+    return version < 4;
   }
 }

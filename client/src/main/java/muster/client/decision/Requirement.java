@@ -5,27 +5,33 @@ import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.DurationText;
 import muster.client.read.ApiJson;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A condition on one key, such as {@code road:R12:state=open} or {@code supply:d3/water:>=100}.
- * Whatever is absent, is contested or cannot be compared does not meet it.
+ * Whatever is absent or cannot be compared does not meet it. A contested key meets it if every
+ * candidate does.
  *
  * @param field a field of the value; empty for the whole value, and {@code @age} with a duration
  *     for the age of its newest report
  */
 public record Requirement(Item item, String field, String comparison, String expected) {
   private static final String AGE = "@age";
+  private static final String SETTLE =
+      "; settle it with `muster resolve`, or give --override REASON";
   private static final String PLAIN_KIND = "[^:]+";
   private static final String PLAIN_FIELD = "[^:=!<>]*";
 
@@ -87,22 +93,41 @@ public record Requirement(Item item, String field, String comparison, String exp
       return "nobody has reported it";
     }
     for (Result result : answer.results()) {
-      if (result instanceof Result.Latest latest && latest.contested()) {
-        return "it is contested; settle it with `muster resolve`, or give --override REASON";
-      }
-      if (result instanceof Result.Log) {
-        return "it is a log, which has no single value";
-      }
-      Duration maxAge = maxAge();
       String objection =
-          maxAge == null
-              ? objectionTo(valuesOf(result), occasion)
-              : ReportAge.objection(result, maxAge, occasion.timeMillis());
+          result instanceof Result.Latest latest && latest.contested()
+              ? objectionToRivals(latest, occasion)
+              : objectionToOne(result, occasion);
       if (objection != null) {
         return objection;
       }
     }
     return answer.next() == null ? null : "its answer is too long to judge";
+  }
+
+  /** Candidates that say the same are one value, which is as young as the newest of them. */
+  private @Nullable String objectionToRivals(Result.Latest contested, Occasion occasion) {
+    if (occasion.isBeforeFourthVersion() || contested.abridged()) {
+      return "it is contested" + SETTLE;
+    }
+    return contested.candidates().stream()
+        .collect(Collectors.groupingBy(Candidate::content, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(alike -> objectionToOne(new Result.Latest(contested.series(), alike), occasion))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(why -> "it is contested, and by one report " + why + SETTLE)
+        .orElse(null);
+  }
+
+  private @Nullable String objectionToOne(Result value, Occasion occasion) {
+    if (value instanceof Result.Log) {
+      return "it is a log, which has no single value";
+    }
+    Duration maxAge = maxAge();
+    return maxAge == null
+        ? objectionTo(valuesOf(value), occasion)
+        : ReportAge.objection(value, maxAge, occasion.timeMillis());
   }
 
   private @Nullable String objectionTo(List<JsonNode> values, Occasion occasion) {

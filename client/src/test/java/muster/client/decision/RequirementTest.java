@@ -14,6 +14,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Mention;
 import muster.proof.merge.Part;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
@@ -92,14 +93,35 @@ class RequirementTest {
   }
 
   @Test
-  void aContestedKeyMeetsNothingEvenIfEveryCandidateWould() {
+  void aContestedKeyMeetsWhatEveryCandidateMeets() {
+    Answer bothOpen = set("{\"state\":\"open\",\"why\":\"dry\"}", "{\"state\":\"open\"}");
+
+    assertThat(OPEN.objection(bothOpen, NOW)).isNull();
+    assertThat(Requirement.parse("road:R12:why=dry").objection(bothOpen, NOW))
+        .contains("contested", "has no why");
     assertThat(OPEN.objection(set("{\"state\":\"closed\"}", "{\"state\":\"open\"}"), NOW))
-        .contains("contested");
-    assertThat(
-            OPEN.objection(
-                set("{\"state\":\"open\",\"why\":\"dry\"}", "{\"state\":\"open\"}"), NOW))
-        .contains("contested", "muster resolve", "--override");
-    assertThat(OPEN.objection(set("{\"state\":\"open\"}", "{\"state\":\"open\"}"), NOW)).isNull();
+        .contains("contested", "closed", "muster resolve", "--override");
+    assertThat(OPEN.objection(bothOpen, new Occasion(3, 0))).contains("contested");
+  }
+
+  @Test
+  void aCandidateThatWasNotShownMeetsNothing() {
+    var shown =
+        (Result.Latest)
+            set("{\"state\":\"open\",\"n\":1}", "{\"state\":\"open\"}").results().getFirst();
+    var hidden = new Mention(new RecordId(9, 0, Hash.ZERO), 0);
+    var abridged = new Result.Latest(shown.series(), shown.candidates(), List.of(hidden));
+
+    assertThat(OPEN.objection(new Answer(List.of(abridged), null), NOW)).contains("contested");
+  }
+
+  @Test
+  void eachRivalValueMustBeYoungEnough() {
+    Requirement young = Requirement.parse("road:R12:@age<=1s");
+    Occasion whenOnlyTheFirstIsOld = new Occasion(Occasion.LATEST_VERSION, 1_001);
+
+    assertThat(young.objection(set("1", "2"), whenOnlyTheFirstIsOld)).contains("last reported");
+    assertThat(young.objection(set("1", "2", "1"), whenOnlyTheFirstIsOld)).isNull();
   }
 
   @Test
