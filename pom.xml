@@ -24,6 +24,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.flags>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode</errorprone.flags>
+    <!-- Test JVMs for each module: one for each eight cores, and at least one. -->
+    <test.forks>0.125C</test.forks>
     <!-- Native code for x86-64 Linux. The profiles below have that of other platforms. -->
     <native.corretto>linux-x86_64</native.corretto>
     <native.epoll>linux-x86_64</native.epoll>
@@ -111,8 +113,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <!-- One JVM for each eight cores, and at least one. Many tests wait for real hubs. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${test.forks}</forkCount>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
@@ -183,6 +184,13 @@
         <native.corretto>osx-x86_64</native.corretto>
         <native.kept>com/amazon/</native.kept>
       </properties>
+    </profile>
+    <!-- The build of launch/build. It has a folder of its own, so that tests can run meanwhile. -->
+    <profile>
+      <id>bundle</id>
+      <build>
+        <directory>${project.basedir}/target/bundle</directory>
+      </build>
     </profile>
     <!-- Error Prone on all code, and NullAway on the source alone. -->
     <profile>
