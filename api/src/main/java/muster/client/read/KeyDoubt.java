@@ -117,7 +117,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
       case Result.Sum sum -> sum.total().signum() != 0;
       case Report report -> !report.superseded() || report.series().op() != Op.LOG;
       case Result.Log log -> log.reports().stream().anyMatch(KeyDoubt::isOpen);
-      case Result.Latest _ -> true;
+      case Result.Latest _, Result.Doubt _ -> true;
     };
   }
 

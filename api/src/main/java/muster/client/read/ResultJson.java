@@ -62,6 +62,7 @@ public final class ResultJson {
         case Result.Latest latest -> putLatest(json, latest);
         case Result.Log log -> putEach(json, "value", log.reports(), this::putReport);
         case Report report -> putReport(json, report);
+        case Result.Doubt doubt -> json.writeStringField("cause", doubt.cause().text());
       }
       json.writeEndObject();
     } catch (IOException e) {

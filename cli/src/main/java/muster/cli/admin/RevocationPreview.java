@@ -116,8 +116,8 @@ final class RevocationPreview {
 
   private static String text(Op op, Effect effect) {
     return switch (op) {
-      case ADD -> "the total changes by %+d".formatted(effect.sumChange);
-      case LOG ->
+      case ADD, COUNT -> "the total changes by %+d".formatted(effect.sumChange);
+      case LOG, SHEET ->
           (effect.countChange < 0 ? "loses " : "gains ")
               + Words.count(Math.abs(effect.countChange), "record");
       case SET ->

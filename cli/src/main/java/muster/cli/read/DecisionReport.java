@@ -104,7 +104,8 @@ final class DecisionReport {
         (record.superseded() ? " [SUPERSEDED]" : "")
             + switch (record.status()) {
               case COUNTED -> "";
-              case REPEAT -> " [REPEAT]";
+              case REPEAT, DUPLICATE -> " [REPEAT]";
+              case VOID -> " [VOID]";
               case EXCLUDED -> " [EXCLUDED: past its revoked unit's cut-off]";
             };
     if (!marks.isEmpty()) {

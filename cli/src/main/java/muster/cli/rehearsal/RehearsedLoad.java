@@ -103,7 +103,7 @@ final class RehearsedLoad {
   }
 
   static FieldRecord record(SplittableRandom random) {
-    List<Op> ops = List.of(Op.values());
+    List<Op> ops = Op.OF_VALUES;
     Op op = ops.get(random.nextInt(ops.size()));
     byte[] value = Integer.toString(random.nextInt(1000)).getBytes(StandardCharsets.UTF_8);
     byte[] blob = new byte[random.nextInt(100, 1500)];

@@ -30,7 +30,7 @@ final class DoubtScan implements AutoCloseable {
       String kind = Spelling.fold(keys.kind());
       String text = Spelling.fold(keys.text());
       prefix = IndexKeys.spellings(kind, text);
-      for (Op op : Op.values()) {
+      for (Op op : Op.OF_VALUES) {
         ahead.add(IndexKeys.series(new Series(kind, text, op)));
       }
       ahead.addAll(store.unstoredSpellings(prefix));

@@ -48,6 +48,7 @@ final class Lookup {
       case Query.Doubts doubts -> visitDoubts(doubts, null, null);
       case Query.Contested contested -> visit(contested.keys());
       case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
+      case Query.Sheets _ -> {}
       case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
@@ -73,7 +74,7 @@ final class Lookup {
       return;
     }
     try (StoreView view = source.store().view()) {
-      for (Op op : Op.values()) {
+      for (Op op : Op.OF_VALUES) {
         visit(view, new Series(keys.kind(), keys.text(), op));
       }
     }

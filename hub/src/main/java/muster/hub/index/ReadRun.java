@@ -56,7 +56,7 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
 
   private static byte[] body(FieldRecord record, Branch branch, long position) {
     return switch (record.op()) {
-      case LOG -> Postings.NO_BODY;
+      case LOG, COUNT, SHEET -> Postings.NO_BODY;
       case ADD ->
           new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).encode();
       case SET -> {

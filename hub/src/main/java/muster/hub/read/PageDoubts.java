@@ -143,6 +143,7 @@ final class PageDoubts {
     return switch (row) {
       case Result.Sum sum -> sum.parts().stream().map(part -> part.unit());
       case Result.Latest latest -> latest.mentions().stream().map(one -> one.id().unit());
+      case Result.Doubt doubt -> authorsOf(doubt.subject());
       case Result.Log log -> log.reports().stream().map(report -> report.id().unit());
       case Report report -> Stream.of(report.id().unit());
     };

@@ -49,6 +49,7 @@ class FollowerModelTest {
               latest.mentions().stream()
                   .map(Mention::id)
                   .forEach(id -> reports.put(id, row.series()));
+          case Result.Doubt _ -> throw new AssertionError("a feed has no doubts among its rows");
           case Result.Log log -> add(List.copyOf(log.reports()));
           case Report report when row.series().op() == Op.ADD ->
               sums.merge(

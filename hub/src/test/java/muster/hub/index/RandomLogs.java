@@ -333,7 +333,7 @@ final class RandomLogs {
   }
 
   private FieldRecord record() {
-    Op op = pick(List.of(Op.values()));
+    Op op = pick(Op.OF_VALUES);
     String value =
         random.nextInt(10) == 0
             ? "9".repeat(op == Op.ADD ? 40 : 300)

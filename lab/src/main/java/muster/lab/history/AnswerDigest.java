@@ -33,6 +33,7 @@ public final class AnswerDigest {
           digest.winner(latest.winner().id(), latest.contested());
         }
         case Result.Log log -> log.reports().forEach(digest::listed);
+        case Result.Doubt _ -> throw new IllegalArgumentException("doubts have no digest");
         case Report report -> digest.listed(report);
       }
     }

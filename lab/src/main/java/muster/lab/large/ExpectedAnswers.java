@@ -64,6 +64,7 @@ final class ExpectedAnswers {
             latest.candidates().stream()
                 .map(one -> listed(series, one.id(), one.timeMillis(), one.content()));
         case Result.Log log -> log.reports().stream().flatMap(Row::in);
+        case Result.Doubt doubt -> in(doubt.subject());
         case Report one -> Stream.of(listed(series, one.id(), one.timeMillis(), one.content()));
       };
     }

@@ -85,13 +85,13 @@ final class SimWorkload {
   }
 
   private Op randomOp() {
-    return world.anyOf(Op.values());
+    return world.anyOf(Op.OF_VALUES.toArray(Op[]::new));
   }
 
   private static String kind(Op op) {
     return switch (op) {
       case SET -> "road";
-      case ADD -> "supply";
+      case ADD, COUNT, SHEET -> "supply";
       case LOG -> "casualty";
     };
   }

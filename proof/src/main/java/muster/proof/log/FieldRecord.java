@@ -14,18 +14,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * One record, backed by its encoded bytes: a header, then a body of value and blob. Immutable.
  *
- * <p>The value of an {@code add} is a checked integer. Any other value is JSON text as its author
- * wrote it, which a reader must parse before trusting its shape.
+ * <p>The value of an {@code add} or a {@code count} is a checked integer. Any other value is JSON
+ * text as its author wrote it, which a reader must parse before trusting its shape.
  */
 public final class FieldRecord {
-  public static final int MAX_BYTES = 1 << 20;
+  private static final int MEBIBYTE = 1 << 20;
+
+  /** A record may have 1 MiB, and a little more for the fields that a copy of it adds. */
+  public static final int MAX_BYTES = MEBIBYTE + 64;
+
   public static final int MAX_KIND_BYTES = 128;
   public static final int MAX_KEY_BYTES = 1024;
   public static final int MAX_REQUEST_ID_BYTES = 256;
   public static final int MAX_SUPERSEDES = 4096;
   public static final int MAX_ADD_DIGITS = 100;
 
-  private static final int VERSION = 1;
+  /** What version 2 adds to a take or to a plain record. */
+  private static final int ROLE_AND_END_BYTES = 3;
+
   private static final int KIND_START = 2;
 
   private final byte[] encoded;
@@ -34,14 +40,14 @@ public final class FieldRecord {
   private final long timeMillis;
   private final int requestIdStart;
   private final List<RecordId> listedIds;
+  private final Details details;
   private final int bodyStart;
   private volatile @Nullable Hash leafHash;
 
   private FieldRecord(byte[] encoded) {
-    MalformedException.require(encoded.length <= MAX_BYTES, "a record may be at most 1 MiB");
     this.encoded = encoded;
     Decoder in = new Decoder(encoded);
-    in.version(VERSION, "a record");
+    in.version(encoded.length > 0 && encoded[0] == 1 ? 1 : 2, "a record");
     op = Op.read(in);
     // Most records are only passed on and stored, so texts are made when they are asked for.
     in.skipText(MAX_KIND_BYTES);
@@ -51,17 +57,23 @@ public final class FieldRecord {
     requestIdStart = in.position();
     in.skipText(MAX_REQUEST_ID_BYTES);
     listedIds = in.list(MAX_SUPERSEDES, RecordId::read);
+    details = version() == 1 ? Details.NONE : Details.read(in);
+    details.requireFits(op, !listedIds.isEmpty());
+    int limit = version() == 1 ? MEBIBYTE : MEBIBYTE + ROLE_AND_END_BYTES;
+    MalformedException.require(
+        encoded.length <= (details.origin() == null ? limit : MAX_BYTES),
+        "a record may be at most 1 MiB");
     bodyStart = in.position();
     int valueStart = in.skip(in.count(MAX_BYTES));
     MalformedException.require(
-        op != Op.ADD || isInteger(encoded, valueStart, in.position()),
+        op.series() != Op.ADD || isInteger(encoded, valueStart, in.position()),
         "the value of an add must be a whole number of at most " + MAX_ADD_DIGITS + " digits");
     in.skip(in.count(MAX_BYTES));
     in.end();
   }
 
   /**
-   * Makes a record. An empty {@code requestId} or {@code blob} means none.
+   * Makes a version 1 record. An empty {@code requestId} or {@code blob} means none.
    *
    * @throws MalformedException naming the field that is past its limit
    */
@@ -74,14 +86,32 @@ public final class FieldRecord {
       List<RecordId> supersedes,
       byte[] value,
       byte[] blob) {
+    return of(kind, key, op, timeMillis, requestId, supersedes, value, blob, null);
+  }
+
+  /** The same in version 2, unless {@code details} is null. */
+  public static FieldRecord of(
+      String kind,
+      String key,
+      Op op,
+      long timeMillis,
+      String requestId,
+      List<RecordId> supersedes,
+      byte[] value,
+      byte[] blob,
+      @Nullable Details details) {
     MalformedException.require(
         supersedes.size() <= MAX_SUPERSEDES,
         "a record may supersede at most " + MAX_SUPERSEDES + " others");
-    Encoder out = new Encoder(128 + value.length + blob.length).u8(VERSION).u8(op.code());
-    out.bytes(field("kind", kind, MAX_KIND_BYTES)).bytes(field("key", key, MAX_KEY_BYTES));
-    out.i64(timeMillis).bytes(field("id", requestId, MAX_REQUEST_ID_BYTES));
-    out.list(supersedes, RecordId::write).bytes(value).bytes(blob);
-    return new FieldRecord(out.toByteArray());
+    Encoder out = new Encoder(128 + value.length + blob.length);
+    out.u8(details == null ? 1 : 2).u8(op.code());
+    out.bytes(utf8("kind", kind, MAX_KIND_BYTES)).bytes(utf8("key", key, MAX_KEY_BYTES));
+    out.i64(timeMillis).bytes(utf8("id", requestId, MAX_REQUEST_ID_BYTES));
+    out.list(supersedes, RecordId::write);
+    if (details != null) {
+      details.write(out);
+    }
+    return new FieldRecord(out.bytes(value).bytes(blob).toByteArray());
   }
 
   /** Parses what {@link #toArray} gives. */
@@ -113,6 +143,54 @@ public final class FieldRecord {
 
   public int encodedSize() {
     return encoded.length;
+  }
+
+  public int version() {
+    return encoded[0];
+  }
+
+  /** {@link Details#NONE} in version 1. */
+  public Details details() {
+    return details;
+  }
+
+  /** Whether its request id can show that an import, a correction or a take wrote it. */
+  public boolean hasSpelledId() {
+    return version() == 1 || details.role() == Role.FIRST_VERSION;
+  }
+
+  /** The same record in version 2, with other details. */
+  public FieldRecord with(Details other) {
+    return rewritten(supersedes(), other);
+  }
+
+  /**
+   * The same record in version 1 or 2. In version 1 only its request id can show a take.
+   *
+   * @throws MalformedException if it needs version 2
+   */
+  public FieldRecord withVersion(int version) {
+    if (version == version()) {
+      return this;
+    }
+    if (version == 2) {
+      return with(Details.NONE);
+    }
+    MalformedException.require(version == 1 && fitsVersion1(), "this record needs version 2");
+    return rewritten(listedIds, null);
+  }
+
+  public boolean fitsVersion1() {
+    return details.equals(Details.NONE) || details.equals(Details.NONE.withRole(Role.TAKE));
+  }
+
+  /** A copy of this record, which has the id {@code original}. It counts only in its place. */
+  public FieldRecord copyOf(RecordId original) {
+    if (details.origin() != null) {
+      return this;
+    }
+    Details copied = details.withOrigin(original);
+    return with(version() == 1 ? copied.withRole(Role.FIRST_VERSION) : copied);
   }
 
   public String kind() {
@@ -147,9 +225,7 @@ public final class FieldRecord {
 
   /** The same record with other {@link #listedIds}. */
   public FieldRecord listing(List<RecordId> ids) {
-    return ids.equals(listedIds)
-        ? this
-        : of(kind(), key(), op, timeMillis, requestId(), ids, value(), blob());
+    return ids.equals(listedIds) ? this : rewritten(ids, version() == 1 ? null : details);
   }
 
   public FieldRecord withoutMarks() {
@@ -189,11 +265,15 @@ public final class FieldRecord {
     return leaves;
   }
 
+  private FieldRecord rewritten(List<RecordId> ids, @Nullable Details other) {
+    return of(kind(), key(), op, timeMillis, requestId(), ids, value(), blob(), other);
+  }
+
   private Decoder from(int offset) {
     return new Decoder(encoded, offset, encoded.length - offset);
   }
 
-  private static byte[] field(String name, String text, int maxBytes) {
+  static byte[] utf8(String name, String text, int maxBytes) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     if (bytes.length > maxBytes) {
       throw new MalformedException(name + " may be at most " + maxBytes + " bytes");

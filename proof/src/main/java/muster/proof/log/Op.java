@@ -1,5 +1,6 @@
 package muster.proof.log;
 
+import java.util.List;
 import java.util.Locale;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -9,7 +10,14 @@ import muster.proof.codec.MalformedException;
 public enum Op {
   SET(0),
   ADD(1),
-  LOG(2);
+  LOG(2),
+  /** States a sum outright. It belongs to its key's {@code add} series. */
+  COUNT(3),
+  /** Says which rows of a sheet count. It has no value of its own. */
+  SHEET(4);
+
+  /** Those that a merged value can have. */
+  public static final List<Op> OF_VALUES = List.of(SET, ADD, LOG);
 
   private final int code;
 
@@ -26,6 +34,8 @@ public enum Op {
       case 0 -> SET;
       case 1 -> ADD;
       case 2 -> LOG;
+      case 3 -> COUNT;
+      case 4 -> SHEET;
       default -> throw new MalformedException("unknown op " + code);
     };
   }
@@ -38,6 +48,11 @@ public enum Op {
       case "log" -> LOG;
       default -> throw new MalformedException("op must be set, add or log");
     };
+  }
+
+  /** The op of the series that a record with this op is in. */
+  public Op series() {
+    return this == COUNT ? ADD : this;
   }
 
   public void write(Encoder out) {

@@ -4,7 +4,10 @@ package muster.proof.merge;
 public enum DoubtRules {
   /** Those of Muster 0.2. No hub answers by them any more. */
   FIRST,
-  SECOND;
+  /** Those of Muster 0.3. */
+  SECOND,
+  /** Each row is a {@link Result.Doubt}. */
+  THIRD;
 
   /** The one spelling that look-alike texts share. */
   public String fold(String text) {

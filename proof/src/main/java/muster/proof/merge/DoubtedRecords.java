@@ -7,7 +7,7 @@ sealed interface DoubtedRecords permits FirstDoubts, SecondDoubts {
   static DoubtedRecords of(Query.Doubts query, Succession succession) {
     return switch (query.rules()) {
       case FIRST -> new FirstDoubts(query.keys());
-      case SECOND -> new SecondDoubts(query.keys(), succession);
+      case SECOND, THIRD -> new SecondDoubts(query.keys(), succession);
     };
   }
 

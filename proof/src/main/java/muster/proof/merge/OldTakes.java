@@ -61,6 +61,7 @@ public final class OldTakes {
 
   private static boolean hasTheForm(FieldRecord record, long timeMillis) {
     return record.op() == Op.ADD
+        && record.hasSpelledId()
         && record.timeMillis() == timeMillis
         && record.requestId().isEmpty()
         && record.valueText().startsWith("-");

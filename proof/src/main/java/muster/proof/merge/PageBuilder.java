@@ -67,6 +67,12 @@ public final class PageBuilder {
     openLog.add(report);
   }
 
+  public void add(Result.Doubt doubt) {
+    if (admit(doubt.place(), doubt)) {
+      results.add(doubt);
+    }
+  }
+
   public Answer build() {
     closeLog();
     return new Answer(results, more ? last : null);

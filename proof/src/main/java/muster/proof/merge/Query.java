@@ -123,6 +123,17 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * The candidates of the sheets with these names, each as a {@link Report}. The one that gives the
+   * rows is counted, others of its version are duplicates, and rivals are void.
+   */
+  record Sheets(Keys keys, Page page) implements Query {
+    @Override
+    public Sheets with(Page other) {
+      return new Sheets(keys, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -156,7 +167,17 @@ public sealed interface Query {
       case Unit unit -> out.u8(2).i64(unit.unit()).varint(unit.from());
       case Contested contested -> contested.keys().write(out.u8(5));
       case Overruled overruled -> overruled.keys().write(out.u8(3));
-      case Doubts doubts -> doubts.keys().write(out.u8(doubts.rules() == DoubtRules.FIRST ? 4 : 6));
+      case Doubts doubts ->
+          doubts
+              .keys()
+              .write(
+                  out.u8(
+                      switch (doubts.rules()) {
+                        case FIRST -> 4;
+                        case SECOND -> 6;
+                        case THIRD -> 9;
+                      }));
+      case Sheets sheets -> sheets.keys().write(out.u8(10));
       case Requested one -> {
         one.keys().write(out.u8(8));
         out.i64(one.unit()).text(one.requestId());
@@ -183,6 +204,8 @@ public sealed interface Query {
       case 8 ->
           new Requested(
               Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in));
+      case 9 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.THIRD);
+      case 10 -> new Sheets(Keys.read(in), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

@@ -1,12 +1,16 @@
 package muster.proof.merge;
 
 import java.util.List;
+import java.util.Objects;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.Role;
 
 /**
  * One record as an answer lists it, with what the merge made of it.
@@ -14,6 +18,7 @@ import muster.proof.log.RecordId;
  * @param requestId empty if the record has none
  * @param listedIds the record's {@link FieldRecord#listedIds}
  * @param superseded whether any counted record supersedes this one
+ * @param version that of the record's format
  */
 public record Report(
     Series series,
@@ -23,7 +28,9 @@ public record Report(
     List<RecordId> listedIds,
     Content content,
     Status status,
-    boolean superseded)
+    boolean superseded,
+    int version,
+    Details details)
     implements Result {
 
   /** Whether a record takes part in merged values, and if not, why. */
@@ -32,11 +39,37 @@ public record Report(
     /** A record of the same unit with a lower id has the same request id, and counts. */
     REPEAT,
     /** Its unit is revoked, and it is outside the cut-off. */
-    EXCLUDED
+    EXCLUDED,
+    /** Another copy of it counts, or another record with its name. */
+    DUPLICATE,
+    /** It is no row of its sheet's current version, or was cancelled or corrected. */
+    VOID;
+
+    /** Whether it is neither excluded nor a repeat. */
+    public boolean stands() {
+      return this != EXCLUDED && this != REPEAT;
+    }
   }
+
+  /** Added to the code of the status if details follow. */
+  private static final int SECOND_VERSION = 0x80;
 
   public Report {
     listedIds = List.copyOf(listedIds);
+  }
+
+  /** Of a version 1 record. */
+  public Report(
+      Series series,
+      RecordId id,
+      long timeMillis,
+      String requestId,
+      List<RecordId> listedIds,
+      Content content,
+      Status status,
+      boolean superseded) {
+    this(
+        series, id, timeMillis, requestId, listedIds, content, status, superseded, 1, Details.NONE);
   }
 
   public static Report of(
@@ -49,7 +82,24 @@ public record Report(
         record.listedIds(),
         Content.of(record, withBlob),
         status,
-        superseded);
+        superseded,
+        record.version(),
+        record.details());
+  }
+
+  /** The record's own op, which for a count is not that of its series. */
+  public Op op() {
+    return details.count() == null ? series.op() : Op.COUNT;
+  }
+
+  /** As {@link FieldRecord#hasSpelledId}. */
+  public boolean hasSpelledId() {
+    return version == 1 || details.role() == Role.FIRST_VERSION;
+  }
+
+  /** What it shares with its copies. */
+  public RecordId identity() {
+    return Objects.requireNonNullElse(details.origin(), id);
   }
 
   public List<RecordId> supersedes() {
@@ -69,12 +119,13 @@ public record Report(
     return FieldRecord.of(
         series.kind(),
         series.key(),
-        series.op(),
+        op(),
         timeMillis,
         requestId,
         listedIds,
         content.value().toArray(),
-        blob.toArray());
+        blob.toArray(),
+        version == 1 ? null : details);
   }
 
   /** Whether both have one request id, at one unit. */
@@ -84,9 +135,18 @@ public record Report(
         && requestId.equals(other.requestId);
   }
 
-  Report marked(Status newStatus, boolean nowSuperseded) {
+  public Report marked(Status newStatus, boolean nowSuperseded) {
     return new Report(
-        series, id, timeMillis, requestId, listedIds, content, newStatus, nowSuperseded);
+        series,
+        id,
+        timeMillis,
+        requestId,
+        listedIds,
+        content,
+        newStatus,
+        nowSuperseded,
+        version,
+        details);
   }
 
   void writeWithoutSeries(Encoder out) {
@@ -97,24 +157,40 @@ public record Report(
           case COUNTED -> 0;
           case REPEAT -> 1;
           case EXCLUDED -> 2;
+          case DUPLICATE -> 3;
+          case VOID -> 4;
         };
-    out.u8(code).bool(superseded);
+    if (version == 1) {
+      out.u8(code).bool(superseded);
+    } else {
+      details.write(out.u8(code + SECOND_VERSION).bool(superseded));
+    }
   }
 
   static Report read(Series series, Decoder in) {
+    RecordId id = RecordId.read(in);
+    long timeMillis = in.i64();
+    String requestId = in.text(FieldRecord.MAX_REQUEST_ID_BYTES);
+    List<RecordId> listedIds = in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read);
+    Content content = Content.read(in);
+    int code = in.u8();
     return new Report(
         series,
-        RecordId.read(in),
-        in.i64(),
-        in.text(FieldRecord.MAX_REQUEST_ID_BYTES),
-        in.list(FieldRecord.MAX_SUPERSEDES, RecordId::read),
-        Content.read(in),
-        switch (in.u8()) {
+        id,
+        timeMillis,
+        requestId,
+        listedIds,
+        content,
+        switch (code % SECOND_VERSION) {
           case 0 -> Status.COUNTED;
           case 1 -> Status.REPEAT;
           case 2 -> Status.EXCLUDED;
+          case 3 -> Status.DUPLICATE;
+          case 4 -> Status.VOID;
           default -> throw new MalformedException("unknown status of a record");
         },
-        in.bool());
+        in.bool(),
+        code < SECOND_VERSION ? 1 : 2,
+        code < SECOND_VERSION ? Details.NONE : Details.read(in));
   }
 }

@@ -55,7 +55,7 @@ public final class Restatement {
 
   /** What a record names, or null if it is none. After a carry that may be another unit's. */
   public static @Nullable RecordId originalOf(FieldRecord record) {
-    if (record.op() != Op.SET || !record.requestId().startsWith(PREFIX)) {
+    if (record.op() != Op.SET || !record.hasSpelledId() || !record.requestId().startsWith(PREFIX)) {
       return null;
     }
     Matcher form = FORM.matcher(record.requestId());

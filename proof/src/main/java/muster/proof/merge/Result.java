@@ -13,12 +13,14 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 
 /** One item of an answer: a merged value, or a single record. */
-public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Report {
+public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Result.Doubt, Report {
   Series series();
 
   /** Whether this is a {@code set} value that leaves out the contents of some candidates. */
   default boolean abridged() {
-    return this instanceof Latest latest && !latest.omitted().isEmpty();
+    return this instanceof Doubt doubt
+        ? doubt.subject().abridged()
+        : this instanceof Latest latest && !latest.omitted().isEmpty();
   }
 
   /** The records that it names. A sum names none. */
@@ -28,6 +30,7 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
       case Latest latest -> latest.mentions().stream().map(Mention::id);
       case Log log -> log.reports().stream().map(Report::id);
       case Report report -> Stream.of(report.id());
+      case Doubt doubt -> doubt.subject().ids();
     };
   }
 
@@ -85,7 +88,28 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
     }
   }
 
+  /** A record or a value that puts a key in doubt, and why. */
+  record Doubt(Cause cause, Result subject) implements Result {
+    public Doubt {
+      MalformedException.require(
+          !(subject instanceof Log || subject instanceof Doubt), "a doubt is on a record or value");
+    }
+
+    @Override
+    public Series series() {
+      return subject.series();
+    }
+
+    public Place place() {
+      return new Place(series(), subject instanceof Report report ? report.id() : null);
+    }
+  }
+
   default void write(Encoder out) {
+    if (this instanceof Doubt doubt) {
+      doubt.subject().write(out.u8(3).u8(doubt.cause().code()));
+      return;
+    }
     series().write(out.u8(abridged() ? 2 : this instanceof Report ? 1 : 0));
     switch (this) {
       case Sum sum -> out.list(sum.parts(), Part::write);
@@ -94,11 +118,16 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
       case Latest latest -> out.list(latest.candidates(), Candidate::write);
       case Log log -> out.list(log.reports(), Report::writeWithoutSeries);
       case Report report -> report.writeWithoutSeries(out);
+      case Doubt _ -> throw new IllegalStateException("a doubt has no series of its own");
     }
   }
 
   static Result read(Decoder in) {
     int form = in.u8();
+    return form == 3 ? new Doubt(Cause.read(in), read(in.u8(), in)) : read(form, in);
+  }
+
+  private static Result read(int form, Decoder in) {
     Series series = Series.read(in);
     if (form == 1) {
       return Report.read(series, in);
@@ -111,6 +140,7 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
       case ADD -> new Sum(series, readSome(in, Part::read));
       case SET -> new Latest(series, readSome(in, Candidate::read));
       case LOG -> new Log(series, readSome(in, report -> Report.read(series, report)));
+      case COUNT, SHEET -> throw new MalformedException("only set, add and log have values");
     };
   }
 

@@ -3,6 +3,7 @@ package muster.proof.merge;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 
 /** Tells a retry from a different record that was given the same request id. */
@@ -18,6 +19,10 @@ public final class Retries {
     Series.of(record).write(out);
     out.list(record.supersedes(), RecordId::write);
     byte[] blob = SheetSample.of(record) == null ? record.blob() : new byte[0];
-    return Hash.of(out.bytes(record.value()).bytes(blob)).w0();
+    out.bytes(record.value()).bytes(blob);
+    if (record.op() == Op.COUNT || !record.details().name().isEmpty()) {
+      out.u8(record.op().code()).text(record.details().name());
+    }
+    return Hash.of(out).w0();
   }
 }

@@ -78,6 +78,7 @@ final class Rows {
           one.unit() == unit
               && (one.matches(record.requestId()) || one.requestId().equals(oldTakeId))
               && one.keys().contains(Series.of(record));
+      case Query.Sheets _ -> false;
       case Query.Unit one -> one.unit() == unit && position >= one.from();
     };
   }

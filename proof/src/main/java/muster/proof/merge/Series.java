@@ -2,13 +2,14 @@ package muster.proof.merge;
 
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 
 /** What one merged value is keyed by. Ordered by the UTF-8 bytes of kind and key, then by op. */
 public record Series(String kind, String key, Op op) implements Comparable<Series> {
   public static Series of(FieldRecord record) {
-    return new Series(record.kind(), record.key(), record.op());
+    return new Series(record.kind(), record.key(), record.op().series());
   }
 
   @Override
@@ -35,7 +36,10 @@ public record Series(String kind, String key, Op op) implements Comparable<Serie
   }
 
   static Series read(Decoder in) {
-    return new Series(
-        in.text(FieldRecord.MAX_KIND_BYTES), in.text(FieldRecord.MAX_KEY_BYTES), Op.read(in));
+    Series series =
+        new Series(
+            in.text(FieldRecord.MAX_KIND_BYTES), in.text(FieldRecord.MAX_KEY_BYTES), Op.read(in));
+    MalformedException.require(series.op != Op.COUNT, "a count is in the series of its sum");
+    return series;
   }
 }

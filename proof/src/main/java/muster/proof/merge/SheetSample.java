@@ -41,7 +41,9 @@ public record SheetSample(Set<Integer> marks, boolean plain) {
   /** Null unless the record is an import's row that has one. Those of Muster 0.2 have none. */
   static @Nullable SheetSample of(FieldRecord record) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
-    return batch != null && batch.role() == BatchName.Role.IMPORT ? decode(record.blob()) : null;
+    return record.hasSpelledId() && batch != null && batch.role() == BatchName.Role.IMPORT
+        ? decode(record.blob())
+        : null;
   }
 
   /** Null if the blob is no sample. */

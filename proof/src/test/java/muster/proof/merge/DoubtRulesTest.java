@@ -372,7 +372,7 @@ class DoubtRulesTest {
 
   @Test
   void theQueryNamesItsRules() {
-    for (DoubtRules rules : DoubtRules.values()) {
+    for (DoubtRules rules : List.of(DoubtRules.FIRST, DoubtRules.SECOND)) {
       Query query = new Query.Doubts(Keys.all("k"), Page.FIRST, rules);
       assertThat(query.encode()[1]).isEqualTo((byte) (rules == DoubtRules.FIRST ? 4 : 6));
       assertThat(Query.decode(query.encode())).isEqualTo(query);

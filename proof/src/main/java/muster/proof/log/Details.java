@@ -1,0 +1,121 @@
+package muster.proof.log;
+
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The optional fields of a version 2 record. Each has a tag, so a later release can add more.
+ *
+ * @param name identifies one fact of a kind and key at any unit; empty for none
+ * @param origin the record that this one copies
+ * @param sheet present exactly if the op is {@code sheet}
+ * @param count present exactly if the op is {@code count}
+ */
+public record Details(
+    String name,
+    @Nullable SheetRow row,
+    @Nullable RecordId origin,
+    Role role,
+    @Nullable SheetVersion sheet,
+    @Nullable Count count) {
+  public static final int MAX_NAME_BYTES = 256;
+  public static final Details NONE = new Details("", null, null, Role.PLAIN, null, null);
+
+  private static final int END = 0;
+  private static final int NAME = 1;
+  private static final int ROW = 2;
+  private static final int ORIGIN = 3;
+  private static final int ROLE = 4;
+  private static final int SHEET = 5;
+  private static final int COUNT = 6;
+
+  public Details {
+    FieldRecord.utf8("name", name, MAX_NAME_BYTES);
+  }
+
+  public Details withName(String other) {
+    return new Details(other, row, origin, role, sheet, count);
+  }
+
+  public Details withRow(SheetRow other) {
+    return new Details(name, other, origin, role, sheet, count);
+  }
+
+  public Details withOrigin(RecordId other) {
+    return new Details(name, row, other, role, sheet, count);
+  }
+
+  public Details withRole(Role other) {
+    return new Details(name, row, origin, other, sheet, count);
+  }
+
+  public Details withSheet(SheetVersion other) {
+    return new Details(name, row, origin, role, other, count);
+  }
+
+  public Details withCount(Count other) {
+    return new Details(name, row, origin, role, sheet, other);
+  }
+
+  public static Details read(Decoder in) {
+    Details details = NONE;
+    for (int last = END, tag = in.u8(); tag != END; last = tag, tag = in.u8()) {
+      MalformedException.require(tag > last, "a record's fields are repeated or out of order");
+      Details before = details;
+      details =
+          switch (tag) {
+            case NAME -> details.withName(in.text(MAX_NAME_BYTES));
+            case ROW -> details.withRow(SheetRow.read(in));
+            case ORIGIN -> details.withOrigin(RecordId.read(in));
+            case ROLE -> details.withRole(Role.read(in));
+            case SHEET -> details.withSheet(SheetVersion.read(in));
+            case COUNT -> details.withCount(Count.read(in));
+            default -> throw new MalformedException("unknown field " + tag + " in a record");
+          };
+      MalformedException.require(!details.equals(before), "a record has an empty field");
+    }
+    return details;
+  }
+
+  public void write(Encoder out) {
+    if (!name.isEmpty()) {
+      out.u8(NAME).text(name);
+    }
+    if (row != null) {
+      row.write(out.u8(ROW));
+    }
+    if (origin != null) {
+      origin.write(out.u8(ORIGIN));
+    }
+    if (role != Role.PLAIN) {
+      out.u8(ROLE).u8(role.code());
+    }
+    if (sheet != null) {
+      sheet.write(out.u8(SHEET));
+    }
+    if (count != null) {
+      count.write(out.u8(COUNT));
+    }
+    out.u8(END);
+  }
+
+  /** Refuses what would mean nothing in a record with this op. */
+  void requireFits(Op op, boolean supersedes) {
+    MalformedException.require(
+        (op == Op.SHEET) == (sheet != null) && (op == Op.COUNT) == (count != null),
+        "a sheet or a count needs its own op, and that op needs it");
+    MalformedException.require(
+        row == null || (op != Op.SHEET && !supersedes),
+        "a row of a sheet can neither be a sheet nor supersede a record");
+    MalformedException.require(
+        switch (role) {
+          case PLAIN -> true;
+          case TAKE, CANCEL -> op == Op.ADD;
+          case FIRST_VERSION ->
+              origin != null && equals(NONE.withOrigin(origin).withRole(Role.FIRST_VERSION));
+        },
+        "a record's role does not fit its other fields");
+  }
+}
