@@ -1,6 +1,6 @@
 # An outbox whose whole end is wiped looks as if it had ended earlier
 
-Status: open
+Status: a limit, with a guard that apps can use
 
 Found by reading the code while outbox-rot-drops-queued was fixed. Damage within a frame is now noticed. The rest cannot be.
 
@@ -39,4 +39,10 @@ A cut at the end of a page is [like a backup too](backup-of-large-write-refused.
 **Cost.** Each segment has 28 bytes more, and each sync writes one more block. Files of 0.1 and 0.2 get no copy.
 
 **Test.** `OutboxTest.oneThatIsCutOrZeroedAnywhereInItsLastAppendSaysSo`, seen to fail without the copy.
-`anOutboxWhoseEndIsWipedSaysThatItIsDamaged` puts an earlier file back, and is expected to fail. `OutboxModelTest` passed 401 seeds.
+`OutboxModelTest` passed 401 seeds.
+
+**The witness that was left: the app.** It knows what it was told, and lies outside the folder. `append --expect ID` names the last record that it heard of,
+and the unit refuses if its log has no such record. A bare `seq` would have been simpler, but another command can fill the lost positions before the app looks,
+so the id has the root. Nothing is printed unless it is asked for, since programs compare `append`'s lines whole.
+`OutboxTest.anOutboxWhoseEndIsWipedSaysSoToAnAppThatRemembersIt` replaces the test that was expected to fail, which asked the outbox to know by itself.
+`WriteCommandsTest.anAppThatRemembersItsLastRecordLearnsThatARestoreLostIt` does it with a real backup. See also [backing up a unit](../unit-backup.md).

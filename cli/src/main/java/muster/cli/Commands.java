@@ -25,6 +25,7 @@ public final class Commands {
     // Writing.
     commands.add("append", muster.cli.write.AppendCommand.class);
     commands.add("flush", muster.cli.write.FlushCommand.class);
+    commands.add("backup", muster.cli.write.BackupCommand.class);
     commands.add("carry", muster.cli.write.CarryCommand.class);
     commands.add("import", muster.cli.table.ImportCommand.class);
     commands.add("unit", muster.cli.write.UnitCommand.class);

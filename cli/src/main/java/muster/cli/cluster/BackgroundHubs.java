@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import muster.cli.Main;
 import muster.hub.HubLock;
+import muster.io.disk.NodeOwner;
 
 /** Starts and stops hubs as processes that outlive this one. */
 public final class BackgroundHubs {
@@ -81,7 +82,8 @@ public final class BackgroundHubs {
     builder.command().addAll(options);
     // So that closing the terminal does not stop the hub.
     builder.command().addFirst("nohup");
-    Process process = builder.redirectError(Redirect.appendTo(log.toFile())).start();
+    Process process =
+        builder.redirectError(Redirect.appendTo(NodeOwner.createFile(log).toFile())).start();
     process.getOutputStream().close();
     try (BufferedReader out = process.inputReader(UTF_8)) {
       if (out.readLine() != null) {

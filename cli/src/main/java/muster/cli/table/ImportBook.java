@@ -20,6 +20,7 @@ import muster.client.read.ApiJson;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
+import muster.io.disk.NodeOwner;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 
@@ -43,7 +44,10 @@ final class ImportBook implements Closeable {
     this.room = room;
     folder = unitFolder.resolve("imports");
     disk = room.forWrite(folder, () -> FolderDisk.at(folder));
-    lock = room.forWrite(folder, () -> FileChannel.open(folder.resolve("lock"), CREATE, WRITE));
+    lock =
+        room.forWrite(
+            folder,
+            () -> FileChannel.open(NodeOwner.createFile(folder.resolve("lock")), CREATE, WRITE));
     lock.lock();
   }
 
@@ -143,7 +147,8 @@ final class ImportBook implements Closeable {
   private void copy(Spool records, String name) throws IOException {
     String temporary = name + ".tmp";
     try {
-      try (OutputStream out = Files.newOutputStream(folder.resolve(temporary))) {
+      try (OutputStream out =
+          Files.newOutputStream(NodeOwner.createFile(folder.resolve(temporary)))) {
         records.copyTo(out);
       }
       try (DiskFile file = disk.open(temporary)) {

@@ -11,8 +11,10 @@ import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
 import muster.client.outbox.Outbox.Span;
 import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code muster append}. */
@@ -42,6 +44,15 @@ public final class AppendCommand implements Callable<Integer> {
       description = "JSON Lines (default: standard input).")
   private Path file;
 
+  @Option(
+      names = "--expect",
+      paramLabel = "ID",
+      converter = Expectation.Converter.class,
+      description =
+          "What the last append with this option printed, or none at first. If the outbox has"
+              + " lost that record since, nothing is written.")
+  private @Nullable Expectation expect;
+
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
@@ -49,7 +60,8 @@ public final class AppendCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     try (Submitter submitter = delivery.submitter(folder, output)) {
       Span span = queue(submitter);
-      return delivery.await(submitter, span.from(), span.to()).print(output);
+      String next = expect == null ? null : expect.next(submitter.handle());
+      return delivery.await(submitter, span.from(), span.to()).print(output, next);
     }
   }
 
@@ -63,6 +75,9 @@ public final class AppendCommand implements Callable<Integer> {
         Spool spool = submitter.newSpool()) {
       spool.addAll(new JsonLines(in)::next, new ReadProgress(output));
       NearMisses.after(submitter.folder()).warn(spool, output);
+      if (expect != null) {
+        expect.check(submitter.handle());
+      }
       return submitter.append(spool);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(

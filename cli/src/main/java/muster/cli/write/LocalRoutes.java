@@ -49,6 +49,7 @@ import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.RecordsLostException;
 import muster.client.read.ApiJson;
 import muster.client.read.ReadOptions;
 import muster.client.unit.UnitFolder;
@@ -150,7 +151,7 @@ final class LocalRoutes {
       refuse(app, HTTP_CONFLICT, String.valueOf(e.getMessage()));
     } catch (UnitRevokedException e) {
       refuse(app, HTTP_FORBIDDEN, String.valueOf(e.getMessage()));
-    } catch (LogMovedException e) {
+    } catch (LogMovedException | RecordsLostException e) {
       refuse(app, HTTP_PRECON_FAILED, String.valueOf(e.getMessage()));
     } catch (AppendInDoubtException e) {
       refuse(app, HTTP_INTERNAL_ERROR, String.valueOf(e.getMessage()));
@@ -198,7 +199,7 @@ final class LocalRoutes {
       app.send(refusal);
     } else if (target.path().equals(APPEND)) {
       InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
-      append(app, waitOf(parameters(target, "wait"), "30s"));
+      append(app, parameters(target, "wait", "expect"));
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));
     } else if (target.path().equals(OPENAPI)) {
@@ -220,22 +221,29 @@ final class LocalRoutes {
     }
   }
 
-  private void append(LocalConnection app, Duration wait) throws IOException {
+  private void append(LocalConnection app, Map<String, String> parameters) throws IOException {
+    Duration wait = waitOf(parameters, "30s");
+    String expected = parameters.get("expect");
+    Expectation expect = expected == null ? null : Expectation.parse(expected);
     Span span;
     Map<Long, String> warnings;
     try (Spool spool = new Spool(folder)) {
       spool.addAll(new JsonLines(app.body())::next, _ -> {});
       warnings = nearMisses.in(spool);
+      if (expect != null) {
+        expect.check(handle);
+      }
       span = handle.append(null, spool);
     }
+    String next = expect == null ? null : expect.next(handle);
     Sent sent = sent(app, span.from(), span.to(), wait);
     var code = HttpResponseStatus.valueOf(sent.saved() ? HTTP_OK : HTTP_ACCEPTED);
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
     HttpUtil.setContentLength(
-        head, sent.lines(warnings).mapToLong(line -> line.getBytes(UTF_8).length).sum());
+        head, sent.lines(warnings, next).mapToLong(line -> line.getBytes(UTF_8).length).sum());
     app.send(head);
-    for (Iterator<String> lines = sent.lines(warnings).iterator(); lines.hasNext(); ) {
+    for (Iterator<String> lines = sent.lines(warnings, next).iterator(); lines.hasNext(); ) {
       StringBuilder chunk = new StringBuilder();
       while (lines.hasNext() && chunk.length() < CHUNK_CHARS) {
         chunk.append(lines.next());

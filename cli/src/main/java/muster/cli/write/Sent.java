@@ -9,6 +9,7 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.unit.UnitStatus;
 import muster.io.json.CanonicalJson;
+import org.jspecify.annotations.Nullable;
 
 /** How far the records {@code [from, to)} had got when the wait for them ended. */
 public record Sent(Path folder, long from, long to, UnitStatus status) {
@@ -27,10 +28,15 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
 
   /** Prints the outcome: a line for each record as JSON, or else a sentence. */
   public int print(Output output) throws IOException {
+    return print(output, null);
+  }
+
+  /** The same, with what to {@linkplain Expectation expect} next time if that is given. */
+  int print(Output output, @Nullable String expect) throws IOException {
     if (output.json()) {
-      lines(Map.of()).forEach(output.out()::write);
+      lines(Map.of(), expect).forEach(output.out()::write);
     } else {
-      output.line(summary());
+      output.line(summary() + (expect == null ? "" : "; expect " + expect));
     }
     return warnUnlessSaved(output);
   }
@@ -68,7 +74,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
   }
 
   /** A line of JSON for each record, with its line feed. Warnings go by the record's index. */
-  Stream<String> lines(Map<Long, String> warnings) {
+  Stream<String> lines(Map<Long, String> warnings, @Nullable String expect) {
     String start = "{\"unit\": " + CanonicalJson.string(status.unit()) + ", \"seq\": ";
     return LongStream.range(from, to)
         .mapToObj(position -> {
@@ -81,6 +87,7 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
               + "\", \"copies\": "
               + copies
               + (warning == null ? "" : ", \"warning\": " + CanonicalJson.string(warning))
+              + (expect == null || position < to - 1 ? "" : ", \"expect\": \"" + expect + "\"")
               + "}\n";
         });
   }

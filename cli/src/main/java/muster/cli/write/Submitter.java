@@ -20,6 +20,7 @@ import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
+import muster.io.disk.NodeOwner;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;
@@ -179,7 +180,7 @@ public final class Submitter implements Closeable {
           progress.accept("Waiting for another program that has " + folder + " open");
           told = true;
         }
-        Files.write(folder.path().resolve(KNOCK), new byte[0]);
+        Files.write(NodeOwner.createFile(folder.path().resolve(KNOCK)), new byte[0]);
         sleep(POLL);
       }
     }

@@ -92,6 +92,29 @@ class WriteCommandsTest {
   }
 
   @Test
+  void anAppThatRemembersItsLastRecordLearnsThatARestoreLostIt() throws IOException {
+    cluster.hub(1).close();
+    cluster.hub(2).close();
+    Object[] queue = {"append", unit, file(ONE), "--via=h1", "--wait=0", "--json", "--expect=none"};
+    String first = muster(queue).exitedWith(3).json().path("expect").asText();
+    Path backup = temp.resolve("backup");
+    assertThat(muster("backup", unit, "-o", backup).exitedWith(0).out())
+        .contains("1 records, of which 1 are not yet saved");
+    muster("backup", unit, "-o", backup).exitedWith(2);
+    queue[6] = "--expect=" + first;
+    String second = muster(queue).exitedWith(3).json().path("expect").asText();
+
+    queue[1] = backup;
+    queue[6] = "--expect=" + second;
+    assertThat(muster(queue).exitedWith(1).err())
+        .contains("no longer has the expected one at seq 1");
+    queue[6] = "--expect=" + first;
+    assertThat(muster(queue).exitedWith(3).json().path("seq").asInt()).isEqualTo(1);
+    queue[6] = "--expect=7";
+    muster(queue).exitedWith(2);
+  }
+
+  @Test
   void whatIsNotSavedStaysInTheOutboxUntilItIsFlushed() throws Exception {
     cluster.hub(1).close();
     cluster.hub(2).close();

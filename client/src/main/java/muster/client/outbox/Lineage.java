@@ -12,5 +12,10 @@ public enum Lineage {
   BEYOND_END,
 
   /** The outbox no longer has the log at that size, all of which is saved. */
-  NOT_KEPT
+  NOT_KEPT;
+
+  /** Whether the outbox has lost the entry, given that it once had it. */
+  public boolean isLost() {
+    return this == OFF_LOG || this == BEYOND_END;
+  }
 }

@@ -78,10 +78,14 @@ record Segment(long start, DiskFile file) implements Closeable {
     return PREFIX + "0".repeat(18 - digits.length()) + digits;
   }
 
+  static boolean isNamed(String fileName) {
+    return fileName.matches(PREFIX + "[0-9]{18}");
+  }
+
   /** The first positions of a disk's segments, in order. */
   static List<Long> starts(Disk disk) throws IOException {
     return disk.list().stream()
-        .filter(name -> name.matches(PREFIX + "[0-9]{18}"))
+        .filter(Segment::isNamed)
         .map(name -> Long.parseLong(name.substring(PREFIX.length())))
         .toList();
   }

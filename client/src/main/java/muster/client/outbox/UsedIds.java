@@ -184,7 +184,7 @@ final class UsedIds implements Closeable {
   }
 
   /** If {@link #finish} never comes, the next opening must look for ids of dropped records. */
-  private void markChanged() throws IOException {
+  void markChanged() throws IOException {
     if (!changed) {
       write(0, VERSION, covered, Long.MAX_VALUE, 0);
       changed = true;

@@ -22,6 +22,7 @@ import muster.client.outbox.Outbox;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
@@ -31,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutboxTest {
   private static final long UNIT = 7;
@@ -65,16 +65,20 @@ class OutboxTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/outbox-end-lost-unnoticed.md")
-  void anOutboxWhoseEndIsWipedSaysThatItIsDamaged() throws IOException {
+  void anOutboxWhoseEndIsWipedSaysSoToAnAppThatRemembersIt() throws IOException {
     Outbox outbox = Outbox.open(disk, UNIT, KEEP_ALL);
     String segment = disk.list().getFirst();
     byte[] beforeTheAppend = disk.readAll(segment);
     outbox.append(APPENDS.getFirst().iterator(), null);
     outbox.close();
+    Entry remembered = Entry.of(UNIT, outbox.queued());
+    assertThat(Outbox.open(disk, UNIT, KEEP_ALL).place(remembered).isLost()).isFalse();
     disk.replace(segment, beforeTheAppend);
 
-    assertThatThrownBy(() -> Outbox.open(disk, UNIT, KEEP_ALL)).hasMessageContaining("damaged");
+    Outbox shortened = Outbox.open(disk, UNIT, KEEP_ALL);
+    assertThat(shortened.place(remembered).isLost()).isTrue();
+    append(shortened, APPENDS.get(1));
+    assertThat(shortened.place(remembered).isLost()).isTrue();
   }
 
   @Test

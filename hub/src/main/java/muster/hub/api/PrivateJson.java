@@ -2,16 +2,13 @@ package muster.hub.api;
 
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileOwnerAttributeView;
-import java.nio.file.attribute.UserPrincipal;
 import java.util.Arrays;
 import muster.client.read.ApiJson;
 import muster.io.disk.FolderDisk;
-import org.jspecify.annotations.Nullable;
+import muster.io.disk.NodeOwner;
 
 /** Writes JSON files that hold secrets. */
 public final class PrivateJson {
@@ -22,11 +19,6 @@ public final class PrivateJson {
    * already says the same is left alone, so that a hub can restart on a full disk.
    */
   public static void replace(Path file, Object value) throws IOException {
-    replace(file, value, null);
-  }
-
-  /** The same, and the new file belongs to {@code owner} unless that is null. */
-  static void replace(Path file, Object value, @Nullable UserPrincipal owner) throws IOException {
     byte[] json = ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
     if (holds(file, json)) {
       return;
@@ -37,9 +29,7 @@ public final class PrivateJson {
     Path draft = Files.createTempFile(folder, ".", ".draft");
     try {
       Files.write(draft, json, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-      if (owner != null) {
-        giveTo(owner, draft);
-      }
+      NodeOwner.give(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(draft);
@@ -52,15 +42,6 @@ public final class PrivateJson {
       return Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), json);
     } catch (IOException _) {
       return false;
-    }
-  }
-
-  /** Follows no link, since root may be working in another user's folder. */
-  static void giveTo(UserPrincipal owner, Path path) throws IOException {
-    var view =
-        Files.getFileAttributeView(path, FileOwnerAttributeView.class, LinkOption.NOFOLLOW_LINKS);
-    if (!view.getOwner().equals(owner)) {
-      view.setOwner(owner);
     }
   }
 }

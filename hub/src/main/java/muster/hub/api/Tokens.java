@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.UserPrincipal;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -75,7 +74,6 @@ public final class Tokens {
     }
   }
 
-  private final Path hubFolder;
   private final Path folder;
   private final InstantSource clock;
 
@@ -87,7 +85,6 @@ public final class Tokens {
   }
 
   Tokens(Path hubFolder, InstantSource clock) {
-    this.hubFolder = hubFolder;
     this.folder = hubFolder.resolve("tokens");
     this.clock = clock;
   }
@@ -112,16 +109,10 @@ public final class Tokens {
     }
   }
 
-  /**
-   * Makes a token, in place of any of that name. It cannot be read back later. Its file belongs to
-   * the owner of the hub's folder, since the hub could not read one of root's.
-   */
+  /** Makes a token, in place of any of that name. It cannot be read back later. */
   public String add(Grant grant) throws IOException {
     String token = grant.name() + "." + Hash.random(new SecureRandom()).hex();
-    UserPrincipal owner = Files.getOwner(hubFolder);
-    FolderDisk.at(folder);
-    PrivateJson.giveTo(owner, folder);
-    PrivateJson.replace(fileOf(grant.name()), TokenFile.of(grant, digest(token)), owner);
+    PrivateJson.replace(fileOf(grant.name()), TokenFile.of(grant, digest(token)));
     return token;
   }
 

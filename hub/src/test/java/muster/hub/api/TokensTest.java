@@ -83,6 +83,7 @@ class TokensTest {
     assertThat(tokens().names()).isEmpty();
     assertThat(tokens().revoke("ana")).isFalse();
     assertThat(hub).isEmptyDirectory();
+    Files.setOwner(Files.createFile(hub.resolve("key")), user);
     tokens().add("ana", Role.READ);
 
     assertThat(Files.getOwner(hub.resolve("tokens"))).isEqualTo(user);

@@ -40,7 +40,7 @@ public final class FolderDisk implements Disk {
             folder + " is not a folder, nor a link to one. If it is on a volume, mount that.");
       }
       createDurably(parent);
-      Files.createDirectories(folder);
+      NodeOwner.createFolders(folder);
       sync(parent);
     }
   }
@@ -53,7 +53,9 @@ public final class FolderDisk implements Disk {
 
   @Override
   public DiskFile open(String name) throws IOException {
-    return new ChannelFile(folder.resolve(name), CREATE, READ, WRITE);
+    Path file = folder.resolve(name);
+    NodeOwner.createFile(file);
+    return new ChannelFile(file, CREATE, READ, WRITE);
   }
 
   @Override

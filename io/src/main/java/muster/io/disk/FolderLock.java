@@ -48,7 +48,7 @@ public final class FolderLock implements Closeable {
   }
 
   private boolean take() throws IOException {
-    FileChannel channel = FileChannel.open(file, CREATE, WRITE);
+    FileChannel channel = FileChannel.open(NodeOwner.createFile(file), CREATE, WRITE);
     if (!HAS_HANDLE_LOCKS) {
       handle = channel;
       return channel.tryLock() != null;

@@ -5,15 +5,18 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.Set;
 import muster.io.disk.BoundedFile;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
+import muster.io.disk.NodeOwner;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -30,7 +33,9 @@ import muster.proof.roster.Roster;
  * @param rosterRun the roster log from its first record, as it was when the node was enrolled
  */
 public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun) {
-  private static final String KEY = "key";
+  private static final String KEY = NodeOwner.KEY_FILE;
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rw-------");
   private static final String KEY_PREFIX = "muster-key-1 ";
 
   /** Reads a node's folder. */
@@ -119,6 +124,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
     if (!text.matches(KEY_PREFIX + "[0-9a-f]{64}")) {
       throw damaged(file, "is not a Muster key");
     }
+    keepPrivate(file);
     return SigningKey.fromSeed(HexFormat.of().parseHex(text, KEY_PREFIX.length(), text.length()));
   }
 
@@ -131,7 +137,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
         FileChannel.open(
             folder.resolve(KEY),
             Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            PosixFilePermissions.asFileAttribute(PRIVATE))) {
       ByteBuffer rest = ByteBuffer.wrap(text);
       while (rest.hasRemaining()) {
         file.write(rest);
@@ -139,6 +145,31 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
       file.force(true);
     }
     disk.syncFolder();
+    keepPrivate(folder.resolve(KEY));
+  }
+
+  /** Closes a key that a copy has opened to others, or warns where its file system cannot. */
+  private static void keepPrivate(Path key) throws IOException {
+    if (isOpenToAll(key)) {
+      try {
+        Files.setPosixFilePermissions(key, PRIVATE);
+      } catch (FileSystemException refused) {
+        // The warning covers it.
+      }
+      if (isOpenToAll(key)) {
+        System.getLogger(NodeFolder.class.getName())
+            .log(
+                System.Logger.Level.WARNING,
+                "Every user of this machine can read "
+                    + key
+                    + ", and its permissions cannot be changed. Keep it on a file system that has"
+                    + " permissions, or mount this one for its owner alone.");
+      }
+    }
+  }
+
+  private static boolean isOpenToAll(Path key) throws IOException {
+    return Files.getPosixFilePermissions(key).contains(PosixFilePermission.OTHERS_READ);
   }
 
   private static Run readRoster(Path folder) throws IOException {

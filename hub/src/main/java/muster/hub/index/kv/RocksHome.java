@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import muster.io.disk.NodeOwner;
 
 /** A folder that holds one RocksDB store and nothing else. */
 public record RocksHome(Path folder) implements StoreHome {
@@ -14,7 +15,8 @@ public record RocksHome(Path folder) implements StoreHome {
   @Override
   public OrderedStore open() {
     try {
-      Files.createDirectories(folder);
+      // RocksDB writes to no other file of an earlier run.
+      NodeOwner.createFile(NodeOwner.createFolders(folder).resolve("LOCK"));
       return RocksStore.open(folder, true);
     } catch (IOException e) {
       throw new StoreException("cannot make " + folder + ": " + e.getMessage(), false, e);
