@@ -70,8 +70,8 @@ interface AnswerPrinter {
 
     @Override
     public void print(JsonNode result) throws IOException {
-      boolean isLog = result.path("op").asText().equals("log") && !result.has("state");
-      List<JsonNode> series = isLog ? List.of(result.path("kind"), result.path("key")) : null;
+      List<JsonNode> series =
+          ResultText.isLog(result) ? List.of(result.path("kind"), result.path("key")) : null;
       if (series == null || !series.equals(openLog)) {
         closeLog();
       }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ApiJson;
 import muster.client.read.Reading;
+import muster.client.read.Words;
 
 /**
  * An answer as flat rows, for a spreadsheet or a map. Each row has the label, since those programs
@@ -32,6 +33,7 @@ final class AnswerRows {
 
   private final ObjectNode common = ApiJson.MAPPER.createObjectNode();
   private final AnswerLabel label;
+  private long leftOut;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
   AnswerRows(AnswerLabel label, Instant asked) {
@@ -54,11 +56,23 @@ final class AnswerRows {
     return warnings.isEmpty() ? row : row.put("warning", String.join(" ", warnings));
   }
 
-  /** One row for a sum or a settled value, and one for each record or contesting candidate. */
+  /**
+   * One row for a sum or a settled value, and one for each record or contesting candidate. A log's
+   * superseded entries are left out, and a record of a history that does not count says so.
+   */
   List<ObjectNode> of(JsonNode result) {
     List<ObjectNode> rows = new ArrayList<>();
-    ObjectNode own = labelWith(label.warningsOn(result.path("key").asText()));
+    List<String> warnings = label.warningsOn(result.path("key").asText());
+    String uncounted = ResultText.whyUncounted(result);
+    if (uncounted != null) {
+      warnings.addFirst("This record does not count: " + uncounted + ".");
+    }
+    ObjectNode own = labelWith(warnings);
     for (JsonNode report : reportsIn(result)) {
+      if (ResultText.isLog(result) && report.path("superseded").asBoolean()) {
+        leftOut++;
+        continue;
+      }
       ObjectNode row = ApiJson.MAPPER.createObjectNode();
       copy(SERIES, result, row);
       copy(List.of(VALUE), report, row);
@@ -67,6 +81,17 @@ final class AnswerRows {
       rows.add(row.setAll(own));
     }
     return rows;
+  }
+
+  /** What to tell the user once all rows are out. */
+  List<String> closingLines() {
+    List<String> lines = new ArrayList<>(ReadingText.lines(label.reading()));
+    if (leftOut > 0) {
+      lines.addFirst(
+          "Left out %s. --history lists every record."
+              .formatted(Words.count(leftOut, "superseded row")));
+    }
+    return lines;
   }
 
   /** The column of one field of a value. The prefix keeps it from posing as the label. */
@@ -78,8 +103,7 @@ final class AnswerRows {
     if (result.path("contested").asBoolean()) {
       return result.path("candidates");
     }
-    boolean isLog = result.path("op").asText().equals("log") && !result.has("state");
-    return isLog ? result.path(VALUE) : List.of(result);
+    return ResultText.isLog(result) ? result.path(VALUE) : List.of(result);
   }
 
   private static void copy(List<String> names, JsonNode from, ObjectNode to) {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
 
@@ -56,13 +58,23 @@ final class CsvPrinter implements AnswerPrinter {
     this.label = label;
     this.rows = rows;
     this.output = output;
-    spool =
-        FileChannel.open(Files.createTempFile("muster-", ".rows"), READ, WRITE, DELETE_ON_CLOSE);
+    spool = openSpool(Path.of(System.getProperty("java.io.tmpdir")));
     spooled =
         ApiJson.MAPPER
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
             .writeValues(Channels.newOutputStream(spool));
+  }
+
+  static FileChannel openSpool(Path folder) {
+    try {
+      Path file = Files.createTempFile(folder, "muster-", ".rows");
+      return FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
+    } catch (IOException e) {
+      throw CommandFailure.failed(
+          "CSV needs a temporary file, and none can be made in " + folder + ".",
+          "Set TMPDIR to a folder that you can write.");
+    }
   }
 
   @Override
@@ -117,7 +129,7 @@ final class CsvPrinter implements AnswerPrinter {
       }
     }
     csv.flush();
-    ReadingText.lines(label.reading()).forEach(output::progress);
+    rows.closingLines().forEach(output::progress);
   }
 
   private static String cell(JsonNode value) {

@@ -70,6 +70,6 @@ final class GeoJsonPrinter implements AnswerPrinter {
           "warning: Other fields would give another place for %s. Name the right ones with --lat and --lon."
               .formatted(Words.count(ambiguous, "row")));
     }
-    ReadingText.lines(label.reading()).forEach(output::progress);
+    rows.closingLines().forEach(output::progress);
   }
 }

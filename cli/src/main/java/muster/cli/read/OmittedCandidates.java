@@ -13,7 +13,7 @@ import muster.client.read.Reading;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 
-/** Fetches the candidates that a hub has omitted from a very large {@code set} value. */
+/** Fetches the candidates that a hub has omitted from a {@code set} value. */
 final class OmittedCandidates {
   /** A row is held in memory to be printed, so any past this stay omitted. */
   private static final long MAX_ROW_BYTES = 16 << 20;
@@ -21,6 +21,22 @@ final class OmittedCandidates {
   private static final List<String> FIELDS = List.of("value", "blob_bytes", "blob_sha256", "blob");
 
   private OmittedCandidates() {}
+
+  /** A list of contested keys has two candidates of each. This is that key's whole value. */
+  static JsonNode wholeValue(JsonNode contested, Reading page, HubClient hub, boolean blobs)
+      throws IOException {
+    var subject =
+        new Question.Keyed(
+            contested.path("kind").asText(), contested.path("key").asText(), true, false);
+    return hub.query(new Question(subject, 1, blobs, true, null), atProofOf(page))
+        .results()
+        .getFirst();
+  }
+
+  private static ReadOptions atProofOf(Reading page) {
+    return ReadOptions.RECENT.citing(
+        Hash.fromHex(Objects.requireNonNull(page.evidence()).proofHash()));
+  }
 
   /** Fills in a result of a page, from the same proof. */
   static void fill(JsonNode result, Reading page, HubClient hub, boolean blobs) throws IOException {
@@ -34,10 +50,8 @@ final class OmittedCandidates {
                 result.path("kind").asText(),
                 result.path("key").asText(),
                 RecordId.parse(gap.path("record_id").asText()));
-        Hash proof = Hash.fromHex(Objects.requireNonNull(page.evidence()).proofHash());
-        Reading found =
-            hub.query(
-                new Question(subject, 0, blobs, true, null), ReadOptions.RECENT.citing(proof));
+
+        Reading found = hub.query(new Question(subject, 0, blobs, true, null), atProofOf(page));
         for (JsonNode record : found.results()) {
           gap.remove("omitted");
           gap.setAll(((ObjectNode) record).retain(FIELDS));

@@ -176,7 +176,11 @@ public final class QueryCommand implements Callable<Integer> {
       if (listing != null) {
         listing.add(Objects.requireNonNull(page.evidence()));
       }
-      for (JsonNode result : page.results()) {
+      for (JsonNode listed : page.results()) {
+        JsonNode result =
+            question.subject() instanceof Question.ContestedKeys
+                ? OmittedCandidates.wholeValue(listed, page, client, question.blobs())
+                : listed;
         OmittedCandidates.fill(result, page, client, question.blobs());
         printer.print(result);
       }

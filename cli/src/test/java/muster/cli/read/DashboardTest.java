@@ -336,7 +336,8 @@ class DashboardTest {
             .exitedWith(0)
             .json();
     assertThat(all.path("results").findValuesAsText("key")).containsExactly("R2", "W");
-    assertThat(all.at("/results/1/candidates").findValuesAsText("value")).containsExactly("2", "3");
+    assertThat(all.at("/results/1/candidates").findValuesAsText("value"))
+        .containsExactly("1", "2", "3");
     muster("verify", proof, "--trust", cluster.folder.trust(), "--audit", hub, "--full")
         .exitedWith(0);
     assertThat(

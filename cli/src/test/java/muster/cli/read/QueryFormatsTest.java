@@ -2,6 +2,7 @@ package muster.cli.read;
 
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.cli.CommandFailure;
 import muster.client.read.ApiJson;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -153,6 +155,49 @@ class QueryFormatsTest {
         muster("query", hub, "--kind=site", "--key=b", "--format=geojson", "--lat=y", "--lon=x")
             .json();
     assertThat(named.at("/features/0/geometry/coordinates")).hasToString("[1,2]");
+  }
+
+  @Test
+  void aSupersededEntryIsInNoExportOfALogAndIsFlaggedInOneOfItsHistory() throws IOException {
+    String entry = "{'kind':'household','key':'f1','op':'log','value':{'lat':%d,'lon':85}%s}";
+    cluster.save(0, entry.formatted(27, ""));
+    cluster.awaitCurrent(0);
+    String first = csv(0, "--kind=household").getFirst().getField("record_id");
+    cluster.save(0, entry.formatted(28, ",'supersedes':['" + first + "']"));
+    cluster.awaitCurrent(0);
+
+    var map = muster("query", hub, "--kind=household", "--format=geojson").exitedWith(0);
+
+    assertThat(map.json().path("features"))
+        .extracting(feature -> feature.at("/geometry/coordinates").toString())
+        .containsExactly("[85,28]");
+    assertThat(map.err()).contains("Left out 1 superseded row");
+    assertThat(csv(0, "--kind=household"))
+        .extracting(row -> row.getField("value.lat"))
+        .containsExactly("28");
+    assertThat(csv(0, "--kind=household", "--history"))
+        .extracting(row -> row.getField("warning"))
+        .containsExactly("This record does not count: superseded.", "");
+  }
+
+  @Test
+  void theListOfContestedKeysHasEveryReport() throws IOException {
+    List<String> states = List.of("closed", "open", "slow");
+    for (int unit = 0; unit < states.size(); unit++) {
+      cluster.save(unit, set("bridge", "B1", "'" + states.get(unit) + "'"));
+    }
+    cluster.awaitCurrent(0);
+
+    assertThat(csv(0, "--kind=bridge", "--contested"))
+        .extracting(row -> row.getField("value"))
+        .isEqualTo(states);
+  }
+
+  @Test
+  void aFolderThatCannotHoldTheRowsIsNamedWithTheWayOut() {
+    assertThatThrownBy(() -> CsvPrinter.openSpool(temp.resolve("absent")))
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageContaining("absent");
   }
 
   @Test

@@ -333,6 +333,22 @@ class SharingProofsTest {
     assertThat(check(reading)).isInstanceOf(Verdict.Valid.class);
   }
 
+  @Test
+  void aFreshReadWaitsForTheIndexAfterAnOrdinaryOneHasGivenUp() throws Exception {
+    read(ReadOptions.RECENT);
+    reads.publish(after);
+    FutureTask<Reading> fresh =
+        waitingFor(() -> read(ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH)));
+    eventually(() -> reads.status(false).counters().proofsBuilt(), built -> built >= 2);
+    pass(100, 100);
+    assertThat(read(ReadOptions.RECENT).provisional()).isTrue();
+
+    index.follow(after.holdings());
+
+    assertThat(fresh.get().complete()).isTrue();
+    assertThat(fresh.get().results()).hasSize(1);
+  }
+
   private static boolean isLinkedToBoth(HubView view) {
     return view.sync().peers().stream().filter(peer -> peer.reach() != Reach.NONE).count() == 2;
   }

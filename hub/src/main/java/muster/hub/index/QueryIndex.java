@@ -133,6 +133,15 @@ public final class QueryIndex implements AutoCloseable {
     return read(frontier, roster, wait, source -> new Lookup(query, source).answer());
   }
 
+  /** Whether it reflects all of a frontier that the hub holds, or comes to within the wait. */
+  public boolean reaches(Frontier frontier, Roster roster, Duration wait) {
+    try {
+      return read(frontier, roster, wait, _ -> true);
+    } catch (IndexBehindException _) {
+      return false;
+    }
+  }
+
   /**
    * Those records of a frontier as an answer lists them. It throws as {@link #answer} does, at
    * once.

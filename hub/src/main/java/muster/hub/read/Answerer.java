@@ -92,14 +92,26 @@ final class Answerer {
 
   /** Returns once a query at this proof need not wait for the index, or after the longest wait. */
   void awaitIndexed(SharedProof proof) {
-    try {
-      ask(
-          NOTHING,
-          proof,
-          index.backlogRecords() > QueryIndex.MAX_AWAITED_RECORDS ? Duration.ZERO : INDEX_WAIT);
-    } catch (IndexBehindException _) {
-      // Queries will find the same, and say so.
+    var _ =
+        isIndexed(
+            proof,
+            index.backlogRecords() > QueryIndex.MAX_AWAITED_RECORDS ? Duration.ZERO : INDEX_WAIT);
+  }
+
+  /**
+   * Returns whether the index lacked some of the proof, and came to have it all within the wait.
+   */
+  boolean becomesIndexed(SharedProof proof, Duration wait) throws InterruptedException {
+    if (isIndexed(proof, Duration.ZERO)) {
+      return false;
     }
+    try (var _ = ReadLimiter.lend()) {
+      return Caller.await(() -> isIndexed(proof, wait));
+    }
+  }
+
+  private boolean isIndexed(SharedProof proof, Duration wait) {
+    return index.reaches(proof.frontier(), proof.claim().roster(), wait);
   }
 
   private Answer ask(Query query, SharedProof proof) {

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -153,12 +154,34 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException, ProofPicker.Lacking {
     try {
       Basis basis = picker.pick(options, asked, cursor, state());
+      if (options.fresh() != null) {
+        basis = onceIndexed(basis, options, asked.millis() + options.fresh().toMillis());
+      }
       boolean fixed = cursor != null || options.at() != null || options.proof() != null;
       return fixed ? read.at(basis) : orOlder(basis, read);
     } catch (IndexBehindException e) {
       throw new ApiException(
           503, "No answer yet: " + e.getMessage() + ". Try again soon, or ask another hub.");
     }
+  }
+
+  /**
+   * Spends what is left of a fresh read's wait on the index. If the proof grows too old meanwhile,
+   * it takes a newer one.
+   */
+  private Basis onceIndexed(Basis first, ReadOptions options, long deadlineMillis)
+      throws ApiException, InterruptedException, ProofPicker.Lacking {
+    Basis basis = first;
+    while (basis.unmet() == null
+        && answerer.becomesIndexed(basis.proof(), timeUntil(deadlineMillis))
+        && !basis.proof().claim().completeAt(clock.get(), basis.maxAgeMillis(), state().view())) {
+      basis = picker.pick(options.withFresh(timeUntil(deadlineMillis)), clock.get(), null, state());
+    }
+    return basis;
+  }
+
+  private Duration timeUntil(long deadlineMillis) {
+    return Duration.ofMillis(Math.max(0, deadlineMillis - clock.get().millis()));
   }
 
   /** While the index is rebuilt or a catch-up outruns it, an older answer is better than none. */
