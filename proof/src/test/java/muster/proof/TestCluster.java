@@ -25,6 +25,7 @@ import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.EnrolUnits;
@@ -41,11 +42,15 @@ public final class TestCluster {
   public final Roster roster;
 
   public TestCluster(String name, int hubs, int units, int crashes, int liars) {
+    this(name, hubs, units, crashes, liars, ReleaseLevel.NEWEST);
+  }
+
+  public TestCluster(String name, int hubs, int units, int crashes, int liars, ReleaseLevel level) {
     List<NewHub> newHubs = IntStream.range(0, hubs).mapToObj(TestCluster::newHub).toList();
     Hash salt = Hash.of(Bytes.utf8(name).toArray());
     FieldRecord genesis =
         new Genesis(key("authority").verifyingKey(), salt, 30_000, newHubs, crashes, liars)
-            .toRecord(0);
+            .toRecord(0, level);
     id = genesis.leafHash();
     rosterLog =
         TestLog.of(id, UnitId.ROSTER, key("authority"), List.of(genesis))
@@ -54,9 +59,9 @@ public final class TestCluster {
     roster = Roster.of(rosterLog.records());
   }
 
-  /** Six hubs and three units, where four receipts save and four witnesses prove. */
+  /** Six hubs and three units, as 0.3 made them, where four receipts save and four hubs prove. */
   public static TestCluster small() {
-    return new TestCluster("small", 6, 3, 1, 1);
+    return new TestCluster("small", 6, 3, 1, 1, ReleaseLevel.V0_3);
   }
 
   public static SigningKey key(String name) {

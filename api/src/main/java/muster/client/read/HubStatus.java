@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a hub says about itself, its peers and the units. None of it is signed.
  *
+ * @param release the release whose formats the roster has turned on; null at a hub before 0.4
  * @param status the label that an ordinary read would get now
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param records how many records the hub's frontier holds
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param damaged units whose records on this hub's disk await repair
  * @param suspects peers that sent bad data or withheld it
  * @param needUpgrade hubs and units that were last refused because their release is too old
+ * @param onPreviousRelease hubs and units that ran the release before this hub's when last seen
  * @param units the roll call; null unless it was asked for
  */
 public record HubStatus(
@@ -34,6 +36,7 @@ public record HubStatus(
     String region,
     String cluster,
     String version,
+    @Nullable String release,
     String status,
     String root,
     @JsonProperty("age_ms") @Nullable Long ageMillis,
@@ -54,6 +57,7 @@ public record HubStatus(
     List<String> damaged,
     List<String> suspects,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> needUpgrade,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> onPreviousRelease,
     Disk disk,
     Counters counters,
     @Nullable Sampling sampling,
@@ -64,6 +68,7 @@ public record HubStatus(
         region,
         cluster,
         version,
+        release,
         status,
         root,
         ageMillis,
@@ -84,6 +89,7 @@ public record HubStatus(
         damaged,
         suspects,
         needUpgrade,
+        onPreviousRelease,
         disk,
         counters,
         found,
@@ -141,7 +147,7 @@ public record HubStatus(
   /**
    * Another hub.
    *
-   * @param version its release; null if it has not connected since this hub started
+   * @param version its release; null if it has not been heard since this hub started
    * @param reach {@code direct}, {@code routed} through other hubs, or {@code none}
    * @param heardMillis the age of its newest inventory; null if there is none
    * @param lagRecords records that this hub holds and that inventory does not list

@@ -14,6 +14,7 @@ import muster.client.read.Availability;
 import muster.client.read.HubStatus;
 import muster.client.read.Reading;
 import muster.client.read.Words;
+import muster.protocol.wire.PreviousRelease;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -106,6 +107,16 @@ public final class StatusCommand implements Callable<Integer> {
         Words.megabytes(hub.disk().freeBytes()),
         hub.disk().writable() ? "" : "; REFUSING WRITES until there is room and the disk works");
     fact("Version", "%s, up %s", hub.version(), Words.duration(hub.counters().uptimeMillis()));
+    if (hub.release() != null) {
+      fact("Formats", "those of release %s", hub.release());
+    }
+    if (!hub.onPreviousRelease().isEmpty()) {
+      fact(
+          "Upgrade",
+          "%s: still on %s",
+          Words.some(hub.onPreviousRelease()),
+          PreviousRelease.LEVEL.text());
+    }
     if (!hub.needUpgrade().isEmpty()) {
       fact("Upgrade", "%s: refused until upgraded", Words.some(hub.needUpgrade()));
     }

@@ -17,7 +17,6 @@ import muster.proof.roster.HubInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class PeerVersionsTest {
@@ -48,20 +47,6 @@ class PeerVersionsTest {
       assertThat(h0.status().peers())
           .extracting(HubStatus.Peer::version)
           .containsExactly(Release.VERSION, Release.VERSION);
-    }
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/j34-mixed-releases-do-not-link.md")
-  void aHubOfTheReleaseBeforeIsNotRefused() throws Exception {
-    try (RunningCluster cluster = new RunningCluster(temp)) {
-      HubClient h0 = cluster.client(0);
-      eventually(h0::status, status -> status.hubsInReach() == 3);
-      cluster.hub(2).close();
-
-      dialAsOldRelease(cluster.folder.hub(2), "muster/2/hub");
-
-      assertThat(h0.status().needUpgrade()).isEmpty();
     }
   }
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.HubInfo;
@@ -21,7 +20,6 @@ final class Acceptor implements TlsConnection.Owner {
   private static final int MAX_HANDSHAKES = 2_048;
 
   private final Links links;
-  private final Supplier<@Nullable Roster> latestRoster;
   private final IntFunction<@Nullable PeerLink> peers;
   private final UnitSessions units;
   private final Joiners joiners;
@@ -31,13 +29,11 @@ final class Acceptor implements TlsConnection.Owner {
 
   Acceptor(
       Links links,
-      Supplier<@Nullable Roster> latestRoster,
       IntFunction<@Nullable PeerLink> peers,
       UnitSessions units,
       Function<VerifyingKey, List<Message>> introducer,
       RosterInbox inbox) {
     this.links = links;
-    this.latestRoster = latestRoster;
     this.peers = peers;
     this.units = units;
     this.joiners = new Joiners();
@@ -59,15 +55,13 @@ final class Acceptor implements TlsConnection.Owner {
       @Nullable String version,
       @Nullable Purpose purpose) {
     waiting.remove(connection);
-    Roster roster = latestRoster.get();
+    Roster roster = links.roster().get();
+    boolean outdated = purpose == null || purpose.isOutdatedBy(roster);
     if (roster != null && purpose != Purpose.JOIN && isEnrolled(key, roster)) {
-      links.versions().put(key, new PeerVersion(version, purpose == null));
+      links.versions().put(key, new PeerVersion(version, outdated));
     }
-    if (purpose == null) {
-      connection.refuse(
-          new Refused(
-              Refused.Cause.MALFORMED,
-              "this hub runs a newer Muster, whose messages differ; upgrade this node, which keeps all its records"));
+    if (outdated) {
+      connection.refuse(Purpose.OUTDATED);
     } else if (roster == null) {
       connection.refuse(new Refused(Refused.Cause.BUSY, "the hub is starting"));
     } else if (purpose == Purpose.JOIN) {

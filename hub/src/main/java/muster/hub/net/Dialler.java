@@ -69,7 +69,11 @@ final class Dialler implements TlsConnection.Owner {
       VerifyingKey key,
       @Nullable String version,
       @Nullable Purpose purpose) {
-    links.versions().put(key, new PeerVersion(version, false));
+    boolean outdated = purpose == null || purpose.isOutdatedBy(links.roster().get());
+    links.versions().put(key, new PeerVersion(version, outdated));
+    if (outdated) {
+      connection.refuse(Purpose.OUTDATED);
+    }
   }
 
   @Override

@@ -67,6 +67,7 @@ public final class Network {
             addresses,
             port,
             hooks,
+            () -> roster,
             new HeadChecker(threads, () -> roster),
             node,
             donor,
@@ -78,8 +79,7 @@ public final class Network {
     port.onBroadcast(new Broadcasts(links));
     this.units = new UnitSessions(links);
     this.acceptor =
-        new Acceptor(
-            links, () -> roster, peers::get, units, introducer, new RosterInbox(rosterBrought));
+        new Acceptor(links, peers::get, units, introducer, new RosterInbox(rosterBrought));
   }
 
   /** Starts to accept connections. Call it off the loop. */
@@ -133,8 +133,7 @@ public final class Network {
     PeerLink link = peers.get(hub);
     Message outgoing = link == null ? null : links.hooks().outgoing(link.remote(), message);
     if (link != null && outgoing != null) {
-      byte[] body = Frames.encode(outgoing);
-      link.send(outgoing.trafficClass(body.length), body);
+      link.send(outgoing);
     }
   }
 

@@ -2,9 +2,11 @@ package muster.hub.net;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import muster.proof.roster.HubInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Lane;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ final class PeerLink implements TlsConnection.Owner {
   /** All that belongs with one connection. */
   private record Open(
       TlsConnection connection,
+      Purpose purpose,
       boolean dialled,
       CircuitHandle line,
       PullQueue repairs,
@@ -60,16 +63,25 @@ final class PeerLink implements TlsConnection.Owner {
       stopDialling();
       dial(0);
     }
+    endIfOutdated();
+  }
+
+  private void endIfOutdated() {
+    if (open != null && open.purpose().isOutdatedBy(links.roster().get())) {
+      open.connection().refuse(Purpose.OUTDATED);
+    }
   }
 
   Remote remote() {
     return remote;
   }
 
-  void send(TrafficClass trafficClass, byte[] body) {
-    if (open != null) {
+  /** A message that the other hub's release does not know is dropped, as if it had been lost. */
+  void send(Message message) {
+    if (open != null && open.purpose().carries(message)) {
+      byte[] body = Frames.encode(message);
       links.hubTraffic().messagesOut.increment();
-      open.line().send(trafficClass, body, false);
+      open.line().send(message.trafficClass(body.length), body, false);
     }
   }
 
@@ -81,7 +93,8 @@ final class PeerLink implements TlsConnection.Owner {
 
   /** Takes a connection on which the hub has proved its key. */
   void connected(TlsConnection connection, boolean dialled) {
-    connection.adopt(this, Purpose.HUB);
+    Purpose purpose = Objects.requireNonNull(connection.agreed());
+    connection.adopt(this, purpose);
     // A hub that dials again has lost its last connection, so only crossed calls need the rule.
     if (closed || !(open == null || dialled == open.dialled() || dialled == lowerId)) {
       connection.close("not needed");
@@ -102,6 +115,7 @@ final class PeerLink implements TlsConnection.Owner {
     open =
         new Open(
             connection,
+            purpose,
             dialled,
             line,
             new PullQueue(links, remote, line, TrafficClass.REPAIR, links.threads().liveDonors),
@@ -112,6 +126,8 @@ final class PeerLink implements TlsConnection.Owner {
       replaced.connection().close("replaced");
     }
     links.node().accept(new Event.PeerUp(hub.id()));
+    // The roster may have changed since the handshake.
+    endIfOutdated();
   }
 
   void close(String reason) {

@@ -4,11 +4,18 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.io.tls.Tls;
+import muster.proof.roster.Roster;
+import muster.protocol.wire.HubMessage.Refused;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PreviousRelease;
+import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /** What a connection is for, as agreed by ALPN, and how long it may be quiet. */
 enum Purpose {
-  HUB("muster/3/hub", 2_000, 7_000),
+  HUB(Wire.HUB_PROTOCOL, 2_000, 7_000),
+  /** Agreed to only if the other hub offers nothing newer. */
+  PREVIOUS_HUB(PreviousRelease.HUB_PROTOCOL, HUB.pingAfterMillis, HUB.deadAfterMillis),
   /** An idle unit sends only a heartbeat, every 30 s. */
   UNIT(Tls.UNIT_PROTOCOL, 5_000, 100_000),
   /** The node pings for as long as it reads the roster. */
@@ -24,6 +31,13 @@ enum Purpose {
               Stream.of("muster/1/live", "muster/1/unit", "muster/2/hub", "muster/2/unit"))
           .toList();
 
+  static final List<String> HUB_PROTOCOLS = List.of(HUB.protocol, PREVIOUS_HUB.protocol);
+
+  static final Refused OUTDATED =
+      new Refused(
+          Refused.Cause.MALFORMED,
+          "this hub runs a newer Muster, whose messages differ; upgrade this node, which keeps all its records");
+
   final String protocol;
   final int pingAfterMillis;
   final int deadAfterMillis;
@@ -32,6 +46,15 @@ enum Purpose {
     this.protocol = protocol;
     this.pingAfterMillis = pingAfterMillis;
     this.deadAfterMillis = deadAfterMillis;
+  }
+
+  /** Whether a cluster with this roster no longer has such connections. */
+  boolean isOutdatedBy(@Nullable Roster roster) {
+    return this == PREVIOUS_HUB && roster != null && !PreviousRelease.takesPartAt(roster.release());
+  }
+
+  boolean carries(Message message) {
+    return this != PREVIOUS_HUB || PreviousRelease.understands(message);
   }
 
   static @Nullable Purpose of(@Nullable String protocol) {

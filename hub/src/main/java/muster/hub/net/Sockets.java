@@ -70,7 +70,7 @@ final class Sockets {
         .option(ChannelOption.SO_REUSEADDR, true)
         .handler(
             initializer(channel -> {
-              dialled.accept(open(channel, tls.dialling(hub.key(), Purpose.HUB.protocol), owner));
+              dialled.accept(open(channel, tls.dialling(hub.key(), Purpose.HUB_PROTOCOLS), owner));
               hooks.identified(channel, new Remote.Hub(hub.id()));
             }))
         .connect(address);

@@ -106,6 +106,11 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return channel;
   }
 
+  /** What the two ends have agreed on; null if that is nothing that this release speaks. */
+  @Nullable Purpose agreed() {
+    return Purpose.of(tls.engine().getApplicationProtocol());
+  }
+
   /** Hands the connection to the owner that will use it. */
   void adopt(Owner newOwner, Purpose agreed) {
     owner = newOwner;
@@ -224,7 +229,7 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
           this,
           Tls.peerKey(tls.engine().getSession()),
           Tls.peerVersion(tls.engine().getSession()),
-          Purpose.of(tls.engine().getApplicationProtocol()));
+          agreed());
     } else {
       Throwable cause = handshake.cause();
       // TLS closes the socket itself, once its alert has gone out.

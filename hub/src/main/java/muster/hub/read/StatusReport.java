@@ -15,6 +15,7 @@ import muster.client.read.Words;
 import muster.io.Release;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
@@ -23,6 +24,7 @@ import muster.protocol.view.Heard;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.wire.PreviousRelease;
 import org.jspecify.annotations.Nullable;
 
 /** Describes one view of the hub to its operator. */
@@ -57,6 +59,7 @@ final class StatusReport {
         regionOf(view.hub()),
         roster.cluster().hex(),
         Release.VERSION,
+        roster.release().text(),
         label.label().text(),
         holdings.frontier().root().hex(),
         label.ageMillis(),
@@ -80,6 +83,7 @@ final class StatusReport {
         names.units(view.standing().damaged()),
         peers.stream().filter(p -> p.suspicion() != null).map(HubStatus.Peer::name).toList(),
         needUpgrade(gauges),
+        onPreviousRelease(peers, gauges),
         new HubStatus.Disk(gauges.diskUsedBytes(), gauges.diskFreeBytes(), view.writable()),
         counters,
         null,
@@ -104,11 +108,10 @@ final class StatusReport {
   }
 
   private HubStatus.Peer peer(SyncStatus.Peer peer, HubGauges gauges) {
-    HubInfo info = roster.hub(peer.hub());
     return new HubStatus.Peer(
         names.hub(peer.hub()),
         regionOf(peer.hub()),
-        info == null ? null : gauges.versions().apply(info.key()).version(),
+        version(peer, gauges),
         peer.reach().name().toLowerCase(Locale.ROOT),
         peer.heardAt() == null ? null : now.millisSince(peer.heardAt()),
         peer.roundTripMillis(),
@@ -118,6 +121,29 @@ final class StatusReport {
         !peer.counts(),
         !peer.writable(),
         peer.suspicion());
+  }
+
+  /** A hub that is reached through others shakes no hands, but its inventories tell. */
+  private @Nullable String version(SyncStatus.Peer peer, HubGauges gauges) {
+    HubInfo info = roster.hub(peer.hub());
+    if (peer.reach() != SyncStatus.Reach.ROUTED || peer.newest() == null) {
+      return info == null ? null : gauges.versions().apply(info.key()).version();
+    }
+    boolean previous = PreviousRelease.made(peer.newest().inventory());
+    return (previous ? PreviousRelease.LEVEL : ReleaseLevel.NEWEST).text();
+  }
+
+  private List<String> onPreviousRelease(List<HubStatus.Peer> peers, HubGauges gauges) {
+    return Stream.concat(
+            peers.stream()
+                .filter(peer -> PreviousRelease.hasVersion(peer.version()))
+                .map(HubStatus.Peer::name),
+            roster.units().stream()
+                .filter(unit -> !unit.revoked())
+                .filter(unit ->
+                    PreviousRelease.hasVersion(gauges.versions().apply(unit.key()).version()))
+                .map(unit -> names.unit(unit.id())))
+        .toList();
   }
 
   private List<String> needUpgrade(HubGauges gauges) {

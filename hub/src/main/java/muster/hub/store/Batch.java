@@ -28,6 +28,7 @@ final class Batch {
   private final SequencedMap<Extent, Bytes> extents = new LinkedHashMap<>();
   private int[] offsets = new int[16];
   private int dataBytes;
+  private int version;
   private long mark;
   private long pageCount;
 
@@ -63,7 +64,8 @@ final class Batch {
   }
 
   /** Notes how far the store has come with the last write added. */
-  synchronized void reach(long lastMark, long fullPages) {
+  synchronized void reach(int lastVersion, long lastMark, long fullPages) {
+    version = lastVersion;
     mark = lastMark;
     pageCount = fullPages;
   }
@@ -118,7 +120,7 @@ final class Batch {
     int dataChecksum = (int) data.getValue();
     int tableChecksum = Checksum.of(bytes, tableStart, tableBytes);
     BatchHeader frame =
-        new BatchHeader(address, mark, dataBytes, tableBytes, dataChecksum, tableChecksum);
+        new BatchHeader(version, address, mark, dataBytes, tableBytes, dataChecksum, tableChecksum);
     byte[] copy = frame.toCopy();
     out.position(0).put(copy).put(copy);
     return frame;

@@ -2,6 +2,7 @@ package muster.hub.store;
 
 import java.nio.ByteBuffer;
 import muster.proof.codec.MalformedException;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param mark the mark of the batch's last write
  */
 record BatchHeader(
-    long address, long mark, int dataBytes, int tableBytes, int dataChecksum, int tableChecksum) {
+    int version,
+    long address,
+    long mark,
+    int dataBytes,
+    int tableBytes,
+    int dataChecksum,
+    int tableChecksum) {
   static final int COPY_BYTES = 40;
   static final int HEADER_BYTES = 2 * COPY_BYTES;
   static final int MAX_BATCH_BYTES = 256 << 20;
@@ -22,8 +29,16 @@ record BatchHeader(
 
   private static final int MAGIC = 'M' << 16 | 'S' << 8 | 'B';
 
-  /** Version 1 has the same layout. It had fewer kinds of write, and its readers must not guess. */
-  private static final int VERSION = 2;
+  /**
+   * All versions have one layout. Each keeps out the releases that would take what follows for
+   * damage: 1 had fewer kinds of write, and 2 has only records of version 1.
+   */
+  static int versionAt(ReleaseLevel level) {
+    return switch (level) {
+      case V0_3 -> 2;
+      case V0_4 -> 3;
+    };
+  }
 
   /**
    * Reads one copy of the header that belongs at {@code address}, or null if these bytes are none.
@@ -39,11 +54,12 @@ record BatchHeader(
       return null;
     }
     int version = magicAndVersion & 0xff;
-    if (version < 1 || version > VERSION) {
+    if (version < 1 || version > versionAt(ReleaseLevel.NEWEST)) {
       throw new MalformedException("its segments have version " + version);
     }
     BatchHeader frame =
-        new BatchHeader(address, in.getLong(), in.getInt(), in.getInt(), in.getInt(), in.getInt());
+        new BatchHeader(
+            version, address, in.getLong(), in.getInt(), in.getInt(), in.getInt(), in.getInt());
     boolean sane =
         frame.mark >= 0 && frame.mark <= MAX_MARK && frame.dataBytes >= 0 && frame.tableBytes > 0;
     return sane && frame.end() - address <= MAX_BATCH_BYTES ? frame : null;
@@ -51,7 +67,7 @@ record BatchHeader(
 
   byte[] toCopy() {
     ByteBuffer out = ByteBuffer.allocate(COPY_BYTES - Checksum.BYTES);
-    out.putInt(MAGIC << 8 | VERSION).putLong(address).putLong(mark);
+    out.putInt(MAGIC << 8 | version).putLong(address).putLong(mark);
     out.putInt(dataBytes).putInt(tableBytes).putInt(dataChecksum).putInt(tableChecksum);
     return Checksum.block(out.array(), address);
   }

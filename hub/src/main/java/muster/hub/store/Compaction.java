@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import muster.io.disk.DiskFile;
 import muster.proof.codec.Encoder;
+import muster.proof.roster.ReleaseLevel;
 
 /**
  * Gives back the space of what a replay has had to skip, which the hub is about to fetch again. One
@@ -35,6 +36,7 @@ final class Compaction implements Replay.Skips {
   private long firstSkipped = Long.MAX_VALUE;
   private long skippedBytesInFile;
   private long skippedBytes;
+  private int version = BatchHeader.versionAt(ReleaseLevel.V0_3);
   private boolean moved;
 
   Compaction(Parts parts) {
@@ -110,6 +112,7 @@ final class Compaction implements Replay.Skips {
       if (frame == null || frame.end() > end) {
         break;
       }
+      version = Math.max(version, frame.version());
       List<Write> writes = Replay.table(segments, frame);
       if (writes != null) {
         copyApplied(file, frame, writes);
@@ -172,7 +175,8 @@ final class Compaction implements Replay.Skips {
         Checksum.of(batch.array(), BatchHeader.HEADER_BYTES, dataBytes) ^ (intact ? 0 : 1);
     int tableChecksum = Checksum.of(table.toByteArray(), 0, table.size());
     byte[] header =
-        new BatchHeader(address, mark, dataBytes, table.size(), dataChecksum, tableChecksum)
+        new BatchHeader(
+                version, address, mark, dataBytes, table.size(), dataChecksum, tableChecksum)
             .toCopy();
     file.append(batch.put(table.toByteArray()).position(0).put(header).put(header).array());
   }

@@ -16,6 +16,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordRange;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Subtrees;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
@@ -50,6 +51,9 @@ public final class Store implements Replica, Closeable {
     this.parts = parts;
     live = parts.live;
     queue = new WriteQueue(parts, found.point().address(), found.point().mark());
+    if (found.point().last() != null) {
+      queue.raiseVersion(found.point().last().version());
+    }
     extents = new Extents(parts, queue);
     durable = new Durable(live.copy(), found.point());
     reserve = new Reserve(parts);
@@ -285,6 +289,11 @@ public final class Store implements Replica, Closeable {
   @Override
   public boolean unsure() {
     return live.unsure();
+  }
+
+  @Override
+  public void requireRelease(ReleaseLevel level) {
+    queue.raiseVersion(BatchHeader.versionAt(level));
   }
 
   @Override

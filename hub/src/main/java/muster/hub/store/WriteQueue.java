@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /** The batches that are not yet durable, between the thread that writes and the committer. */
@@ -17,6 +18,7 @@ final class WriteQueue {
   private final Deque<Batch> closed = new ArrayDeque<>();
   private @Nullable Batch open;
   private volatile Runnable onNewBatch = () -> {};
+  private int version = BatchHeader.versionAt(ReleaseLevel.V0_3);
   private long mark;
   private long endAddress;
   private long syncedAddress;
@@ -33,6 +35,11 @@ final class WriteQueue {
 
   void onNewBatch(Runnable listener) {
     onNewBatch = listener;
+  }
+
+  /** For the batch that takes the next write, and all later ones. */
+  synchronized void raiseVersion(int least) {
+    version = Math.max(version, least);
   }
 
   synchronized long mark() {
@@ -58,7 +65,7 @@ final class WriteQueue {
       batch = open == null ? new Batch(endAddress) : open;
       Consumer<Contents> effect = effectIn.apply(batch);
       batch.add(write, records, effect);
-      batch.reach(++mark, pages.count());
+      batch.reach(version, ++mark, pages.count());
       if (begins) {
         cache.add(batch);
         open = batch;

@@ -27,6 +27,7 @@ import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Run;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
@@ -35,6 +36,7 @@ import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Packet;
@@ -58,6 +60,7 @@ class NetworkTest {
   private final List<Station> stations = new ArrayList<>();
   private final List<Integer> ports = new ArrayList<>();
   private final Detour detour = new Detour();
+  private RosterChange.Genesis genesis;
   private Roster roster;
   private Station h0;
   private Station h1;
@@ -78,7 +81,7 @@ class NetworkTest {
                 new RosterChange.NewHub(
                     "h" + i, "", hubKeys.get(i).verifyingKey(), "127.0.0.1", ports.get(i)))
             .toList();
-    RosterChange genesis =
+    genesis =
         new RosterChange.Genesis(
             SigningKey.generate(random).verifyingKey(), Hash.ZERO, 30_000, hubs, 0, 0);
     RosterChange unit =
@@ -164,6 +167,22 @@ class NetworkTest {
   }
 
   @Test
+  void aHubOfThePreviousReleaseIsLinkedUntilTheLevelIsOn() throws Exception {
+    Roster before = Roster.of(List.of(genesis.toRecord(0, PreviousRelease.LEVEL)));
+    h0.enrol(before, 2);
+    SSLSocket link = connect(hubKeys.get(2), Purpose.PREVIOUS_HUB);
+    assertThat(h0.await(Event.PeerUp.class).hub()).isEqualTo(2);
+
+    h0.enrol(before.apply(new RosterChange.SetRelease(ReleaseLevel.NEWEST).toRecord(0)), 2);
+
+    assertThat(h0.linkedHubs).isEmpty();
+    assertThat(refusalOn(link).text()).contains("upgrade this node");
+    assertThat(refusalOn(connect(hubKeys.get(2), Purpose.PREVIOUS_HUB)).text())
+        .contains("upgrade this node");
+    assertThat(h0.network.versionOf(hubKeys.get(2).verifyingKey()).needsUpgrade()).isTrue();
+  }
+
+  @Test
   void aHubThatLeavesTheRosterIsDroppedAndRefused() throws Exception {
     linkBoth();
     h0.enrol(roster);
@@ -187,7 +206,9 @@ class NetworkTest {
         out.writeInt(frame.length);
         out.write(frame);
       }
-      assertThat(refusalOn(socket).cause()).isEqualTo(Refused.Cause.NOT_ENROLLED);
+      assertThat(refusalOn(socket).cause())
+          .isEqualTo(
+              purpose.isOutdatedBy(roster) ? Refused.Cause.MALFORMED : Refused.Cause.NOT_ENROLLED);
     }
     assertThat(refusalOn(connect(unitKey, Purpose.HUB)).text()).contains("not that of a hub");
     assertThat(refusalOfUnit(Packet.MAX_BYTES + 1, new byte[0]).text()).contains("oversized");

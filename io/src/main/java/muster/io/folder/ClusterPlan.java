@@ -14,6 +14,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.NewHub;
@@ -33,7 +34,8 @@ public record ClusterPlan(
     IntFunction<List<Integer>> homes,
     long maxAgeMillis,
     Hash secret,
-    long timeMillis) {
+    long timeMillis,
+    ReleaseLevel release) {
   public static final String AUTHORITY = "authority";
 
   private static final int HOMES_OF_A_UNIT = 3;
@@ -55,7 +57,8 @@ public record ClusterPlan(
         unit -> dealHomes(unit, hubs.size()),
         Roster.DEFAULT_MAX_AGE_MILLIS,
         Hash.of(secret),
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        ReleaseLevel.NEWEST);
   }
 
   /**
@@ -76,16 +79,24 @@ public record ClusterPlan(
   }
 
   public ClusterPlan withHomes(IntFunction<List<Integer>> newHomes) {
-    return new ClusterPlan(hubs, units, crashes, liars, newHomes, maxAgeMillis, secret, timeMillis);
+    return new ClusterPlan(
+        hubs, units, crashes, liars, newHomes, maxAgeMillis, secret, timeMillis, release);
   }
 
   public ClusterPlan withMaxAgeMillis(long millis) {
-    return new ClusterPlan(hubs, units, crashes, liars, homes, millis, secret, timeMillis);
+    return new ClusterPlan(hubs, units, crashes, liars, homes, millis, secret, timeMillis, release);
   }
 
   /** For tests whose machines must each make the same cluster. */
   public ClusterPlan withSecret(Hash known, long atMillis) {
-    return new ClusterPlan(hubs, units, crashes, liars, homes, maxAgeMillis, known, atMillis);
+    return new ClusterPlan(
+        hubs, units, crashes, liars, homes, maxAgeMillis, known, atMillis, release);
+  }
+
+  /** For tests of a cluster that an earlier release has made. */
+  public ClusterPlan withRelease(ReleaseLevel level) {
+    return new ClusterPlan(
+        hubs, units, crashes, liars, homes, maxAgeMillis, secret, timeMillis, level);
   }
 
   /** The key of {@code h3}, {@code u7} or {@link #AUTHORITY}. */
@@ -96,7 +107,7 @@ public record ClusterPlan(
   /** The whole roster log, signed by the authority. */
   public Run signedRoster() {
     List<FieldRecord> records = new ArrayList<>();
-    records.add(genesis().toRecord(timeMillis));
+    records.add(genesis().toRecord(timeMillis, release));
     for (int from = 0; from < units; from += UNITS_IN_A_RECORD) {
       List<NewUnit> some =
           IntStream.range(from, Math.min(units, from + UNITS_IN_A_RECORD))
@@ -117,7 +128,7 @@ public record ClusterPlan(
     return new Run(0, null, records, Seal.of(head));
   }
 
-  private RosterChange genesis() {
+  private RosterChange.Genesis genesis() {
     List<NewHub> enrolled =
         IntStream.range(0, hubs.size())
             .mapToObj(i ->

@@ -57,10 +57,10 @@ public final class Tls {
   }
 
   /** The dialling end. Its handshake fails unless the other end proves the expected key. */
-  public SSLEngine dialling(VerifyingKey expected, String protocol) {
+  public SSLEngine dialling(VerifyingKey expected, List<String> protocols) {
     SSLEngine engine = context(expected).createSSLEngine();
     engine.setUseClientMode(true);
-    engine.setSSLParameters(parameters(List.of(protocol)));
+    engine.setSSLParameters(parameters(protocols));
     return engine;
   }
 

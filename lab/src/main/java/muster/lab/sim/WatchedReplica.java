@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Extent;
@@ -115,6 +116,11 @@ final class WatchedReplica implements Replica {
   @Override
   public boolean unsure() {
     return real.unsure();
+  }
+
+  @Override
+  public void requireRelease(ReleaseLevel level) {
+    real.requireRelease(level);
   }
 
   @Override

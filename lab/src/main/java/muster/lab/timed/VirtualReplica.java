@@ -18,6 +18,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
+import muster.proof.roster.ReleaseLevel;
 import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -248,6 +249,10 @@ final class VirtualReplica implements Replica {
   public boolean unsure() {
     return false;
   }
+
+  /** It has no files for another release to open. */
+  @Override
+  public void requireRelease(ReleaseLevel level) {}
 
   @Override
   public void clearUnsure() {

@@ -16,6 +16,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.proof.roster.ReleaseLevel;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
@@ -33,11 +34,16 @@ final class ScriptedCluster {
     this(hubs, crashes, liars, 1);
   }
 
-  /** Starts with every hub complete, and unit {@code i} at hub {@code i}. */
   ScriptedCluster(int hubs, int crashes, int liars, long seed) {
+    this(hubs, crashes, liars, seed, ReleaseLevel.NEWEST);
+  }
+
+  /** Starts with every hub complete, and unit {@code i} at hub {@code i}. */
+  ScriptedCluster(int hubs, int crashes, int liars, long seed, ReleaseLevel level) {
     SplittableRandom random = new SplittableRandom(seed);
     ClusterPlan plan =
         ClusterPlan.of(ClusterPlan.loopback(hubs, 1), UNITS, crashes, liars)
+            .withRelease(level)
             .withMaxAgeMillis(MAX_AGE_MILLIS)
             .withSecret(Hash.random(random), SimWorld.EPOCH_MILLIS);
     world = new SimWorld(plan, random, _ -> {});

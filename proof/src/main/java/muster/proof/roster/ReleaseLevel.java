@@ -6,6 +6,7 @@ import java.util.Comparator;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +15,18 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ReleaseLevel {
   /** Version 1 records. Also every roster of 0.1 and 0.2. */
-  V0_3(3),
+  V0_3(3, 1),
   /** Version 2 records. Hubs of 0.3 have no part in the cluster. */
-  V0_4(4);
+  V0_4(4, 2);
 
   /** The level of this release, at which new clusters start. */
   public static final ReleaseLevel NEWEST = V0_4;
 
   private final int code;
+  private final int newestRecordVersion;
 
-  ReleaseLevel(int code) {
+  ReleaseLevel(int code, int newestRecordVersion) {
+    this.newestRecordVersion = newestRecordVersion;
     this.code = code;
   }
 
@@ -33,6 +36,11 @@ public enum ReleaseLevel {
         .filter(level -> level.text().equals(text))
         .findAny()
         .orElse(null);
+  }
+
+  /** The newest level that a program of that version, such as {@code 0.4.1}, can work at. */
+  public static @Nullable ReleaseLevel ofVersion(String version) {
+    return named(version.replaceFirst("^(\\d+\\.\\d+)\\..*", "$1"));
   }
 
   /** The highest that any of these branches has turned on, since its records may exist. */
@@ -55,6 +63,11 @@ public enum ReleaseLevel {
   /** Whether this is that level or a later one. */
   public boolean includes(ReleaseLevel other) {
     return code >= other.code;
+  }
+
+  /** Whether a cluster at this level may hold that record. */
+  public boolean admits(FieldRecord record) {
+    return record.version() <= newestRecordVersion;
   }
 
   /** As people write it, such as {@code 0.4}. */

@@ -67,6 +67,7 @@ final class Ingestion {
       case ADDED, HELD -> null;
       case GAP -> "the hub lacks the records before position " + run.start() + " of that log";
       case MISMATCH, FORK_REFUSED -> "the records do not follow from any that the hub holds";
+      case TOO_NEW -> "the records need a release that the hub's roster has yet to turn on";
       case UNSIGNED -> "the records are not signed by a unit on the hub's roster";
     };
   }

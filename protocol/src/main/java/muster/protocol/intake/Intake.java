@@ -11,6 +11,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.ReleaseLevel;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -190,6 +191,9 @@ public final class Intake {
   public Outcome take(Run run, Predicate<Entry> pastLimit) {
     listing.fromElsewhere(run);
     mend(run);
+    if (isTooNew(run)) {
+      return Outcome.TOO_NEW;
+    }
     Outcome outcome = add(run, pastLimit);
     if (outcome == Outcome.GAP) {
       reorderBuffer.park(run, true);
@@ -204,6 +208,9 @@ public final class Intake {
    * @return {@code GAP} if it is kept beyond a gap, and null if its unit has too many gaps
    */
   public @Nullable Outcome accept(Run run) {
+    if (isTooNew(run)) {
+      return Outcome.TOO_NEW;
+    }
     settle(run.unit());
     long sizeBefore = ledger.writtenSize(run.unit());
     Outcome outcome = addOrKeep(run);
@@ -324,7 +331,7 @@ public final class Intake {
 
   private void addOrPark(Run run, boolean isNews) {
     listing.fromElsewhere(run);
-    if (pressure() >= 1 || run.records().isEmpty()) {
+    if (pressure() >= 1 || run.records().isEmpty() || isTooNew(run)) {
       return;
     }
     if (addUnchecked(run, isNews)) {
@@ -368,6 +375,12 @@ public final class Intake {
               : Costs.ofTrying(run, branches.size());
     }
     return outcome;
+  }
+
+  /** Hubs of the previous release could not parse it, and may still be needed. */
+  private boolean isTooNew(Run run) {
+    ReleaseLevel level = ledger.release();
+    return level != ReleaseLevel.NEWEST && !run.records().stream().allMatch(level::admits);
   }
 
   /** The authority's own forks are not limited here. */

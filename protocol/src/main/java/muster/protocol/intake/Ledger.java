@@ -21,6 +21,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
@@ -78,6 +79,7 @@ public final class Ledger {
   private final List<Long> changed = new ArrayList<>();
   private Holdings holdings;
   private @Nullable Holdings stored;
+  private ReleaseLevel release = ReleaseLevel.V0_3;
   private long syncedMark;
   private long changes;
 
@@ -98,6 +100,7 @@ public final class Ledger {
       rosterRecords.put(branch.root(), readAll(branch));
     }
     this.holdings = rebuilt(enrolled);
+    reach(ReleaseLevel.highestOf(rosters));
   }
 
   /** What is durable, under heads that have been checked. */
@@ -137,6 +140,21 @@ public final class Ledger {
         || !next.hasPrefix(roster().entry())
         || next.quorum().epoch() != roster().quorum().epoch()
         || branches.stream().anyMatch(next::undoes);
+  }
+
+  /**
+   * The highest level on any branch of the roster, durable or not. Writes become durable in order,
+   * so no record outlives the level that admitted it.
+   */
+  public ReleaseLevel release() {
+    return release;
+  }
+
+  private void reach(ReleaseLevel level) {
+    if (!release.includes(level)) {
+      release = level;
+      replica.requireRelease(level);
+    }
   }
 
   public long syncedMark() {
@@ -185,7 +203,11 @@ public final class Ledger {
     List<FieldRecord> fresh =
         records.subList((int) (splice.position() - run.start()), records.size());
     if (run.unit() == UnitId.ROSTER) {
-      rosterRecords.put(splice.after().root(), rosterAfter(splice, fresh));
+      List<FieldRecord> roster = rosterAfter(splice, fresh);
+      rosterRecords.put(splice.after().root(), roster);
+      if (release != ReleaseLevel.NEWEST) {
+        reach(rosterOf(roster).release());
+      }
     }
     replica.keepHead(
         replica.append(splice.base(), splice.position(), fresh, run.seal(), splice.after().root()));
@@ -317,9 +339,12 @@ public final class Ledger {
     return Objects.requireNonNull(rosterRecords.get(branch.root()));
   }
 
-  /** Goes on from an earlier fold where it can, so that the two share their units. */
   private Roster rosterOf(Branch branch) {
-    List<FieldRecord> records = recordsOf(branch);
+    return rosterOf(recordsOf(branch));
+  }
+
+  /** Goes on from an earlier fold where it can, so that the two share their units. */
+  private Roster rosterOf(List<FieldRecord> records) {
     for (Roster earlier : rosters) {
       int size = (int) earlier.size();
       if (size <= records.size() && earlier.records().equals(records.subList(0, size))) {

@@ -12,6 +12,8 @@ public enum Outcome {
   MISMATCH,
   /** Its head is not signed by a unit of the roster. */
   UNSIGNED,
+  /** It has a record of a version that the roster here has yet to turn on. */
+  TOO_NEW,
   /** Its log has too many branches, or would have. */
   FORK_REFUSED;
 

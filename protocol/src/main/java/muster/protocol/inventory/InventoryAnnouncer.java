@@ -27,6 +27,7 @@ import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.CircuitClock;
@@ -128,7 +129,7 @@ public final class InventoryAnnouncer {
     Holdings held = listing.listed();
     List<Hash> seen = new ArrayList<>();
     for (WitnessLog log : witnesses.all()) {
-      ReceivedInventory newest = log.newest();
+      ReceivedInventory newest = toEcho(log);
       seen.add(newest == null ? Hash.ZERO : newest.inventory().hash());
     }
     OwnInventory previous = own.isEmpty() ? null : own.getLast();
@@ -221,8 +222,21 @@ public final class InventoryAnnouncer {
         held.roster().maxAgeMillis());
   }
 
+  /**
+   * Only an echo lets a hub date an inventory. So one of the previous release, which cannot follow
+   * the roster past the new level, finds no fresh witnesses, whoever passes inventories on to it.
+   */
+  private @Nullable ReceivedInventory toEcho(WitnessLog log) {
+    ReceivedInventory newest = log.newest();
+    return newest != null
+            && PreviousRelease.made(newest.inventory())
+            && !PreviousRelease.takesPartAt(ledger.release())
+        ? null
+        : newest;
+  }
+
   private Echo echoFor(Peer peer, HashTree echoes, boolean writable) {
-    ReceivedInventory newest = witnesses.of(peer.hub()).newest();
+    ReceivedInventory newest = toEcho(witnesses.of(peer.hub()));
     if (newest == null) {
       return new Echo(0, List.of(), 0, writable);
     }

@@ -258,7 +258,7 @@ public final class Puller {
       return outcome.holds() && advance(source, want, run);
     }
 
-    return outcome != Outcome.FORK_REFUSED;
+    return outcome != Outcome.FORK_REFUSED && outcome != Outcome.TOO_NEW;
   }
 
   /** Remembers how far a probe has got, since its first answers may be records that we share. */

@@ -8,6 +8,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,6 +86,9 @@ public interface Replica {
   boolean unsure();
 
   void clearUnsure();
+
+  /** From the next write on, no release before that one may open the store. */
+  void requireRelease(ReleaseLevel level);
 
   /** The hub's own small durable values, by name, as last written. */
   Map<String, Bytes> notes();

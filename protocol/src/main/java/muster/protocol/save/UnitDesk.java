@@ -340,6 +340,11 @@ public final class UnitDesk {
     switch (outcome) {
       case MISMATCH, UNSIGNED ->
           session.refuse(Cause.BAD_SIGNATURE, "the records are not those that the head signs");
+      case TOO_NEW ->
+          session.refuse(
+              Cause.BUSY,
+              "these records need a release that this hub's roster has yet to turn on; they stay"
+                  + " queued until the change of `muster roster set --release` reaches a hub");
       case FORK_REFUSED ->
           session.refuse(
               Cause.TOO_MANY_FORKS,

@@ -17,6 +17,7 @@ import muster.protocol.node.HubSetup;
 import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Holdings;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Statement;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +116,8 @@ public final class Identity {
   }
 
   public long nextCounter() {
-    lastCounter = Math.max(lastCounter, durable.generation() << GENERATION_SHIFT) + 1;
+    long first = durable.generation() << GENERATION_SHIFT | PreviousRelease.COUNTER_MARK;
+    lastCounter = Math.max(lastCounter, first) + 1;
     return lastCounter;
   }
 
