@@ -3,9 +3,9 @@ package muster.proof.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
 import muster.proof.crypto.Hash;
@@ -667,7 +667,7 @@ class DoubtRulesTest {
   }
 
   private void expect(String byFirstRules, String bySecondRules, TestLog... logs) {
-    assertThat(Arrays.stream(DoubtRules.values()).map(rules -> doubts(rules, logs)))
+    assertThat(Stream.of(DoubtRules.FIRST, DoubtRules.SECOND).map(rules -> doubts(rules, logs)))
         .containsExactly(byFirstRules, bySecondRules);
   }
 
