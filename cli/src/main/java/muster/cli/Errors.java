@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import muster.client.input.InputTooLargeException;
+import muster.client.input.RefusedException;
 import muster.client.outbox.IdInUseException;
 import muster.io.folder.BadFolderException;
 import picocli.CommandLine;
@@ -43,6 +44,7 @@ final class Errors {
       case CommandFailure failure -> failure;
       case UncheckedIOException wrapper when wrapper.getCause() != null ->
           explain(wrapper.getCause());
+      case RefusedException refused -> CommandFailure.badInput(refused.reason(), refused.wayOut());
       case BadFolderException folder -> CommandFailure.badInput(describe(folder), folder.wayOut());
       case IdInUseException used ->
           CommandFailure.badInput(

@@ -26,10 +26,11 @@ import picocli.CommandLine.Parameters;
       "For example:",
       "  {\"kind\": \"road\", \"key\": \"R12\", \"op\": \"set\", \"value\": {\"state\":"
           + " \"closed\"}}",
-      "  {\"kind\": \"supply\", \"key\": \"water\", \"op\": \"add\", \"value\": -40, \"id\":"
+      "  {\"kind\": \"supply\", \"key\": \"water\", \"op\": \"add\", \"value\": -40, \"name\":"
           + " \"w-881\"}",
       "",
-      "op is set, add or log. time, supersedes, blob and id are optional.",
+      "op is set, add or log. time, supersedes, blob, id and name are optional.",
+      "Records of one key with the same name count once, whichever units write them.",
       "If any line is bad, nothing is written."
     })
 public final class AppendCommand implements Callable<Integer> {

@@ -45,6 +45,7 @@ import muster.cli.Exit;
 import muster.cli.write.LocalConnection.AppGoneException;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
+import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.LogMovedException;
@@ -140,6 +141,8 @@ final class LocalRoutes {
       route(request, app);
     } catch (AppGoneException e) {
       throw e;
+    } catch (RefusedException e) {
+      refuse(app, HTTP_BAD_REQUEST, String.valueOf(e.getMessage()));
     } catch (IllegalArgumentException | TypeConversionException e) {
       refuse(app, HTTP_BAD_REQUEST, "Nothing was written: " + e.getMessage());
     } catch (CommandFailure e) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Lineage;
@@ -78,6 +79,9 @@ record RemoteUnit(UnitAccess access) implements UnitHandle {
       Peaks before = Decoder.whole(answer(http), Peaks::read);
       return new Span(before, before.size() + records.count());
     } catch (ApiException refused) {
+      if (refused.httpStatus() == HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw new RefusedException(String.valueOf(refused.getMessage()), "");
+      }
       throw switch (refused.httpStatus()) {
         case HttpURLConnection.HTTP_CONFLICT ->
             new IdInUseException(String.valueOf(refused.getMessage()));

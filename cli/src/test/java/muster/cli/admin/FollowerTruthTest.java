@@ -161,7 +161,14 @@ class FollowerTruthTest extends OnAFreshCluster {
   void aPlainAmountThatOverdrawsASumOrLooksLikeAnotherIsInDoubtForFollowers() throws IOException {
     String amount = "{'kind':'supply','key':'%s','op':'add','value':%d,'id':'%s'}";
     site.append("u0", "60s", amount.formatted("rice", 100, "a")).exitedWith(0);
-    site.append("u0", "60s", amount.formatted("rice", -80, "take:1")).exitedWith(0);
+    muster(
+            "decide",
+            site.dir("u0"),
+            "--ref=T",
+            "--take=supply:rice=80",
+            "--override=no hub",
+            "--wait=60s")
+        .exitedWith(4);
     FeedCursor cursor = page("h0", null).cursor();
 
     site.append("u1", "60s", amount.formatted("rice", -50, "b")).exitedWith(0);

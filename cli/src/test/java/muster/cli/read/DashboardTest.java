@@ -172,7 +172,7 @@ class DashboardTest {
       lines.add(taken.formatted("tents", key, -1));
     }
     lines.addAll(List.of(taken.formatted("tins", 0, 1), taken.formatted("towels", 0, -1)));
-    cluster.save(1, lines.toArray(String[]::new));
+    cluster.saveInVersion1(1, lines.toArray(String[]::new));
 
     assertThat(cluster.client(0).changes(ChangeFilter.ALL, start, FRESH).reading().doubts())
         .filteredOn(doubt -> doubt.cause() == KeyDoubt.Cause.MORE)

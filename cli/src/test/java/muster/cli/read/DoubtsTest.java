@@ -82,8 +82,8 @@ class DoubtsTest {
   void aProofFileThatNamesSomeDoubtsSaysThatThereAreMore() throws IOException {
     String row = "{'kind':'sheet','key':'k%1$d','op':'add','value':1,'id':'import:%1$016x:0'}";
     String[] rows = IntStream.range(0, 80).mapToObj(row::formatted).toArray(String[]::new);
-    cluster.save(0, rows);
-    cluster.save(1, rows);
+    cluster.saveInVersion1(0, rows);
+    cluster.saveInVersion1(1, rows);
     Path file = temp.resolve("sheet.proof");
     Path hub = cluster.folder.hub(0);
     Path trust = cluster.folder.trust();
@@ -101,7 +101,8 @@ class DoubtsTest {
   @Test
   void eachPageHasTheDoubtsOnItsOwnKeys() throws IOException {
     String taken = "{'kind':'bin','key':'k%1$d','op':'add','value':-1,'id':'take:bin%1$d'}";
-    cluster.save(0, IntStream.range(0, 5).mapToObj(taken::formatted).toArray(String[]::new));
+    cluster.saveInVersion1(
+        0, IntStream.range(0, 5).mapToObj(taken::formatted).toArray(String[]::new));
     HubClient hub = cluster.client(0);
     Question question = Question.ofPrefix("bin", "").withLimit(2);
 
@@ -115,7 +116,7 @@ class DoubtsTest {
 
   @Test
   void aSumThatIsOverdrawn() throws IOException {
-    cluster.save(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
+    cluster.saveInVersion1(0, "{'kind':'stock','key':'fuel','op':'add','value':-40,'id':'take:1'}");
     for (String read : List.of("--prefix=", "--prefix=fu", "--json", "--format=csv")) {
       assertThat(muster("query", cluster.folder.hub(1), "--kind=stock", "--fresh=60s", read).out())
           .as(read)
@@ -137,7 +138,7 @@ class DoubtsTest {
   @Test
   void norDoesItHideATakeThatEmptiedTheDepotAfterAStocktake() throws IOException {
     String amount = "{'kind':'stock','key':'rope','op':'%s','value':%d,'time':'2020-01-0%d'%s}";
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         amount.formatted("add", 100, 1, ""),
         amount.formatted("add", -80, 4, ",'id':'take:rope'"),
@@ -168,7 +169,7 @@ class DoubtsTest {
   void aRowThatTheFirstReleaseTookBackIsNoReport() throws IOException {
     String row =
         "{'kind':'stock','key':'tarp','op':'add','value':%d,'id':'import:0123456789abcdef:%s'}";
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         "{'kind':'stock','key':'tarp','op':'add','value':500,'time':'2020-01-02'}",
         row.formatted(7, "0"),
@@ -181,7 +182,7 @@ class DoubtsTest {
   void norIfItIsDatedAfterItsUndo() throws IOException {
     String row =
         "{'kind':'stock','key':'tarp','op':'add','value':%d,'id':'import:0123456789abcdef:%s'%s}";
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         "{'kind':'stock','key':'tarp','op':'add','value':500,'time':'2020-01-02'}",
         row.formatted(7, "0", ""),
@@ -194,7 +195,7 @@ class DoubtsTest {
   void takesOfTheReleaseBeforeAreNoReports() throws IOException {
     String taken =
         "{'kind':'stock','key':'%s','op':'add','value':-1,'time':'" + Instant.now() + "'}";
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         "{'kind':'stock','key':'oil','op':'add','value':500,'time':'2020-01-02'}",
         taken.formatted("T").replace("stock", "decision").replace("add", "log"),
@@ -202,7 +203,7 @@ class DoubtsTest {
         taken.formatted("oil"));
     assertThat(decideOnAge("oil").exitedWith(1).out()).contains("days ago");
 
-    cluster.save(1, taken.formatted("oil"));
+    cluster.saveInVersion1(1, taken.formatted("oil"));
     decideOnAge("oil").exitedWith(0);
   }
 

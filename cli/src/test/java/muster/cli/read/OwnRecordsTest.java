@@ -180,7 +180,7 @@ class OwnRecordsTest {
     muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
     Path backup = copy(desk);
     String id = "take:" + Hash.of("T".getBytes(StandardCharsets.UTF_8)).hex();
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         "{'kind':'decision','key':'T','op':'log','value':{},'time':1700000000000,'id':'"
             + id
@@ -209,7 +209,7 @@ class OwnRecordsTest {
     cluster.save(1, WATER.formatted(500));
     Path backup = copy(desk);
     String id = "take:" + Hash.of("T".getBytes(StandardCharsets.UTF_8)).hex();
-    cluster.save(
+    cluster.saveInVersion1(
         0,
         "{'kind':'decision','key':'T','op':'log','value':{},'time':1700000000000,'id':'"
             + id
@@ -407,8 +407,8 @@ class OwnRecordsTest {
   @Test
   void aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     String seen = seen("supply", "water");
     cluster.save(1, WATER.formatted(-60));
     assertThat(resolve("supply", "water", "100", seen).exitedWith(2).err()).contains("u1 #1");
@@ -441,8 +441,8 @@ class OwnRecordsTest {
   @Test
   void aDeliveryThatWaitedDuringACountStopsAGoUntilTheSumIsCountedAgain() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     Path depot = desk;
     queue(WATER.formatted(100));
     desk = cluster.folder.unit(1);
@@ -460,8 +460,8 @@ class OwnRecordsTest {
   @ExpectedToFail("journal/bugs/counted-delivery-dated-later.md")
   void soDoesOneWhoseClockWasAhead() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     Path depot = desk;
     queue(WATER.formatted("100,'time':'" + Instant.now().plus(Duration.ofHours(1)) + "'"));
     desk = cluster.folder.unit(1);
@@ -475,11 +475,11 @@ class OwnRecordsTest {
   @ExpectedToFail("journal/bugs/late-record-beside-old-resolve.md")
   void soDoesOneThatWaitedDuringACountOfTheReleaseBefore() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     String rows = seen("supply", "water").replace("--seen=", "").replace(" ", "','");
     queue(WATER.formatted(100));
-    cluster.save(
+    cluster.saveInVersion1(
         1, WATER.formatted("0,'id':'resolve:fedcba9876543210:0','supersedes':['" + rows + "']"));
     muster("flush", desk, "--wait=60s").exitedWith(0);
 
@@ -489,8 +489,8 @@ class OwnRecordsTest {
   @Test
   void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     long nowMillis = System.currentTimeMillis();
     Supplier<Moment> slow =
         () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
@@ -507,8 +507,8 @@ class OwnRecordsTest {
   @Test
   void alsoIfItsRecordsAreDatedBeforeHeadsThatLackThem() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     Supplier<Moment> slow =
         () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
     AtomicLong firstMillis = new AtomicLong(Long.MAX_VALUE);
@@ -524,8 +524,8 @@ class OwnRecordsTest {
   @Test
   void butLateWaybillsAreNoSignOfASlowClock() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     long beforeMillis = System.currentTimeMillis() - 60_000;
     try (Unit gate = Unit.open(cluster.folder.unit(2))) {
       addAfterEachQuery(gate, () -> beforeMillis);
@@ -538,8 +538,9 @@ class OwnRecordsTest {
   @Test
   void whatMovesWhileAResolutionWaitsForItsHubIsAddedToTheCount() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
-    cluster.save(2, row);
+    cluster.saveInVersion1(
+        1, row, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
+    cluster.saveInVersion1(2, row);
 
     resolveWhile(
             WATER.formatted(-60),
@@ -555,8 +556,8 @@ class OwnRecordsTest {
   void butNotARetryThatCountsInPlaceOfAnOlderDelivery() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
     String delivery = WATER.formatted("30,'id':'waybill'");
-    cluster.save(0, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(0, row);
+    cluster.saveInVersion1(2, row);
     Path device = copy(cluster.folder.unit(1));
     Path lines = temp.resolve("lines");
     Files.writeString(lines, (WATER.formatted(1) + "\n" + delivery).replace('\'', '"'));
@@ -569,8 +570,8 @@ class OwnRecordsTest {
   @Test
   void butAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
 
     assertThat(resolveWhile(row.replace("0123", "4567")).exitedWith(1).err())
         .contains("Nothing was written");
@@ -580,8 +581,8 @@ class OwnRecordsTest {
   @ExpectedToFail("journal/bugs/slow-take-during-resolve.md")
   void soIsATakeOfThatTimeWhoseClockIsSlow() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row);
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row);
+    cluster.saveInVersion1(2, row);
     resolveWhile(WATER.formatted("-60,'time':'" + Instant.now().minusSeconds(60) + "'"));
 
     decide("T1", "60s", TAKE).exitedWith(1);
@@ -662,8 +663,8 @@ class OwnRecordsTest {
   @Test
   void aDoubledSumBesideAStocktakeIsCorrectedOrStaysInDoubt() throws IOException {
     String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.save(1, row, "{'kind':'supply','key':'water','op':'set','value':100}");
-    cluster.save(2, row);
+    cluster.saveInVersion1(1, row, "{'kind':'supply','key':'water','op':'set','value':100}");
+    cluster.saveInVersion1(2, row);
 
     resolve("supply", "water", "\"plenty\"").exitedWith(0);
     assertThat(water().path("doubts")).isNotEmpty();

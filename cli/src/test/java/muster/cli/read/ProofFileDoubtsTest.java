@@ -21,8 +21,9 @@ class ProofFileDoubtsTest {
   static void start() throws IOException {
     cluster = new RunningCluster(temp);
     String row = "{'kind':'stock','key':'water','op':'add','value':5,'id':'import:%016x:0'}";
-    cluster.save(0, row.formatted(1));
-    cluster.save(1, row.formatted(1), "{'kind':'stock','key':'fuel','op':'add','value':7}");
+    cluster.saveInVersion1(0, row.formatted(1));
+    cluster.saveInVersion1(
+        1, row.formatted(1), "{'kind':'stock','key':'fuel','op':'add','value':7}");
   }
 
   @AfterAll

@@ -15,13 +15,16 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import muster.cli.Commands;
 import muster.cli.Main;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
+import muster.client.input.RecordJson;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
+import muster.client.unit.Unit;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -29,6 +32,7 @@ import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
 import muster.hub.read.Reads;
 import muster.io.folder.ClusterPlan;
+import muster.proof.log.FieldRecord;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
 public final class RunningCluster implements AutoCloseable {
@@ -108,6 +112,30 @@ public final class RunningCluster implements AutoCloseable {
     Path file = folder.path().resolveSibling("input.jsonl");
     Files.writeString(file, String.join("\n", lines).replace('\'', '"'));
     muster("append", folder.unit(unit), file, "--wait", "60s").exitedWith(0);
+  }
+
+  /** The same, as a unit of 0.3 wrote them: an id such as {@code take:1} has its old meaning. */
+  public void saveInVersion1(int unit, String... lines) throws IOException {
+    try (Unit writer = Unit.open(folder.unit(unit))) {
+      Stream<FieldRecord> records =
+          Stream.of(lines).flatMap(String::lines).map(RunningCluster::inVersion1);
+      writer.append(null, records.iterator(), null);
+      assertThat(writer.flush(PATIENCE).unsaved()).isZero();
+    }
+  }
+
+  /** The id is put in afterwards, since an app may not give that of a decision. */
+  private static FieldRecord inVersion1(String line) {
+    FieldRecord parsed = RecordJson.parse(line.replace("'take:", "'Take:").replace('\'', '"'));
+    return FieldRecord.of(
+        parsed.kind(),
+        parsed.key(),
+        parsed.op(),
+        parsed.timeMillis(),
+        parsed.requestId().replace("Take:", "take:"),
+        parsed.supersedes(),
+        parsed.value(),
+        parsed.blob());
   }
 
   /** Waits until ordinary reads at this hub hold all that has been saved. */

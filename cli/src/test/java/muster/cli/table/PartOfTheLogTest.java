@@ -277,18 +277,20 @@ class PartOfTheLogTest {
 
   private static FieldRecord report(String value, String id) {
     return RecordJson.parse(
-        "{'kind':'any','key':'R1','op':'set','value':'%s','id':%s}"
-            .formatted(value, id.isEmpty() ? "null" : "'" + id + "'")
-            .replace('\'', '"'),
-        0);
+            "{'kind':'any','key':'R1','op':'set','value':'%s','id':%s}"
+                .formatted(value, id.isEmpty() ? "null" : "'" + id + "'")
+                .replace('\'', '"'),
+            0)
+        .withVersion(1);
   }
 
   private static FieldRecord water(int amount, String row) {
     return RecordJson.parse(
-        "{'kind':'any','key':'water','op':'add','value':%d,'id':'import:%s'}"
-            .formatted(amount, row)
-            .replace('\'', '"'),
-        0);
+            "{'kind':'any','key':'water','op':'add','value':%d,'id':'import:%s'}"
+                .formatted(amount, row)
+                .replace('\'', '"'),
+            0)
+        .withVersion(1);
   }
 
   private void append(FieldRecord... records) throws IOException {

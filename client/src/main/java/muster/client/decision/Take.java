@@ -6,8 +6,10 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.Role;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,8 @@ public record Take(Item item, BigInteger amount) {
 
   /** Whether this is such a decision, or one of its subtractions. */
   static boolean isPartOfOne(FieldRecord record) {
-    return record.requestId().startsWith(ID_PREFIX);
+    return record.details().role() == Role.TAKE
+        || (record.hasSpelledId() && record.requestId().startsWith(ID_PREFIX));
   }
 
   /** The request id of the subtraction. Hubs count it once, however often the ref takes. */
@@ -80,7 +83,8 @@ public record Take(Item item, BigInteger amount) {
         requestId(ruling.decision().ref()),
         List.of(),
         value,
-        new byte[0]);
+        new byte[0],
+        Details.NONE.withRole(Role.TAKE));
   }
 
   private static String hex(String text) {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one record from the JSON object that {@code muster append} takes. */
 public final class RecordJson {
-  private static final Set<String> OPTIONAL = Set.of("time", "supersedes", "blob", "id");
+  private static final Set<String> OPTIONAL = Set.of("time", "supersedes", "blob", "id", "name");
   private static final long YEAR_10000_MILLIS = 253_402_300_800_000L;
 
   /** Such as 20270105 or 202701051430. As milliseconds, none is between 1977 and 2500. */
@@ -37,6 +38,7 @@ public final class RecordJson {
   private @Nullable String value;
   private long timeMillis;
   private String requestId = "";
+  private String factName = "";
   private List<RecordId> supersedes = List.of();
   private byte[] blob = {};
 
@@ -79,15 +81,18 @@ public final class RecordJson {
       }
     }
     require(parser.nextToken() == null, "there is more than one JSON value on the line");
-    return FieldRecord.of(
-        given(kind, "kind"),
-        given(key, "key"),
-        given(op, "op"),
-        timeMillis,
-        requestId,
-        supersedes,
-        given(value, "value").getBytes(UTF_8),
-        blob);
+    FieldRecord record =
+        FieldRecord.of(
+            given(kind, "kind"),
+            given(key, "key"),
+            given(op, "op"),
+            timeMillis,
+            requestId,
+            supersedes,
+            given(value, "value").getBytes(UTF_8),
+            blob);
+    return RecordVersions.ofApp(
+        factName.isEmpty() ? record : record.with(Details.NONE.withName(factName)));
   }
 
   private void readField(String name) throws IOException {
@@ -98,13 +103,14 @@ public final class RecordJson {
       case "value" -> value = CanonicalJson.read(parser);
       case "time" -> timeMillis = isInteger() ? millis() : Times.ISO_UTC.millis(text(name));
       case "id" -> requestId = isInteger() ? parser.getText() : text(name);
+      case "name" -> factName = isInteger() ? parser.getText() : text(name);
       case "supersedes" -> supersedes = recordIds();
       case "blob" -> blob = base64();
       default ->
           throw new MalformedException(
               CanonicalJson.string(name)
-                  + " is not a field; the fields are kind, key, op, value, time, supersedes, blob"
-                  + " and id");
+                  + " is not a field; the fields are kind, key, op, value, time, supersedes, blob,"
+                  + " id and name");
     }
   }
 

@@ -94,9 +94,11 @@ final class IdCheck implements Closeable {
    */
   static boolean isChecked(FieldRecord record) {
     String id = record.requestId();
-    return !id.isEmpty()
-        && !(id.startsWith("import:") && SharedIds.isShared(id))
-        && Restatement.originalOf(record) == null;
+    boolean ofOldImport =
+        record.hasSpelledId()
+            && ((id.startsWith("import:") && SharedIds.isShared(id))
+                || Restatement.originalOf(record) != null);
+    return !id.isEmpty() && !ofOldImport;
   }
 
   /** The table has no checksums, and a retry that was refused might be sent under a new id. */

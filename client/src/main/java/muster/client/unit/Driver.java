@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
+import muster.proof.roster.Roster;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
@@ -40,6 +41,7 @@ final class Driver {
   private final Thread timer =
       Thread.ofVirtual().name("unit-timer").unstarted(() -> runUntilStopped(this::keepTime));
   private volatile Progress progress;
+  private volatile Roster roster;
   private volatile boolean stopped;
   private long wakeAtMillis = Long.MIN_VALUE;
 
@@ -50,6 +52,7 @@ final class Driver {
     this.addresses = AddressBook.on(folder.disk());
     this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
     this.progress = node.progress();
+    this.roster = node.roster();
   }
 
   void start() {
@@ -68,6 +71,10 @@ final class Driver {
 
   Progress progress() {
     return progress;
+  }
+
+  Roster roster() {
+    return roster;
   }
 
   /** Appends that come during a sync share the next one. */
@@ -117,6 +124,7 @@ final class Driver {
     try {
       if (!stopped) {
         node.handle(event, options.clock().get()).forEach(this::perform);
+        roster = node.roster();
       }
       changed.signalAll();
     } finally {

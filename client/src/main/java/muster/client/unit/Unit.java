@@ -12,6 +12,9 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import muster.client.input.RecordVersions;
+import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Lineage;
@@ -97,7 +100,7 @@ public final class Unit implements Closeable {
 
   /** The newest roster that the unit has checked. */
   public Roster roster() {
-    return driver.ask(UnitNode::roster);
+    return driver.roster();
   }
 
   /** The log with all that has been appended or submitted. */
@@ -141,16 +144,18 @@ public final class Unit implements Closeable {
    *
    * @param ids told each record's id in turn, which is void if this throws
    * @throws IdInUseException if a different record has the request id of one of these
+   * @throws RefusedException if a record needs a release that the roster has not turned on
    * @throws UnitRevokedException if the unit knows that it has been revoked
    * @throws AppendInDoubtException if the sync failed; after any other failure, none is queued
    */
   public Span append(Iterator<FieldRecord> records, @Nullable Consumer<RecordId> ids)
       throws IOException {
-    return append(null, records, ids);
+    return append(null, mapped(records, RecordVersions::ofApp), ids);
   }
 
   /**
-   * The same, but only if the log still ends at {@code after}, where that is given.
+   * The same, but only if the log still ends at {@code after}, where that is given. This is for
+   * Muster's own writers, so the request id of a version 1 record keeps any meaning that it has.
    *
    * @throws LogMovedException if it has another {@link #end}
    */
@@ -159,7 +164,7 @@ public final class Unit implements Closeable {
       throws IOException {
     awaitHubsOnce();
     requireNotRevoked();
-    return queued(outbox.append(after, records, ids));
+    return queued(outbox.append(after, fitting(records), ids));
   }
 
   /** Throws if the unit has heard that it is revoked. */
@@ -171,7 +176,7 @@ public final class Unit implements Closeable {
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
   public Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
-    return queued(outbox.appendCarried(carried, rest));
+    return queued(outbox.appendCarried(carried, fitting(rest)));
   }
 
   private Span queued(Span span) throws AppendInDoubtException {
@@ -193,7 +198,7 @@ public final class Unit implements Closeable {
    */
   public List<RecordId> submit(List<FieldRecord> records) throws IOException {
     List<RecordId> ids = new ArrayList<>(records.size());
-    outbox.append(records.iterator(), ids::add);
+    outbox.append(fitting(mapped(records.iterator(), RecordVersions::ofApp)), ids::add);
     driver.requestSync(false);
     return ids;
   }
@@ -312,6 +317,25 @@ public final class Unit implements Closeable {
     try (lock) {
       outbox.abort();
     }
+  }
+
+  private Iterator<FieldRecord> fitting(Iterator<FieldRecord> records) {
+    return mapped(records, record -> RecordVersions.fitting(record, roster()));
+  }
+
+  private static Iterator<FieldRecord> mapped(
+      Iterator<FieldRecord> records, UnaryOperator<FieldRecord> change) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return records.hasNext();
+      }
+
+      @Override
+      public FieldRecord next() {
+        return change.apply(records.next());
+      }
+    };
   }
 
   private void awaitHubsOnce() throws IOException {

@@ -25,6 +25,17 @@ class JsonLinesTest {
   private static final String GOOD = "{'kind':'k','key':'a','op':'add','value':1}";
 
   @Test
+  void aNameIsKeptAndNeedsVersion2() {
+    String line = "{\"kind\":\"s\",\"key\":\"k\",\"op\":\"add\",\"value\":1,\"name\":%s}";
+
+    assertThat(RecordJson.parse(line.formatted("\"WB-881\"")).details().name()).isEqualTo("WB-881");
+    assertThat(RecordJson.parse(line.formatted(881)).details().name()).isEqualTo("881");
+    assertThat(RecordJson.parse(line.formatted("null")).version()).isEqualTo(1);
+    assertThatThrownBy(() -> RecordJson.parse(line.formatted("\"" + "x".repeat(257) + "\"")))
+        .hasMessageContaining("name may be at most 256 bytes");
+  }
+
+  @Test
   void everyFieldIsRead() throws IOException {
     RecordId old = new RecordId(5, 6, Hash.ZERO);
     String line =

@@ -1,0 +1,58 @@
+package muster.client.input;
+
+import java.util.regex.Pattern;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.Role;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+
+/**
+ * Chooses the version in which a unit writes a record. One that means the same in both stays in
+ * version 1, which readers of earlier releases can parse.
+ */
+public final class RecordVersions {
+  /** The request ids to which version 1 gives a meaning. */
+  private static final Pattern SPELLED =
+      Pattern.compile("(?s)take:.*|(import|resolve):[0-9a-f]{16,}:(undo:)?[0-9]+|restate1:.*");
+
+  /** The retry keys of decisions that take stock, and of their subtractions. */
+  private static final Pattern OF_A_DECISION = Pattern.compile("(?s)take:[0-9a-f]{64}(:.*)?");
+
+  private RecordVersions() {}
+
+  /** An app's record, in a version in which its request id is only a retry key. */
+  public static FieldRecord ofApp(FieldRecord record) {
+    String id = record.requestId();
+    if (id.isEmpty() || !SPELLED.matcher(id).matches()) {
+      return record;
+    }
+    if (record.details().role() == Role.PLAIN && OF_A_DECISION.matcher(id).matches()) {
+      throw new RefusedException(
+          "The id " + id + " is one that `decide` uses.", "Nothing was written. Give another id.");
+    }
+    return record.withVersion(2);
+  }
+
+  /** The record as a cluster with this roster can take it. */
+  public static FieldRecord fitting(FieldRecord record, Roster roster) {
+    if (record.version() == 1 || roster.allows(ReleaseLevel.V0_4)) {
+      return record;
+    }
+    if (!record.fitsVersion1()) {
+      throw needsRelease(record.op() == Op.COUNT ? "A count" : "A name, a sheet or a cancellation");
+    }
+    if (record.details().role() == Role.PLAIN && SPELLED.matcher(record.requestId()).matches()) {
+      throw needsRelease("An id such as " + record.requestId());
+    }
+    return record.withVersion(1);
+  }
+
+  /** For what hubs of the release before cannot store, or would misread. */
+  public static RefusedException needsRelease(String what) {
+    return new RefusedException(
+        what + " needs a cluster at release 0.4, and this unit's roster is not there yet.",
+        "Nothing was written. Once all hubs run 0.4, the authority turns it on with"
+            + " `muster roster set AUTH --release 0.4`.");
+  }
+}
