@@ -27,6 +27,7 @@ public final class Jvm {
     command.addAll(options("common"));
     command.addAll(options("hub"));
     command.add("-Djava.library.path=" + System.getProperty("java.library.path"));
+    command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
     String archive = System.getProperty(ARCHIVE_PROPERTY);
     if (archive != null) {
       command.add("-XX:AOTCache=" + archive);

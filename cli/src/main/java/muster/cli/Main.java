@@ -1,5 +1,7 @@
 package muster.cli;
 
+import java.io.OutputStream;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Spec;
       "4:Went ahead on an override"
     })
 public final class Main implements Callable<Integer> {
+  private static final Set<String> SERVICES = Set.of("hub", "unit");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -51,8 +55,17 @@ public final class Main implements Callable<Integer> {
 
   /** Runs one command on this process's standard streams, and returns its exit code. */
   public static int run(Commands commands, String... arguments) {
-    PrintWriter out = new PrintWriter(new FileOutputStream(FileDescriptor.out), false, UTF_8);
-    return run(commands, out, new PrintWriter(System.err, true, UTF_8), arguments);
+    OutputStream out = new FileOutputStream(FileDescriptor.out);
+    if (arguments.length > 0 && SERVICES.contains(arguments[0])) {
+      ServiceStreams.install();
+      out = System.out;
+    }
+    try {
+      PrintWriter err = new PrintWriter(System.err, true, UTF_8);
+      return run(commands, new PrintWriter(out, false, UTF_8), err, arguments);
+    } finally {
+      ServiceStreams.drain();
+    }
   }
 
   /** Runs one command, and returns its exit code. */

@@ -76,7 +76,7 @@ public final class Hub implements AutoCloseable {
     this.parts = parts;
     NodeFolder node = folder.node();
     own(HubLock.take(folder.path()));
-    FirstStart firstStart = new FirstStart(parts.disk());
+    FirstStart firstStart = new FirstStart(node, parts.disk());
     store = Store.open(parts.disk(), StoreLimits.DEFAULT);
     lastWrite = own(new LastWrite(folder.path(), store));
     HubSetup setup =
@@ -283,7 +283,8 @@ public final class Hub implements AutoCloseable {
         network.state(),
         network::versionOf,
         store.status().diskBytes(),
-        freeBytes);
+        freeBytes,
+        store.trouble());
   }
 
   private static void closeAll(Deque<AutoCloseable> opened) {

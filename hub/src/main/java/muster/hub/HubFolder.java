@@ -9,14 +9,11 @@ import muster.proof.roster.HubInfo;
 
 /**
  * A hub's folder. Besides a node's files it holds {@code pid} and {@code api.json} while the hub
- * runs, and its {@link LastWrite}. All that the hub stores is under {@code data/}.
+ * runs, and its {@link FirstStart} or {@link LastWrite}. All that the hub stores is under {@code data/}.
  *
  * @param enrolled the hub as the roster had it at enrolment
  */
 public record HubFolder(NodeFolder node, HubInfo enrolled) {
-  /** Under {@code data/}. It tells a new hub from one that has lost its disk. */
-  public static final String FIRST_START = "first-start";
-
   /** Reads a hub's folder. */
   public static HubFolder open(Path path) throws IOException {
     NodeFolder node = NodeFolder.open(path);
@@ -27,11 +24,6 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
           "Name a hub's folder, such as DIR/hubs/h0, and check that it holds its own key.");
     }
     return new HubFolder(node, enrolled);
-  }
-
-  /** Says that this hub has never run. Only the making of its folder may say so. */
-  public static void markFirstStart(NodeFolder node) throws IOException {
-    FolderDisk.at(node.data()).replace(FIRST_START, new byte[0]);
   }
 
   public Path path() {

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.hub.FirstStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,16 +202,15 @@ public final class JoinCommand implements Callable<Integer> {
   private String prepareHub(NodeFolder folder, boolean unused, boolean seen, Roster roster)
       throws IOException, InterruptedException {
     Disk data = FolderDisk.at(folder.data());
-    boolean marked = data.list().equals(List.of(HubFolder.FIRST_START));
-    if (!marked && !data.list().isEmpty()) {
+    FirstStart marker = new FirstStart(folder, data);
+    if (!data.list().stream().allMatch(FirstStart.NAME::equals)) {
       return "from-disk";
     }
-    if (!(unused || marked) || seen || (via != null && anyHubHasSeen(folder.key(), roster))) {
-      data.delete(HubFolder.FIRST_START);
-      data.syncFolder();
+    if (!(unused || marker.isMarked()) || seen || (via != null && anyHubHasSeen(folder.key(), roster))) {
+      marker.remove();
       return "lost";
     }
-    HubFolder.markFirstStart(folder);
+    FirstStart.mark(folder);
     return "new";
   }
 

@@ -1,5 +1,6 @@
 package muster.cli.cluster;
 
+import muster.hub.FirstStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -122,7 +123,7 @@ public record ClusterFolder(Path path) {
                 NodeFolder.create(
                     Objects.requireNonNull(nodes.get(name)), plan.keyOf(name), clusterId, roster);
             if (first.path().startsWith(hubs())) {
-              HubFolder.markFirstStart(first);
+              FirstStart.mark(first);
             }
             for (String other : group.subList(1, group.size())) {
               first.createSibling(Objects.requireNonNull(nodes.get(other)), plan.keyOf(other));

@@ -1,5 +1,6 @@
 package muster.cli.cluster;
 
+import muster.cli.ServiceStreams;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class HubProcess {
   public static void run(
       HubFolder folder, HubOptions options, HubParts parts, Consumer<Hub> started)
       throws IOException, InterruptedException {
+    ServiceStreams.install();
     JsonLog.install(folder.enrolled().name());
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> die(bug));
     Hub hub = Hub.start(folder, options, parts);
@@ -44,6 +46,7 @@ public final class HubProcess {
 
   private static void stop(Hub hub) {
     hub.close();
+    ServiceStreams.drain();
     // Being told to stop is no failure, but the JVM would exit with the signal's number.
     Runtime.getRuntime().halt(Exit.DONE);
   }
@@ -57,6 +60,7 @@ public final class HubProcess {
                   ? "The hub cannot read its store, and stops. Start it again."
                   : "The hub has hit a bug, and stops. Start it again, and report this line.",
               bug);
+      ServiceStreams.drain();
     } finally {
       Runtime.getRuntime().halt(Exit.FAILED);
     }

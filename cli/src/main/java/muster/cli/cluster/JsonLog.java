@@ -1,5 +1,6 @@
 package muster.cli.cluster;
 
+import java.util.logging.ConsoleHandler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -23,7 +24,16 @@ final class JsonLog extends Formatter {
 
   /** Takes over this process's logging, that of its libraries too. */
   static void install(String hub) {
-    for (Handler handler : Logger.getLogger("").getHandlers()) {
+    Logger root = Logger.getLogger("");
+    for (Handler handler : root.getHandlers()) {
+      if (handler instanceof ConsoleHandler) {
+        // It keeps the stream that was standard error when it was made.
+        Handler renewed = new ConsoleHandler();
+        root.removeHandler(handler);
+        root.addHandler(renewed);
+      }
+    }
+    for (Handler handler : root.getHandlers()) {
       install(hub, handler);
     }
   }

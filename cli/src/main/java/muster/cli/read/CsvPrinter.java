@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +22,12 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.client.read.ApiJson;
 
 /**
  * An answer as CSV, with a column for each field of its values. The header is known only after the
- * last page, so rows wait in a temporary file that has no name.
+ * last page, so rows wait in a {@link RowBuffer}.
  */
 final class CsvPrinter implements AnswerPrinter {
   /** With the other columns, under the 1,024 that older spreadsheets hold. */
@@ -51,30 +49,19 @@ final class CsvPrinter implements AnswerPrinter {
   private final AnswerLabel label;
   private final AnswerRows rows;
   private final Output output;
-  private final FileChannel spool;
+  private final RowBuffer spool = new RowBuffer();
   private final SequenceWriter spooled;
 
   CsvPrinter(AnswerLabel label, AnswerRows rows, Output output) throws IOException {
     this.label = label;
     this.rows = rows;
     this.output = output;
-    spool = openSpool(Path.of(System.getProperty("java.io.tmpdir")));
+    
     spooled =
         ApiJson.MAPPER
             .writer()
             .without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-            .writeValues(Channels.newOutputStream(spool));
-  }
-
-  static FileChannel openSpool(Path folder) {
-    try {
-      Path file = Files.createTempFile(folder, "muster-", ".rows");
-      return FileChannel.open(file, READ, WRITE, DELETE_ON_CLOSE);
-    } catch (IOException e) {
-      throw CommandFailure.failed(
-          "CSV needs a temporary file, and none can be made in " + folder + ".",
-          "Set TMPDIR to a folder that you can write.");
-    }
+            .writeValues(spool);
   }
 
   @Override
@@ -105,7 +92,7 @@ final class CsvPrinter implements AnswerPrinter {
   @Override
   public void finish() throws IOException {
     spooled.flush();
-    if (spool.size() == 0 && !ReadingText.warnings(label.reading()).isEmpty()) {
+    if (spool.isEmpty() && !ReadingText.warnings(label.reading()).isEmpty()) {
       // An empty table would read as "there are none".
       spooled.write(rows.label()).flush();
     }
@@ -122,7 +109,7 @@ final class CsvPrinter implements AnswerPrinter {
     try (MappingIterator<JsonNode> all =
         ApiJson.MAPPER
             .readerFor(JsonNode.class)
-            .readValues(Channels.newInputStream(spool.position(0)))) {
+            .readValues(spool.fromStart())) {
       while (all.hasNextValue()) {
         JsonNode row = all.nextValue();
         csv.writeRecord(columns.stream().map(column -> cell(row.path(column))).toList());

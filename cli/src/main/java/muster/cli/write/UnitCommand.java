@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.cli.ServiceStreams;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
@@ -136,6 +137,7 @@ public final class UnitCommand implements Callable<Integer> {
       Files.deleteIfExists(accessFile);
     } catch (IOException e) {
       output.progress("error: " + e.getMessage());
+      ServiceStreams.drain();
     }
   }
 

@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.hub.FirstStart;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -256,7 +257,7 @@ class RosterCommandsTest extends OnAFreshCluster {
     muster("join", site.dir("bare"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
     assertThat(site.join("joined", 0).json().path("start").asText()).isEqualTo("lost");
     for (String name : List.of("next", "snapshot", "bare", "joined")) {
-      assertThat(site.dir(name).resolve("data").resolve(HubFolder.FIRST_START)).doesNotExist();
+      assertThat(site.dir(name).resolve(FirstStart.NAME)).doesNotExist();
     }
   }
 

@@ -40,7 +40,7 @@ class ForwardingReads implements Reads {
   }
 
   @Override
-  public void requireServing() throws ApiException {
+  public void requireServing() throws ApiException, InterruptedException {
     honest.requireServing();
   }
 

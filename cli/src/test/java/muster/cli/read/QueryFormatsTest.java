@@ -194,13 +194,6 @@ class QueryFormatsTest {
   }
 
   @Test
-  void aFolderThatCannotHoldTheRowsIsNamedWithTheWayOut() {
-    assertThatThrownBy(() -> CsvPrinter.openSpool(temp.resolve("absent")))
-        .isInstanceOf(CommandFailure.class)
-        .hasMessageContaining("absent");
-  }
-
-  @Test
   void noOptionIsIgnored() {
     muster("query", hub, "--kind=site", "--format=xml").exitedWith(2);
     muster("query", hub, "--kind=site", "--format=csv", "--json").exitedWith(2);

@@ -1,5 +1,7 @@
 package muster.cli.read;
 
+import muster.client.read.ApiException;
+import muster.hub.store.DiskTrouble;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -66,6 +68,7 @@ class SharingProofsTest {
   private static HubView after;
 
   private volatile Moment now = between;
+  private volatile DiskTrouble trouble = DiskTrouble.NONE;
   private QueryIndex index;
   private ReadService reads;
 
@@ -98,7 +101,7 @@ class SharingProofsTest {
             _ -> {},
             () ->
                 new HubGauges(
-                    0, 0, new Tally(), LinkState.UNMEASURED, _ -> PeerVersion.UNKNOWN, 0, 0));
+                    0, 0, new Tally(), LinkState.UNMEASURED, _ -> PeerVersion.UNKNOWN, 0, 0, trouble));
     publish(before);
   }
 
@@ -106,6 +109,21 @@ class SharingProofsTest {
   void stop() {
     reads.close();
     index.close();
+  }
+
+  @Test
+  void aHubServesOnAFullDiskButNotOnAFailingOneOrWithItsProtocolStopped() throws Exception {
+    trouble = DiskTrouble.FULL;
+    reads.requireServing();
+
+    trouble = DiskTrouble.FAILING;
+    assertThatThrownBy(reads::requireServing).isInstanceOf(ApiException.class);
+
+    trouble = DiskTrouble.NONE;
+    pass(11_000, 11_000);
+    assertThatThrownBy(reads::requireServing).isInstanceOf(ApiException.class);
+    publish(after);
+    reads.requireServing();
   }
 
   @Test

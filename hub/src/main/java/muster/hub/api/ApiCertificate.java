@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import java.time.Instant;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -25,9 +26,14 @@ import muster.io.folder.BadFolderException;
  * @param host the first name or address that the certificate is valid for
  * @param pem the server's certificate alone, since its file might hold the key too
  */
-record ApiCertificate(SslContext context, String host, String pem) {
+record ApiCertificate(
+    SslContext context, String host, String pem, Instant validFrom, Instant validUntil) {
   private static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
+
+  boolean isValidAt(Instant now) {
+    return !now.isBefore(validFrom) && !now.isAfter(validUntil);
+  }
 
   static ApiCertificate load(ApiListener.Tls files) throws IOException {
     byte[] chain = BoundedFile.read(files.certificate(), BoundedFile.SMALL_BYTES);
@@ -48,7 +54,7 @@ record ApiCertificate(SslContext context, String host, String pem) {
           "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
               .formatted(
                   Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(leaf.getEncoded()));
-      return new ApiCertificate(context, hostOf(leaf), pem);
+      return new ApiCertificate(context, hostOf(leaf), pem, leaf.getNotBefore().toInstant(), leaf.getNotAfter().toInstant());
     } catch (CertificateException | IllegalArgumentException e) {
       throw new BadFolderException(
           "Cannot use %s and %s for the API: %s."

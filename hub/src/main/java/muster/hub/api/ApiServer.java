@@ -1,5 +1,8 @@
 package muster.hub.api;
 
+import muster.hub.read.ReadLimiter;
+import java.util.concurrent.ScheduledExecutorService;
+import java.time.InstantSource;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -42,6 +45,8 @@ public final class ApiServer implements AutoCloseable {
   /** Longer than any wait. Progress in reading or writing counts as activity. */
   private static final int IDLE_SECONDS = 90;
 
+  private static final int RENEWAL_SECONDS = 2;
+
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
@@ -51,27 +56,37 @@ public final class ApiServer implements AutoCloseable {
   private final List<String> origins;
   private final Router router;
   private final Strangers strangers;
-  private final @Nullable ApiCertificate certificate;
-  private final ApiAccess access;
+  private final ScheduledExecutorService renewals =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("renewals").factory());
+  private final @Nullable ServedCertificate certificate;
+  private final Path accessFile;
+  private final String token;
+  private final InetSocketAddress bound;
 
-  private ApiServer(Path hubFolder, ApiListener listener, List<Route> routes) throws IOException {
+  private ApiServer(Path hubFolder, ApiListener listener, Reads reads, List<Route> more)
+      throws IOException {
     origins = listener.origins();
+    accessFile = hubFolder.resolve(ApiAccess.FILE_NAME);
     try {
       Tokens tokens = new Tokens(hubFolder);
       ApiAccess last = lastAccess(hubFolder);
-      String token = tokens.own(last == null ? null : last.token());
+      token = tokens.own(last == null ? null : last.token());
+      ServedCertificate served =
+          listener.tls() == null
+              ? null
+              : new ServedCertificate(listener.tls(), InstantSource.system());
+      certificate = served;
+      List<Route> routes = new ArrayList<>(routes(reads, served));
+      routes.addAll(more);
       router = new Router(routes, tokens);
       strangers = new Strangers(router::hasToken);
-      certificate = listener.tls() == null ? null : ApiCertificate.load(listener.tls());
-      InetSocketAddress bound = bind(listener, last);
-      access =
-          certificate == null
-              ? new ApiAccess("http://" + NetUtil.toSocketAddressString(bound), token, null)
-              : new ApiAccess(
-                  "https://" + NetUtil.toSocketAddressString(certificate.host(), bound.getPort()),
-                  token,
-                  certificate.pem());
-      PrivateJson.replace(hubFolder.resolve(ApiAccess.FILE_NAME), access);
+      bound = bind(listener, last);
+      PrivateJson.replace(accessFile, access());
+      if (served != null) {
+        var _ =
+            renewals.scheduleWithFixedDelay(
+                () -> renew(served), 0, RENEWAL_SECONDS, TimeUnit.SECONDS);
+      }
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -81,20 +96,37 @@ public final class ApiServer implements AutoCloseable {
   /** Starts serving the reads, the console, and any {@code more} routes. */
   public static ApiServer start(Path hubFolder, ApiListener listener, Reads reads, Route... more)
       throws IOException {
-    List<Route> routes = new ArrayList<>(routes(reads));
-    routes.addAll(List.of(more));
-    return new ApiServer(hubFolder, listener, routes);
+    return new ApiServer(hubFolder, listener, reads, List.of(more));
   }
 
-  static List<Route> routes(Reads reads) {
-    List<Route> routes = new ArrayList<>(new ReadRoutes(reads).routes());
+  static List<Route> routes(Reads reads, @Nullable ServedCertificate certificate) {
+    ReadLimiter turns = ReadLimiter.ofThisMachine();
+    List<Route> routes = new ArrayList<>(new ReadRoutes(reads, turns).routes());
+    routes.add(new HealthRoute(reads, turns, certificate, HealthRoute.PATIENCE).route());
     routes.addAll(new AuditRoutes(reads).routes());
     routes.addAll(StaticRoutes.routes());
     return routes;
   }
 
   public ApiAccess access() {
-    return access;
+    if (certificate == null) {
+      return new ApiAccess("http://" + NetUtil.toSocketAddressString(bound), token, null);
+    }
+    ApiCertificate served = certificate.get();
+    return new ApiAccess(
+        "https://" + NetUtil.toSocketAddressString(served.host(), bound.getPort()),
+        token,
+        served.pem());
+  }
+
+  private void renew(ServedCertificate served) {
+    served.review();
+    try {
+      PrivateJson.replace(accessFile, access());
+    } catch (IOException e) {
+      System.getLogger(ApiServer.class.getName())
+          .log(System.Logger.Level.WARNING, "Cannot renew " + accessFile + ": " + e.getMessage());
+    }
   }
 
   /** The bytes that requests and unsent replies now hold. */
@@ -147,7 +179,7 @@ public final class ApiServer implements AutoCloseable {
   void serve(Channel channel) {
     connections.add(channel);
     if (certificate != null) {
-      channel.pipeline().addLast(certificate.context().newHandler(channel.alloc()));
+      channel.pipeline().addLast(certificate.get().context().newHandler(channel.alloc()));
     }
     BodyLeases bodies = new BodyLeases(memory);
     channel
@@ -169,6 +201,7 @@ public final class ApiServer implements AutoCloseable {
   /** Returns once no request is running, so that what they read may be closed next. */
   @Override
   public void close() {
+    renewals.shutdown();
     connections.close().awaitUninterruptibly();
     workers.shutdown();
     try {

@@ -28,9 +28,10 @@ final class ReadRoutes {
   }
 
   private final Reads reads;
-  private final ReadLimiter turns = ReadLimiter.ofThisMachine();
+  private final ReadLimiter turns;
 
-  ReadRoutes(Reads reads) {
+  ReadRoutes(Reads reads, ReadLimiter turns) {
+    this.turns = turns;
     this.reads = reads;
   }
 
@@ -51,8 +52,6 @@ final class ReadRoutes {
         Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false)))
-            .disclosing(Disclosure.NO_RECORDS),
-        Route.get("/health", Role.ANYONE, Set.of(), _ -> health())
             .disclosing(Disclosure.NO_RECORDS));
   }
 
@@ -100,12 +99,6 @@ final class ReadRoutes {
   private Reply proof(Request request) throws ApiException {
     Hash hash = Request.hash("A proof's hash", request.lastSegment());
     return Reply.binary(reads.proof(hash));
-  }
-
-  /** Needs no token, so it tells a stranger nothing and costs nothing. */
-  private Reply health() throws ApiException {
-    reads.requireServing();
-    return Reply.json(Map.of("status", "serving"));
   }
 
   private static Frontier frontier(Request request) throws ApiException {

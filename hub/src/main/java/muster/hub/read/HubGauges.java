@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.hub.store.DiskTrouble;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -19,7 +20,7 @@ public record HubGauges(
     LinkState links,
     Function<VerifyingKey, PeerVersion> versions,
     long diskUsedBytes,
-    long diskFreeBytes) {
+    long diskFreeBytes, DiskTrouble diskTrouble) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(
         packets.packetsSent(),

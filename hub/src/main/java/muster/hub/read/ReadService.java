@@ -1,6 +1,7 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import muster.hub.store.DiskTrouble;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -28,6 +29,9 @@ public final class ReadService implements Reads, AutoCloseable {
     T at(Basis basis) throws ApiException;
   }
 
+  /** A hub that works publishes one twice a second. */
+  private static final long MAX_VIEW_AGE_MILLIS = 10_000;
+
   private final LongAdder reads = new LongAdder();
   private final Supplier<Moment> clock;
   private final Moment started;
@@ -39,6 +43,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final Answerer answerer;
   private final Attester attester;
   private final Overview overview;
+  private volatile long publishedAtMillis;
 
   /**
    * Starts the thread that builds proofs.
@@ -75,12 +80,29 @@ public final class ReadService implements Reads, AutoCloseable {
 
   /** Takes each new view, from one thread. It never blocks. */
   public void publish(HubView view) {
+    publishedAtMillis = clock.get().millis();
     desk.publish(view);
   }
 
   @Override
-  public void requireServing() throws ApiException {
-    state();
+  public void requireServing() throws ApiException, InterruptedException {
+    Published state = state();
+    HubView view = state.view();
+    HubGauges measured = gauges.get();
+    boolean diskHangs = !view.writable() && measured.diskTrouble() == DiskTrouble.NONE;
+    if (clock.get().millis() - publishedAtMillis > MAX_VIEW_AGE_MILLIS
+        || view.damaged()
+        || diskHangs
+        || measured.diskTrouble() == DiskTrouble.FAILING) {
+      throw new ApiException(503, "The hub's disk or its protocol has stopped.");
+    }
+    asFarAsIndexed(
+        ReadOptions.RECENT,
+        clock.get(),
+        basis -> {
+          answerer.requireIndexed(basis.proof());
+          return basis;
+        });
   }
 
   @Override

@@ -11,8 +11,8 @@ import muster.protocol.replica.Branch;
 
 /** All that a reader can ask of a hub. Calls may block, and come from many threads. */
 public interface Reads {
-  /** Refuses while the hub is still starting, as every other method does. */
-  void requireServing() throws ApiException;
+  /** Makes a read that lists nothing, and refuses if the hub is starting or cannot serve. */
+  void requireServing() throws ApiException, InterruptedException;
 
   /** One page of an answer. */
   Reading query(Question question, ReadOptions options) throws ApiException, InterruptedException;

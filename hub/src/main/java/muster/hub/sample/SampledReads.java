@@ -19,7 +19,7 @@ import muster.protocol.replica.Branch;
  */
 public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   @Override
-  public void requireServing() throws ApiException {
+  public void requireServing() throws ApiException, InterruptedException {
     reads.requireServing();
   }
 

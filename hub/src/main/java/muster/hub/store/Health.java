@@ -52,6 +52,16 @@ final class Health {
     return troubles.keySet().stream().allMatch(Trouble.UPKEEP::equals);
   }
 
+  synchronized DiskTrouble trouble() {
+    if (troubles.containsKey(Trouble.READ) || troubles.containsKey(Trouble.DELETED)) {
+      return DiskTrouble.FAILING;
+    }
+    if (troubles.containsKey(Trouble.SPACE)) {
+      return DiskTrouble.FULL;
+    }
+    return writable() ? DiskTrouble.NONE : DiskTrouble.FAILING;
+  }
+
   synchronized List<String> causes() {
     return List.copyOf(troubles.values());
   }

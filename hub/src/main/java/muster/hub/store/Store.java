@@ -168,6 +168,10 @@ public final class Store implements Replica, Closeable {
     return scrubber.scrub(maxBytes);
   }
 
+  public DiskTrouble trouble() {
+    return parts.health.trouble();
+  }
+
   public StoreStatus status() {
     Durable.Point point = durable.point();
     return new StoreStatus(

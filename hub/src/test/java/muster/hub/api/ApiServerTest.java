@@ -71,7 +71,7 @@ class ApiServerTest {
 
   @Test
   void onlyHealthAndTheConsoleNeedNoToken() throws IOException {
-    for (Route route : ApiServer.routes(new StartingHub())) {
+    for (Route route : ApiServer.routes(new StartingHub(), null)) {
       String path = route.path().replace("{hash}", "00");
       boolean open = path.equals("/health") || path.equals("/") || path.startsWith("/console/");
       for (String token : List.of("", "hub.wrong", "../api.json", "hub")) {
@@ -321,6 +321,22 @@ class ApiServerTest {
   }
 
   @Test
+  @Timeout(60)
+  void aRenewedCertificateIsServedAndPutInApiJsonWithNoRestart() throws Exception {
+    serveTls(selfSigned());
+    ApiAccess first = ApiAccess.read(folder);
+
+    X509Bundle renewed = selfSigned();
+    Files.writeString(
+        folder.resolve("api.pem"), renewed.getCertificatePEM() + renewed.getPrivateKeyPEM());
+    while (ApiAccess.read(folder).equals(first)) {
+      Thread.sleep(50);
+    }
+
+    assertThatThrownBy(() -> HubClient.open(folder).status()).hasMessageContaining("starting");
+  }
+
+  @Test
   void aCertificateThatThePinnedOneSignedIsRefused() throws Exception {
     X509Bundle pinned = selfSigned();
     serveTls(
@@ -399,7 +415,7 @@ class ApiServerTest {
       }
     }
     Map<String, String> served = new HashMap<>();
-    List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub()));
+    List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub(), null));
     routes.addAll(new TransferRoutes(() -> null, _ -> new CompletableFuture<>()).routes());
     routes.addAll(new OverviewRoutes(Optional.<Overview>empty()::orElseThrow).routes());
     routes.add(SampleRoute.of(new Sampler(() -> new Moment(0, 0))));

@@ -11,13 +11,13 @@ import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
 /** Refuses every read with 503, which shows that a request got past the server's own checks. */
-final class StartingHub implements Reads {
+class StartingHub implements Reads {
   private static ApiException starting() {
     return new ApiException(503, "starting");
   }
 
   @Override
-  public void requireServing() throws ApiException {
+  public void requireServing() throws ApiException, InterruptedException {
     throw starting();
   }
 

@@ -30,7 +30,7 @@ public final class LyingReads implements Reads {
   }
 
   @Override
-  public void requireServing() throws ApiException {
+  public void requireServing() throws ApiException, InterruptedException {
     real.requireServing();
   }
 
