@@ -1,13 +1,13 @@
 package muster.cli;
 
-import java.io.OutputStream;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import muster.cli.write.Delivery;
 import muster.io.Release;

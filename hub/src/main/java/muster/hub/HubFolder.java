@@ -2,14 +2,14 @@ package muster.hub;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import muster.io.disk.FolderDisk;
 import muster.io.folder.BadFolderException;
 import muster.io.folder.NodeFolder;
 import muster.proof.roster.HubInfo;
 
 /**
  * A hub's folder. Besides a node's files it holds {@code pid} and {@code api.json} while the hub
- * runs, and its {@link FirstStart} or {@link LastWrite}. All that the hub stores is under {@code data/}.
+ * runs, and its {@link FirstStart} or {@link LastWrite}. All that the hub stores is under {@code
+ * data/}.
  *
  * @param enrolled the hub as the roster had it at enrolment
  */

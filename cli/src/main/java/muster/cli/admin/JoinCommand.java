@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.hub.FirstStart;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +18,7 @@ import muster.client.read.Words;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
-import muster.hub.HubFolder;
+import muster.hub.FirstStart;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan.Address;
@@ -206,7 +205,9 @@ public final class JoinCommand implements Callable<Integer> {
     if (!data.list().stream().allMatch(FirstStart.NAME::equals)) {
       return "from-disk";
     }
-    if (!(unused || marker.isMarked()) || seen || (via != null && anyHubHasSeen(folder.key(), roster))) {
+    if (!(unused || marker.isMarked())
+        || seen
+        || (via != null && anyHubHasSeen(folder.key(), roster))) {
       marker.remove();
       return "lost";
     }

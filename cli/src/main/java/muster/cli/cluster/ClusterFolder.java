@@ -1,6 +1,5 @@
 package muster.cli.cluster;
 
-import muster.hub.FirstStart;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,7 +13,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import muster.hub.HubFolder;
+import muster.hub.FirstStart;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.BadFolderException;
 import muster.io.folder.ClusterPlan;

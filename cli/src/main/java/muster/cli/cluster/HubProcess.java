@@ -1,6 +1,5 @@
 package muster.cli.cluster;
 
-import muster.cli.ServiceStreams;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import muster.cli.Exit;
 import muster.cli.Jvm;
+import muster.cli.ServiceStreams;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;

@@ -1,9 +1,5 @@
 package muster.cli.read;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.SequenceWriter;
@@ -12,9 +8,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +49,7 @@ final class CsvPrinter implements AnswerPrinter {
     this.label = label;
     this.rows = rows;
     this.output = output;
-    
+
     spooled =
         ApiJson.MAPPER
             .writer()
@@ -107,9 +100,7 @@ final class CsvPrinter implements AnswerPrinter {
         CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(output.out());
     csv.writeRecord(columns.stream().map(CsvPrinter::asText).toList());
     try (MappingIterator<JsonNode> all =
-        ApiJson.MAPPER
-            .readerFor(JsonNode.class)
-            .readValues(spool.fromStart())) {
+        ApiJson.MAPPER.readerFor(JsonNode.class).readValues(spool.fromStart())) {
       while (all.hasNextValue()) {
         JsonNode row = all.nextValue();
         csv.writeRecord(columns.stream().map(column -> cell(row.path(column))).toList());

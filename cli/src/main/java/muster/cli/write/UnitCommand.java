@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.cli.ServiceStreams;
 import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.cli.ServiceStreams;
 import muster.cli.read.Hubs;
 import muster.client.read.ApiJson;
 import muster.client.unit.UnitFolder;

@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.hub.FirstStart;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +14,7 @@ import java.util.List;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.read.HubClient;
 import muster.client.read.Words;
-import muster.hub.HubFolder;
+import muster.hub.FirstStart;
 import org.junit.jupiter.api.Test;
 
 class RosterCommandsTest extends OnAFreshCluster {

@@ -1,7 +1,5 @@
 package muster.cli.read;
 
-import muster.client.read.ApiException;
-import muster.hub.store.DiskTrouble;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -23,6 +22,7 @@ import muster.hub.index.kv.MemoryHome;
 import muster.hub.net.PeerVersion;
 import muster.hub.read.HubGauges;
 import muster.hub.read.ReadService;
+import muster.hub.store.DiskTrouble;
 import muster.io.folder.NodeFolder;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
@@ -101,7 +101,14 @@ class SharingProofsTest {
             _ -> {},
             () ->
                 new HubGauges(
-                    0, 0, new Tally(), LinkState.UNMEASURED, _ -> PeerVersion.UNKNOWN, 0, 0, trouble));
+                    0,
+                    0,
+                    new Tally(),
+                    LinkState.UNMEASURED,
+                    _ -> PeerVersion.UNKNOWN,
+                    0,
+                    0,
+                    trouble));
     publish(before);
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import java.time.Instant;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
@@ -54,7 +54,12 @@ record ApiCertificate(
           "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
               .formatted(
                   Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(leaf.getEncoded()));
-      return new ApiCertificate(context, hostOf(leaf), pem, leaf.getNotBefore().toInstant(), leaf.getNotAfter().toInstant());
+      return new ApiCertificate(
+          context,
+          hostOf(leaf),
+          pem,
+          leaf.getNotBefore().toInstant(),
+          leaf.getNotAfter().toInstant());
     } catch (CertificateException | IllegalArgumentException e) {
       throw new BadFolderException(
           "Cannot use %s and %s for the API: %s."

@@ -1,8 +1,5 @@
 package muster.hub.api;
 
-import muster.hub.read.ReadLimiter;
-import java.util.concurrent.ScheduledExecutorService;
-import java.time.InstantSource;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,12 +18,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
+import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
 import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;

@@ -63,7 +63,8 @@ final class HealthRoute {
 
   private synchronized Trial trial() {
     long nowNanos = System.nanoTime();
-    if (last == null || (last.read.isDone() && nowNanos - last.startNanos > TRIAL_EVERY.toNanos())) {
+    if (last == null
+        || (last.read.isDone() && nowNanos - last.startNanos > TRIAL_EVERY.toNanos())) {
       FutureTask<Boolean> read = new FutureTask<>(this::read);
       Thread.ofVirtual().name("health").start(read);
       last = new Trial(read, nowNanos);

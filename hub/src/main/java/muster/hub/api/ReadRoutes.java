@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;

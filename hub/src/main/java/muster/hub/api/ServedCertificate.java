@@ -44,7 +44,9 @@ final class ServedCertificate {
         : null;
   }
 
-  /** Reads the files again. Files that are half renewed, or not valid now, never replace a good one. */
+  /**
+   * Reads the files again. Files that are half renewed, or not valid now, never replace a good one.
+   */
   void review() {
     String warning = "";
     try {
@@ -65,7 +67,9 @@ final class ServedCertificate {
       warning +=
           "The API's certificate %s at %s. Renew %s, which needs no restart."
               .formatted(
-                  expiry() == null ? "expires" : "expired", served.validUntil(), files.certificate());
+                  expiry() == null ? "expires" : "expired",
+                  served.validUntil(),
+                  files.certificate());
     }
     if (!warning.isEmpty() && !warning.equals(lastWarning)) {
       LOG.log(Level.WARNING, warning.strip());

@@ -1,12 +1,12 @@
 package muster.hub.read;
 
-import muster.hub.store.DiskTrouble;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import muster.client.read.HubStatus;
 import muster.hub.net.PeerVersion;
+import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.VerifyingKey;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
@@ -20,7 +20,8 @@ public record HubGauges(
     LinkState links,
     Function<VerifyingKey, PeerVersion> versions,
     long diskUsedBytes,
-    long diskFreeBytes, DiskTrouble diskTrouble) {
+    long diskFreeBytes,
+    DiskTrouble diskTrouble) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(
         packets.packetsSent(),

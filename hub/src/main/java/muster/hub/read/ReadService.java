@@ -1,7 +1,6 @@
 package muster.hub.read;
 
 import java.time.Duration;
-import muster.hub.store.DiskTrouble;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -13,6 +12,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
+import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;

@@ -34,7 +34,7 @@ class ServiceProcessTest {
   @BeforeEach
   void makeClusterOfOneHub() throws IOException {
     cluster = new ClusterFolder(temp.resolve("cluster"));
-    String port = "--port=" + FreePorts.consecutive(1);
+    String port = "--base-port=" + FreePorts.consecutive(1);
     muster("init", cluster.path(), "--hubs=1", "--units=1", "--crashes=0", "--liars=0", port);
     record = Files.writeString(temp.resolve("record"), RunningHubsTest.ROAD_CLOSED);
   }
@@ -50,7 +50,8 @@ class ServiceProcessTest {
     startWithFullPipe("unit", cluster.unit(0));
 
     assertThat(muster("append", cluster.unit(0), record, "--wait=60s").exitCode()).isZero();
-    assertThat(muster("query", cluster.hub(0), "--kind=road", "--fresh=30s").out()).contains("closed");
+    assertThat(muster("query", cluster.hub(0), "--kind=road", "--fresh=30s").out())
+        .contains("closed");
     Process hub = started.getFirst();
     hub.toHandle().destroy();
     assertThat(hub.waitFor()).isEqualTo(Exit.DONE);
