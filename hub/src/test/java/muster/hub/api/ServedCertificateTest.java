@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ServedCertificateTest {
-  private static final Instant START = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  private final Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
 
   @TempDir Path folder;
-  private Instant now = START;
+  private Instant now = start;
   private ApiListener.Tls files;
   private ServedCertificate served;
 
@@ -70,11 +70,11 @@ class ServedCertificateTest {
     Files.writeString(files.key(), identity.getPrivateKeyPEM());
   }
 
-  private static Instant day(int number) {
-    return START.plus(Duration.ofDays(number));
+  private Instant day(int number) {
+    return start.plus(Duration.ofDays(number));
   }
 
-  private static X509Bundle valid(int fromDay, int toDay) throws Exception {
+  private X509Bundle valid(int fromDay, int toDay) throws Exception {
     return new CertificateBuilder()
         .subject("CN=h0")
         .addSanIpAddress("127.0.0.1")
