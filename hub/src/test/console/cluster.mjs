@@ -18,7 +18,7 @@ export const muster = async (...args) => (await promisify(execFile)(MUSTER, args
 export async function startCluster() {
   const folder = mkdtempSync(`${tmpdir()}/muster-console-`);
   const path = `${folder}/cluster`;
-  const shape = ['--hubs', '3', '--units', '4', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
+  const shape = ['--hubs', '3', '--units', '5', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
   await muster('init', path, ...shape, '--base-port', `${await freePorts(16_900)}`);
   const browser = await chromium.launch({
     executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),

@@ -248,7 +248,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
   test('a peer that was never heard is not shown as up to date', async (t) => {
     const page = await open(t, {});
     await alter(page, 'status', ({ peers }) => Object.assign(peers[0], { reach: 'none', heard_ms: undefined, lag_records: 0 }));
-    await shows(page, '#peers tr', /unreachableneverunknown/);
+    await shows(page, '#peers tr', /unreachablenot since this hub startedunknown/);
   });
 
   test('a log is newest first also past the year 9999', async (t) => {
@@ -276,6 +276,105 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     await cluster.save('u1', entry('latest'));
     await shows(page, '#results', 'latest');
     assert.match(await page.locator('#results').innerText(), /END[^]*7 older[^]*day 0/);
+  });
+
+  test('a new search starts at the top, and an opened key stands alone', async (t) => {
+    await cluster.save('u1', ...numbered(150, (index) => set('lane', `R${index}`, index === 1 ? 'closed' : 'open')));
+    const page = await search(t, { kind: 'lane' });
+    await page.locator('#results').evaluate((list) => (list.scrollTop = list.scrollHeight));
+    await page.fill('#key', 'R1');
+    await page.press('#key', 'Enter');
+    await shows(page, '#search-count', '61 found. Open a key');
+    assert.equal(await page.locator('#results').evaluate((list) => list.scrollTop), 0);
+    await page.click('#results a[href$="key=R1"]');
+    await shows(page, '#search-count', /^1 found\.$/);
+    assert.match(await textOf(page, '#results'), /^R1closed/);
+  });
+
+  test('a list of contested keys has every report, or says that it may not', async (t) => {
+    const report = (unit, keys, value, time) => cluster.save(unit, ...keys.map((key) => set('gate', key, value, { time })));
+    const keys = ['one', ...numbered(11, (index) => `many${index}`)];
+    await report('u0', keys, 'closed', '2024-01-01T00:00:00Z');
+    await report('u1', keys, 'slow', '2024-01-02T00:00:00Z');
+    await report('u4', keys, 'open', '2024-01-03T00:00:00Z');
+    await shows(await search(t, { kind: 'gate', key: 'o', show: 'contested' }), '#results', /open.*slow.*closed/);
+    await shows(await search(t, { kind: 'gate', show: 'contested' }), '#results', 'there may be others');
+  });
+
+  test('the reader of a log keeps their place as it grows', async (t) => {
+    const entry = (value) => ({ kind: 'watch', key: 'k', op: 'log', value });
+    await cluster.save('u1', ...numbered(200, (index) => entry(`hour ${index}.`)));
+    const page = await search(t, { kind: 'watch' });
+    await page.getByText('180 older').click();
+    const read = page.getByText('hour 90.');
+    await read.scrollIntoViewIfNeeded();
+    const place = () => read.evaluate((shown) => shown.getBoundingClientRect().top - shown.closest('#results').getBoundingClientRect().top);
+    const before = await place();
+    await cluster.save('u1', entry('latest'));
+    await shows(page, '#results', '181 older');
+    assert.ok(Math.abs((await place()) - before) <= 1);
+  });
+
+  test('on a phone of any width, the list stays still as the age in the labels changes', async (t) => {
+    const page = await search(t, { kind: 'bridge' }, PHONE);
+    await page.route('**/v1/**', () => {});
+    const tops = await page.evaluate(async () => {
+      const { setAgedText } = await import('./console/text.js');
+      const topWith = (age) => {
+        setAgedText(document.getElementById('search-label'), `Copy complete, checked ${age} ago.`);
+        setAgedText(document.getElementById('meaning'), `It holds every record that was saved anywhere up to ${age} ago.`);
+        return document.getElementById('results').getBoundingClientRect().top;
+      };
+      return Array.from({ length: 40 }, (_, step) => {
+        document.body.style.width = `${280 + 5 * step}px`;
+        return new Set(['under 1 s', '2 s', '12 s'].map(topWith)).size;
+      });
+    });
+    assert.deepEqual(new Set(tops), new Set([1]));
+  });
+
+  test('a slip in a kind or a prefix is not green, and gets a hint', async (t) => {
+    await cluster.save('u1', set('store', 'depot-3/water', 'full'));
+    for (const [link, hint] of [[{ kind: 'roads' }, 'Did you mean "road"?'], [{ kind: 'store', key: 'Depot-3/' }, 'Did you mean "depot-3/water"?']]) {
+      const page = await open(t, link);
+      await shows(page, '#search-cautions', hint);
+      await shows(page, '#search-label.wait', 'NOTHING FOUND');
+    }
+    await shows(await search(t, { kind: 'store', show: 'contested' }), '#search-count', 'Nothing found');
+  });
+
+  test('reports that disagree are never drawn alike', async (t) => {
+    const long = (state) => ({ ...Object.fromEntries(numbered(30, (index) => [`a${index}`, index])), z: { state } });
+    await cluster.save('u0', set('tank', 'level', 5), set('tank', 'survey', long('sound')));
+    await cluster.save('u1', set('tank', 'level', '5'), set('tank', 'survey', long('cracked')));
+    const page = await search(t, { kind: 'tank' });
+    assert.deepEqual(await page.locator('#results > li:first-child .report > bdi').allTextContents(), ['"5"', '5']);
+    assert.match(await page.locator('.difference').innerText(), /z\.state[^]*sound[^]*cracked/);
+  });
+
+  test('a warning of a provisional proof ends when the hub recovers', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    let cutOff = true;
+    await alter(page, 'status', (status) => cutOff && Object.assign(status, { status: 'provisional', reasons: ['Cut off.'] }));
+    await page.route('**/v1/prove?fresh_ms=*', (route) => route.continue({ url: route.request().url().replace(/=\d+$/, '=0') }));
+    await shows(page, '#headline', 'Provisional');
+    await page.click('#download');
+    await shows(page, '#download-note', 'PROVISIONAL');
+    cutOff = false;
+    await page.locator('#download-anyway').waitFor({ state: 'hidden' });
+    assert.equal(await textOf(page, '#download-note'), '');
+  });
+
+  test('signing out leaves neither the token nor what it read', async (t) => {
+    const page = await search(t, { kind: 'bridge' });
+    await page.click('#sign-out');
+    await page.locator('#sign-in').waitFor();
+    assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+    assert.equal(await textOf(page, '#results'), '');
+  });
+
+  test('a unit that this hub has not heard since it started is not said never to have been', async (t) => {
+    await shows(await open(t, {}), '#units tr', /u3.*not since this hub started/);
   });
 
   test('a new search drops the request of the one before', async (t) => {
@@ -411,7 +510,7 @@ test('a hub that is cut off, and then dies', async (t) => {
   });
 
   await t.test('still lists a unit that has never written as silent', async () => {
-    await shows(page, '#legend', /\d silent4 unaccounted/);
+    await shows(page, '#legend', /\d silent5 unaccounted/);
     await shows(page, '#units tr', /u3.*silent, unaccounted/);
   });
 

@@ -37,6 +37,11 @@ public final class Words {
     return millis == null ? "never" : duration(millis) + " ago";
   }
 
+  /** A hub keeps in memory when it heard from whom, so it cannot say "never". */
+  public static String heard(@Nullable Long millis) {
+    return millis == null ? "not since start" : ago(millis);
+  }
+
   public static String count(long number, String noun) {
     return String.format(Locale.ROOT, "%,d %s%s", number, noun, number == 1 ? "" : "s");
   }

@@ -134,7 +134,7 @@ public final class StatusCommand implements Callable<Integer> {
           columns,
           peer.name(),
           peer.reach(),
-          Words.ago(peer.heardMillis()),
+          Words.heard(peer.heardMillis()),
           peer.heardMillis() == null ? "unknown" : peer.lagRecords(),
           Objects.requireNonNullElse(peer.version(), "-"),
           note);
@@ -142,7 +142,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private void printUnits(List<HubStatus.Unit> rollCall) {
-    String columns = "%-12s %-16s %-14s %10s  %-8s %s";
+    String columns = "%-12s %-16s %-15s %10s  %-8s %s";
     output.line("");
     row(columns, "Unit", "Region", "Heard", "Records", "Version", "");
     for (HubStatus.Unit unit : rollCall) {
@@ -155,7 +155,7 @@ public final class StatusCommand implements Callable<Integer> {
           columns,
           unit.name(),
           unit.region(),
-          Words.ago(unit.heardMillis()),
+          Words.heard(unit.heardMillis()),
           unit.records(),
           Objects.requireNonNullElse(unit.version(), "-"),
           notes);

@@ -24,6 +24,8 @@ final class StaticRoutes {
         consoleFile("search.js", SCRIPT),
         consoleFile("sample.js", SCRIPT),
         consoleFile("clock.js", SCRIPT),
+        consoleFile("differences.js", SCRIPT),
+        consoleFile("hints.js", SCRIPT),
         consoleFile("label.js", SCRIPT),
         consoleFile("proof.js", SCRIPT),
         consoleFile("results.js", SCRIPT),

@@ -21,6 +21,13 @@ export function signIn(token) {
   sessionStorage.setItem("token", token);
 }
 
+/** A new page holds nothing that the token had read. */
+export function signOut() {
+  sessionStorage.removeItem("token");
+  history.replaceState(null, "", location.pathname);
+  location.reload();
+}
+
 export const hasToken = () => sessionStorage.getItem("token") !== null;
 
 /**
@@ -39,9 +46,12 @@ export function followLink() {
 
 const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
-/** A number that JavaScript would change, such as a sum past 2^53, becomes the text that was written. */
+/** Begins a number that is kept as text. No record can guess it. */
+export const NUMBER_MARK = `${crypto.getRandomValues(new Uint32Array(2)).join("-")}:`;
+
+/** A number that JavaScript would change, such as a sum past 2^53, becomes its text after `NUMBER_MARK`. */
 export const parseExactly = (json) =>
-  JSON.parse(json.replace(STRING_OR_NUMBER, (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${token}"`)));
+  JSON.parse(json.replace(STRING_OR_NUMBER, (token) => (token[0] === '"' || String(Number(token)) === token ? token : `"${NUMBER_MARK}${token}"`)));
 
 async function get(path, parameters, timeoutMillis, read, dropped) {
   try {

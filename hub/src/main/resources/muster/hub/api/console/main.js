@@ -1,7 +1,7 @@
 // Signs in, polls the hub's status, and hands it to each part of the page.
 
 import { now, repaint, sleep } from "./clock.js";
-import { followLink, getJson, hasToken, signIn } from "./hub.js";
+import { followLink, getJson, hasToken, signIn, signOut } from "./hub.js";
 import { hubAnswered, hubFailed } from "./label.js";
 import { plot } from "./plots.js";
 import "./proof.js";
@@ -20,11 +20,12 @@ let link = followLink();
 function showSignIn(needed) {
   byId("sign-in").hidden = !needed;
   byId("badge").hidden = needed;
+  byId("sign-out").hidden = needed;
   document.querySelector("main").hidden = needed;
 }
 
 function openLink() {
-  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.get("show") ?? "values");
+  if (link?.has("kind")) searchFor(link.get("kind"), link.get("key") ?? "", link.get("show") ?? "values", link.has("whole"));
   if (link?.has("sample")) sampleUnit(link.get("sample"));
   link = null;
 }
@@ -57,6 +58,7 @@ byId("sign-in").addEventListener("submit", (event) => {
   signIn(byId("token").value.trim());
   byId("token").value = "";
 });
+byId("sign-out").addEventListener("click", signOut);
 addEventListener("hashchange", () => {
   clearSearch();
   link = followLink();

@@ -1,6 +1,8 @@
 // Downloads a proof. One that is provisional needs a second click, and says so in its name.
 
+import { keepPainting } from "./clock.js";
 import { getFile, getJson } from "./hub.js";
+import { hubLabel } from "./label.js";
 import { byId, element, say } from "./text.js";
 
 const FRESH_MILLIS = 5000;
@@ -29,6 +31,17 @@ async function prove() {
   }
   return { file: await getFile("prove", { proof, format: "file", max_age_ms: 0 }, PATIENCE_MILLIS), complete: false };
 }
+
+/** What was said of a download while the hub was in trouble goes once it is complete again. */
+let wasComplete = true;
+keepPainting(() => {
+  const isComplete = hubLabel().tone === "good";
+  if (isComplete && !wasComplete && byId("download-note").className !== "quiet") {
+    say(byId("download-note"), "quiet", "");
+    byId("download-anyway").hidden = true;
+  }
+  wasComplete = isComplete;
+});
 
 byId("download").addEventListener("click", async () => {
   const [note, anyway] = [byId("download-note"), byId("download-anyway")];

@@ -1,6 +1,7 @@
 // Draws an answer's rows: one for each key, with its reports newest first.
 
 import { keepPainting } from "./clock.js";
+import { differences } from "./differences.js";
 import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
@@ -31,7 +32,7 @@ function paintAge(age) {
 keepPainting(() => byId("results").querySelectorAll(".age").forEach(paintAge));
 
 function report(item, lead = "from ") {
-  const marks = [item.superseded && "superseded", MARKS[item.state]].filter(Boolean);
+  const marks = [item.superseded && "superseded", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
@@ -61,7 +62,10 @@ function body(results, list) {
   const [first] = results;
   if (first.state) return list(results);
   if (first.op === "log") return list(results.flatMap((result) => result.value));
-  if (first.contested) return [element("p", "bad", element("b", "", "CONTESTED"), ": these reports disagree."), ...list(first.candidates)];
+  if (first.contested) {
+    const words = first.onlyTwo ? ": these two reports disagree, and there may be others. Open the key to see all." : ": these reports disagree.";
+    return [element("p", "bad", element("b", "", "CONTESTED"), words), ...differences(first.candidates), ...list(first.candidates)];
+  }
   if (first.parts?.length > 1) return [report(first, `sum over ${count(first.parts.length)} units; last from `)];
   return [report(first)];
 }
@@ -71,15 +75,31 @@ function draw(results, before) {
   if (before?.content === content) return before;
   const [{ kind, key }] = results;
   // Not a tab stop: there can be thousands, and the key can be typed.
-  const link = Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, key })}`, tabIndex: -1 });
+  const link = Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
   const opened = before?.row.querySelectorAll("details.rest[open]:not(.report *)").length;
   const kept = before?.kept ?? new Map();
   const row = element("li", "", element("strong", "", link), element("div", "", ...body(results, (items) => reports(items, kept, opened))));
   return { content, row, kept };
 }
 
+/** Notes what is in view, and returns a function that scrolls back to the first of it that is still drawn. */
+function holdPlace(list) {
+  if (list.scrollTop === 0) return () => {};
+  const { top, bottom } = list.getBoundingClientRect();
+  const inView = [...list.querySelectorAll(".report")]
+    .map((shown) => ({ shown, box: shown.getBoundingClientRect() }))
+    .filter(({ box }) => box.height > 0 && box.bottom > top && box.top < bottom);
+  const { scrollTop } = list;
+  return () => {
+    list.scrollTop = scrollTop;
+    const kept = inView.find(({ shown }) => shown.isConnected && shown.checkVisibility());
+    if (kept) list.scrollTop += kept.shown.getBoundingClientRect().top - list.getBoundingClientRect().top - (kept.box.top - top);
+  };
+}
+
 /** Returns the number of rows. */
 export function showResults(results) {
+  const returnToPlace = holdPlace(byId("results"));
   const series = Map.groupBy(results, (result) => `${result.op} ${result.key}`);
   const next = new Map([...series].map(([name, parts]) => [name, draw(parts, drawn.get(name))]));
   for (const [name, old] of drawn) if (next.get(name) !== old) old.row.remove();
@@ -89,5 +109,6 @@ export function showResults(results) {
     else byId("results").insertBefore(row, place);
   }
   drawn = next;
+  returnToPlace();
   return next.size;
 }

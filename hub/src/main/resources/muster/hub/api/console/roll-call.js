@@ -2,7 +2,7 @@
 
 import { keepPainting, millisSince, now, sleep } from "./clock.js";
 import { getJson } from "./hub.js";
-import { ago, byId, count, element, setText, userText } from "./text.js";
+import { ago, byId, count, element, heard, setText, userText } from "./text.js";
 
 const MAX_ROWS = 1000;
 const PATIENCE_MILLIS = 300_000;
@@ -37,17 +37,17 @@ function paintHeard() {
   byId("roll-call-age").hidden = ageMillis < OLD_MILLIS;
   setText(byId("roll-call-age"), `As of ${ago(ageMillis)}`);
   for (const [cell, unit] of heardCells) {
-    setText(cell, ago(unit.heard_ms === undefined ? undefined : unit.heard_ms + millisSince(roll.asked)));
+    setText(cell, heard(unit.heard_ms === undefined ? undefined : unit.heard_ms + millisSince(roll.asked)));
   }
 }
 
 function row(unit) {
-  const heard = element("td", "");
-  heardCells.push([heard, unit]);
+  const heardCell = element("td", "");
+  heardCells.push([heardCell, unit]);
   return element("tr", "",
     element("td", "", userText(unit.name), " ", element("span", "quiet", userText(unit.region))),
     element("td", statesOf(unit)[0][1], statesOf(unit).map(([word]) => word).join(", ")),
-    heard,
+    heardCell,
     element("td", "number", count(unit.records)));
 }
 
@@ -64,9 +64,9 @@ function showUnits() {
 
 function region([name, members]) {
   const serving = members.filter((unit) => !unit.revoked).length;
-  const heard = members.filter(isHeard).length;
-  const meter = Object.assign(element("meter", ""), { max: serving, value: heard });
-  return element("label", "quiet", element("span", "", userText(name), `: ${heard} of ${serving}`), meter);
+  const inTouch = members.filter(isHeard).length;
+  const meter = Object.assign(element("meter", ""), { max: serving, value: inTouch });
+  return element("label", "quiet", element("span", "", userText(name), `: ${inTouch} of ${serving}`), meter);
 }
 
 function showRollCall(units, asked) {

@@ -1,10 +1,11 @@
 // Key search. It reads fresh, takes all pages at once, and reads again for as long as it is shown.
 
 import { keepPainting, now, repaint, sleep } from "./clock.js";
+import { explainNothing } from "./hints.js";
 import { getJson, getText, parseExactly } from "./hub.js";
 import { answerLabel } from "./label.js";
 import { showResults } from "./results.js";
-import { byId, count, say, setText, showLines, some } from "./text.js";
+import { byId, count, say, setAgedText, setText, showLines, some } from "./text.js";
 
 const FRESH_MILLIS = 5000;
 const PATIENCE_MILLIS = 30_000;
@@ -25,15 +26,18 @@ let requests = new AbortController();
 
 const query = async (parameters) => parseExactly(await getText("query", { ...parameters, abridged: true }, PATIENCE_MILLIS, requests.signal));
 
-/** The hub finds all look-alike keys and hidden reports only when it is asked for one whole key. */
-async function readDoubts({ kind, prefix }, pages) {
+/**
+ * The hub finds all look-alike keys and hidden reports, and lists all the reports of a contested key,
+ * only when it is asked for one whole key.
+ */
+async function readWholeKeys({ kind, prefix, key: wholeKey }, pages) {
   const found = new Set(pages.flatMap((page) => page.results).map((result) => result.key));
   const allChecked = found.size <= MAX_CHECKED_KEYS;
-  const keys = new Set([prefix, ...(allChecked ? found : [])].filter(Boolean));
+  const keys = new Set([prefix ?? wholeKey, ...(allChecked ? found : [])].filter(Boolean));
   const proof = pages[0].evidence?.proof_hash;
   const exact = proof ? await Promise.all([...keys].map((key) => query({ kind, key, proof, limit: 1 }))) : [];
   const doubts = [...pages, ...exact].flatMap((reading) => reading.doubts ?? []);
-  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked };
+  return { doubts: [...new Set(doubts.map((doubt) => doubt.text))], allChecked, wholeRows: exact.flatMap((reading) => reading.results) };
 }
 
 async function read(question) {
@@ -44,7 +48,14 @@ async function read(question) {
     pages.push(await page({ cursor: pages.at(-1).cursor }));
   }
   const weakest = pages.find((one) => one.status !== "complete") ?? pages[0];
-  return { asked, pages, partial: Boolean(pages.at(-1).cursor), complete: weakest.status === "complete", reasons: weakest.reasons, ...(await readDoubts(question, pages)) };
+  const partial = Boolean(pages.at(-1).cursor);
+  const { wholeRows, ...checks } = await readWholeKeys(question, pages);
+  const whole = (row) => wholeRows.find(({ key, op }) => key === row.key && op === row.op) ?? { ...row, onlyTwo: true };
+  const results = pages.flatMap((one) => one.results).map((row) => (question.contested ? whole(row) : row));
+  const { known, hint } = results.length || partial ? { known: true } : await explainNothing(question.kind, question.prefix ?? question.key);
+  // Among keys that exist, an empty list of contested ones is good news.
+  const unknown = !known || (!results.length && !partial && !question.contested);
+  return { asked, pages, results, partial, unknown, hint, complete: weakest.status === "complete", reasons: weakest.reasons, ...checks };
 }
 
 /** What a dispatcher should know even of a complete answer. */
@@ -58,12 +69,13 @@ function cautions(pages) {
   ].filter(Boolean);
 }
 
-function show({ pages, doubts, allChecked }) {
-  const keys = showResults(pages.flatMap((page) => page.results));
+function show({ pages, results, doubts, allChecked, hint }, isFirst) {
+  const keys = showResults(results);
+  if (isFirst) byId("results").scrollTop = 0;
   const advice = allChecked ? "" : " Open a key before you dispatch on it, to check for look-alike keys and hidden reports.";
   setText(byId("search-count"), keys ? `${count(keys)} found.${advice}` : pages.at(-1).cursor ? "Nothing found so far." : "Nothing found.");
   showLines(byId("search-doubts"), doubts);
-  showLines(byId("search-cautions"), cautions(pages));
+  showLines(byId("search-cautions"), [...(hint ? [hint] : []), ...cautions(pages)]);
 }
 
 async function follow(search) {
@@ -71,8 +83,9 @@ async function follow(search) {
     if (!document.hidden) {
       const outcome = await read(search.question).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
       if (shown !== search) return;
+      const isFirst = !search.answer;
       Object.assign(search, outcome);
-      if (outcome.answer) show(outcome.answer);
+      if (outcome.answer) show(outcome.answer, isFirst);
       else if ([400, 403].includes(outcome.problem.status)) return refuse(outcome.problem);
       repaint();
     }
@@ -91,7 +104,8 @@ keepPainting(() => {
   const { answer, problem } = shown;
   const waiting = { tone: problem ? "bad" : "quiet", text: problem?.message ?? "Searching…", reasons: [] };
   const { tone, text, reasons } = answer ? answerLabel(answer, problem) : waiting;
-  say(byId("search-label"), tone, text);
+  byId("search-label").className = tone;
+  setAgedText(byId("search-label"), text);
   showLines(byId("search-reasons"), reasons);
   byId("results").className = `label-${tone}`;
 });
@@ -101,6 +115,7 @@ export function clearSearch() {
   requests.abort();
   requests = new AbortController();
   showResults([]);
+  delete byId("search-label").dataset.widest;
   for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
 }
 
@@ -120,7 +135,8 @@ function typedKind() {
   return [...byId("kinds").options].some((kind) => kind.value === value) ? value : value.trim();
 }
 
-export function searchFor(kind, key, view) {
+export function searchFor(kind, key, view, whole) {
+  byId("whole").checked = whole;
   fill("kind", kind);
   fill("key", key);
   byId("view").value = view === "history" || view === "contested" ? view : "values";
@@ -130,9 +146,10 @@ export function searchFor(kind, key, view) {
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   const [kind, key, view] = [unedited("kind") ?? typedKind(), unedited("key") ?? byId("key").value, byId("view").value];
-  history.replaceState(null, "", `#${new URLSearchParams({ kind, key, ...(view !== "values" && { show: view }) })}`);
+  const whole = byId("whole").checked && key !== "" && view !== "contested";
+  history.replaceState(null, "", `#${new URLSearchParams({ kind, ...(whole && { whole }), key, ...(view !== "values" && { show: view }) })}`);
   clearSearch();
-  shown = { question: { kind, prefix: key, history: view === "history", contested: view === "contested" }, answer: null, problem: null };
+  shown = { question: { kind, [whole ? "key" : "prefix"]: key, history: view === "history", contested: view === "contested" }, answer: null, problem: null };
   repaint();
   follow(shown);
 });

@@ -2,13 +2,13 @@
 
 import { keepPainting } from "./clock.js";
 import { hubLabel } from "./label.js";
-import { ago, byId, bytes, count, duration, element, say, setText, showLines, some, userText } from "./text.js";
+import { byId, bytes, count, duration, element, heard, say, setAgedText, setText, showLines, some, userText } from "./text.js";
 
 keepPainting(() => {
   const { tone, headline, meaning, reasons } = hubLabel();
   byId("verdict").className = `card wide ${tone}`;
   setText(byId("headline"), headline);
-  setText(byId("meaning"), meaning);
+  setAgedText(byId("meaning"), meaning);
   showLines(byId("reasons"), reasons);
   say(byId("badge"), tone, headline);
   document.querySelector("main").classList.toggle("stale", tone === "bad");
@@ -52,7 +52,7 @@ function showPeers({ peers, budget, need_upgrade: needUpgrade }) {
     return element("tr", "",
       element("td", "", userText(peer.name), " ", element("span", "quiet", userText(peer.region))),
       element("td", tone, state),
-      element("td", "", ago(peer.heard_ms)),
+      element("td", "", heard(peer.heard_ms)),
       element("td", "number", peer.heard_ms === undefined ? "unknown" : count(peer.lag_records)),
       element("td", "", peer.version ?? "–"));
   });

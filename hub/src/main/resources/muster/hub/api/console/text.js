@@ -33,6 +33,13 @@ export function say(target, tone, text) {
   setText(target, text);
 }
 
+/** For a line that has an age, which changes each second. */
+export function setAgedText(target, text) {
+  if (target.textContent === text) return;
+  target.dataset.widest = text.replace(/(under )?\d+ \w+ ago/, "under 1 s ago");
+  target.replaceChildren(element("span", "", text));
+}
+
 /** A hub's sentence quotes users' text as JSON strings, each of which has its own direction. */
 const withQuotes = (line) => line.split(/("(?:[^"\\]|\\.)*")/).map((part, index) => (index % 2 ? userText(part) : part));
 
@@ -55,7 +62,10 @@ export function duration(millis) {
   return `${Math.round(millis / 86_400_000)} days`;
 }
 
-export const ago = (millis) => (millis === undefined ? "never" : `${millis < 1000 ? "under 1 s" : duration(millis)} ago`);
+export const ago = (millis) => `${millis < 1000 ? "under 1 s" : duration(millis)} ago`;
+
+/** A hub keeps in memory when it heard from whom, so it cannot say "never". */
+export const heard = (millis) => (millis === undefined ? "not since this hub started" : ago(millis));
 
 export function bytes(amount) {
   const step = Math.min(4, Math.floor(Math.log10(Math.max(1, amount)) / 3));

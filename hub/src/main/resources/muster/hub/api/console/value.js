@@ -1,5 +1,6 @@
 // Draws a record's value as named fields, and folds what is long.
 
+import { NUMBER_MARK } from "./hub.js";
 import { count, element, userText } from "./text.js";
 
 const UNFOLDED_CHARACTERS = 240;
@@ -43,7 +44,15 @@ function fieldsView(value, nested) {
   return element("div", "", ...foldAfter(UNFOLDED_FIELDS, entries, (part) => [list(part)], (more) => `${amount(more)} more`));
 }
 
+/** Texts that would look like a number, a truth value or another text. */
+const NEEDS_QUOTES = /^(-?(0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?|true|false|null)$|^[\s"]|\s$/;
+
+function stringView(text) {
+  if (text.startsWith(NUMBER_MARK)) return textView(text.slice(NUMBER_MARK.length));
+  return textView(NEEDS_QUOTES.test(text) ? `"${text}"` : text);
+}
+
 export function valueView(value, nested = false) {
-  if (typeof value === "string") return textView(value);
+  if (typeof value === "string") return stringView(value);
   return isPlain(value) ? textView(JSON.stringify(value)) : fieldsView(value, nested);
 }
