@@ -126,7 +126,9 @@ public final class Hub implements AutoCloseable {
                 parts.clock(),
                 index,
                 nonce -> loop.post(new Event.Challenge(nonce)),
+                loop::confirm,
                 this::gauges));
+    Rechecker rechecker = own(new Rechecker(index));
     toClose.push(loop::stop);
     Roster roster =
         loop.start(
@@ -137,6 +139,7 @@ public final class Hub implements AutoCloseable {
               return parts.node().apply(real);
             },
             network,
+            rechecker,
             reads::awaitsProof);
     if (options.restored()) {
       commitLostMark();

@@ -16,6 +16,8 @@ import muster.hub.net.Threads;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.Wanted;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.Node;
@@ -38,9 +40,11 @@ final class NodeLoop {
   private final ArrayDeque<Event> waiting = new ArrayDeque<>();
 
   private final Map<Long, CompletableFuture<Effect.Ingested>> ingests = new HashMap<>();
+  private final Map<Long, CompletableFuture<Gathered>> confirmations = new HashMap<>();
   private final CompletableFuture<Roster> firstRoster = new CompletableFuture<>();
   private @Nullable Node node;
   private @Nullable Network network;
+  private @Nullable Rechecker rechecker;
   private @Nullable Future<?> alarm;
   private BooleanSupplier readWaits = () -> false;
   private boolean readWaited;
@@ -66,7 +70,8 @@ final class NodeLoop {
    *
    * @param awaitsProof whether a reader waits for a fresh proof; it is asked before each event
    */
-  Roster start(Supplier<Node> newNode, Network links, BooleanSupplier awaitsProof) {
+  Roster start(
+      Supplier<Node> newNode, Network links, Rechecker answers, BooleanSupplier awaitsProof) {
     threads.onLoop(() -> {
       try {
         node = newNode.get();
@@ -74,6 +79,7 @@ final class NodeLoop {
         fail(e);
       }
       network = links;
+      rechecker = answers;
       readWaits = awaitsProof;
       waiting.addFirst(new Event.Tick());
       drain();
@@ -105,7 +111,20 @@ final class NodeLoop {
       ingests.put(++lastTicket, outcome);
       accept(new Event.Ingest(lastTicket, run));
       if (stopped) {
-        abandonIngests();
+        abandonCallers();
+      }
+    });
+    return outcome;
+  }
+
+  /** Completes by the end of the wait, and fails if the hub stops first. */
+  CompletableFuture<Gathered> confirm(Wanted wanted) {
+    CompletableFuture<Gathered> outcome = new CompletableFuture<>();
+    threads.onLoop(() -> {
+      confirmations.put(++lastTicket, outcome);
+      accept(new Event.ConfirmationsWanted(lastTicket, wanted));
+      if (stopped) {
+        abandonCallers();
       }
     });
     return outcome;
@@ -118,7 +137,7 @@ final class NodeLoop {
         .submit(() -> {
           accept(new Event.Stopping());
           stopped = true;
-          abandonIngests();
+          abandonCallers();
         })
         .awaitUninterruptibly();
   }
@@ -158,6 +177,9 @@ final class NodeLoop {
       case Effect.WakeAt wake -> wakeAt(wake.monotonicNanos());
       case Effect.Ingested done ->
           Objects.requireNonNull(ingests.remove(done.ticket())).complete(done);
+      case Effect.Confirm job -> Objects.requireNonNull(rechecker).take(job, this::post);
+      case Effect.ConfirmationsGathered done ->
+          Objects.requireNonNull(confirmations.remove(done.ticket())).complete(done.gathered());
       case Effect.Log log ->
           LOG.log(log.warning() ? Logger.Level.WARNING : Logger.Level.INFO, log.text());
     }
@@ -183,14 +205,19 @@ final class NodeLoop {
   /** A node that has thrown may be half-way through a change, so it must never sign again. */
   private void fail(Throwable problem) {
     stopped = true;
-    abandonIngests();
+    abandonCallers();
     firstRoster.completeExceptionally(problem);
     failed.accept(problem);
   }
 
-  private void abandonIngests() {
+  private void abandonCallers() {
     ingests.forEach((ticket, outcome) ->
         outcome.complete(new Effect.Ingested(ticket, 0, "the hub is stopping")));
     ingests.clear();
+    confirmations
+        .values()
+        .forEach(outcome ->
+            outcome.completeExceptionally(new IllegalStateException("the hub is stopping")));
+    confirmations.clear();
   }
 }

@@ -20,7 +20,9 @@ import muster.io.transfer.TransferReader;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.file.Proof;
+import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -132,6 +134,33 @@ public final class HubClient {
   }
 
   /**
+   * Has other hubs sign the answers of a file that was just read here, best with {@link
+   * ReadOptions#confirmable}.
+   *
+   * @param withNewest see {@link ConfirmationReply#newest}
+   */
+  public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest)
+      throws IOException {
+    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
+    parameters.put("proof", file.proof().hash().hex());
+    parameters.put("wait_ms", wait.toMillis());
+    parameters.put("newest", withNewest ? "true" : null);
+    Encoder body = new Encoder();
+    Answers.of(file.reads()).write(body);
+    try {
+      return json(
+          connection.open("/v1/confirm", parameters, body.toByteArray(), wait),
+          ConfirmationReply.class);
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
+        throw e;
+      }
+      return ConfirmationReply.none(
+          "This hub runs Muster 0.3, which asks for none. Ask another hub.");
+    }
+  }
+
+  /**
    * The bytes of a proof that an answer cited. A hub keeps only its recent proofs, so ask soon, or
    * use {@link ReadOptions#withProof()}.
    */
@@ -219,6 +248,20 @@ public final class HubClient {
   }
 
   private Reading read(String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      throws IOException {
+    try {
+      return readOnce(path, parameters, options);
+    } catch (ApiException e) {
+      // A hub of 0.3 refuses the parameter.
+      if (!options.confirmable() || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
+        throw e;
+      }
+      return readOnce(path, parameters, options.withConfirmable(false));
+    }
+  }
+
+  private Reading readOnce(
+      String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     options.addTo(parameters);
     byte[] body = encoded(options.at());

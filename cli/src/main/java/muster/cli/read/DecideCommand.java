@@ -66,10 +66,15 @@ public final class DecideCommand implements Callable<Integer> {
   private @Nullable String override;
 
   @Option(
+      names = "--one-hub",
+      description = "Go on this hub's word, with no other hub's confirmation, and record that.")
+  private boolean oneHub;
+
+  @Option(
       names = "--fresh",
       paramLabel = "D",
       defaultValue = "5s",
-      description = "How long to wait for a proof as of now (default: ${DEFAULT-VALUE}).")
+      description = "How long to wait for a confirmed proof as of now (default: ${DEFAULT-VALUE}).")
   private Duration fresh;
 
   @Mixin private Delivery delivery;
@@ -107,7 +112,7 @@ public final class DecideCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");
     }
     try {
-      return Terms.parse(ref, requirements, reads, takes, override);
+      return Terms.parse(ref, requirements, reads, takes, override).withOneHub(oneHub);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");
     }

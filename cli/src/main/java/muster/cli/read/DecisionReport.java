@@ -150,7 +150,12 @@ final class DecisionReport {
     } else if (proof.answerRecomputed()) {
       report.fact("", "Its values were recomputed from the records.");
     } else {
-      report.fact("", "Its values are the hub's word; --audit HUB --full recomputes them.");
+      report.fact(
+          "",
+          "Its values are %s; --audit HUB --full recomputes them.",
+          own.confirmedBy().isEmpty()
+              ? "the hub's word"
+              : "the word of " + (own.confirmedBy().size() + 1) + " hubs");
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.cli.write.Sent;
 import muster.client.decision.Decision;
+import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
 import muster.client.read.ApiJson;
 import muster.client.read.Words;
@@ -34,6 +35,25 @@ public final class DecisionText {
     return ruling.followsDeclaredLoss() ? json.put("declared_loss", Words.DECLARED_LOSS) : json;
   }
 
+  private static List<String> signers(Ruling ruling) {
+    Decision decision = ruling.decision();
+    Grounds grounds = ruling.grounds();
+    List<String> lines = new ArrayList<>();
+    if (!decision.confirmedBy().isEmpty()) {
+      lines.add("confirmed by " + String.join(", ", decision.confirmedBy()));
+    } else if (decision.oneHub()) {
+      lines.add("ONE HUB'S WORD: the dispatcher asked for no confirmation (--one-hub)");
+    } else if (grounds != null && grounds.verdict().lacksConfirmation()) {
+      lines.add("one hub's word: no other hub confirmed it");
+    }
+    if (grounds != null && grounds.laterRecordCount() > 0) {
+      lines.add(
+          "with %s of this unit that other hubs did not hold yet"
+              .formatted(Words.count(grounds.laterRecordCount(), "record")));
+    }
+    return lines;
+  }
+
   static List<String> lines(Ruling ruling, Instant now) {
     Decision decision = ruling.decision();
     List<String> lines = new ArrayList<>();
@@ -58,6 +78,7 @@ public final class DecisionText {
           "copy complete at %s, checked %s before deciding"
               .formatted(decision.hub(), Words.duration(decision.ageMillis())));
     }
+    lines.addAll(signers(ruling));
     Decision.Unheard unheard = decision.unheard();
     if (unheard != null) {
       lines.addAll(

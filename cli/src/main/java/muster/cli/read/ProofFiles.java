@@ -47,7 +47,11 @@ public final class ProofFiles {
       output.progress("The hub gave no proof, so " + file + " was not written.");
       return;
     }
-    byte[] bytes = Evidence.toFile(readings).toBytes();
+    write(file, Evidence.toFile(readings), output);
+  }
+
+  static void write(Path file, ProofFile proof, Output output) throws IOException {
+    byte[] bytes = proof.toBytes();
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       // A pipe or a device cannot be replaced.
       Files.write(file, bytes);

@@ -3,7 +3,9 @@ package muster.cli.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -12,6 +14,7 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.decision.Decision;
 import muster.client.read.ChangeFilter;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
@@ -22,6 +25,7 @@ import muster.client.read.Reading;
 import muster.client.read.UnitListing;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.ProofFile;
 import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,6 +41,8 @@ public final class QueryCommand implements Callable<Integer> {
   /** A proof file is put together in memory. */
   private static final long MAX_PROVED_ANSWER_BYTES = 64 << 20;
 
+  private static final Duration CONFIRM_WAIT = Duration.ofSeconds(5);
+
   @Parameters(paramLabel = "HUB", description = Hubs.DESCRIPTION)
   private Path hub;
 
@@ -51,12 +57,16 @@ public final class QueryCommand implements Callable<Integer> {
       description = "Also write a proof that covers the answer.")
   private @Nullable Path file;
 
+  @Option(names = "--one-hub", description = "With -o: ask no other hub to confirm the answer.")
+  private boolean oneHub;
+
   @Mixin private CurrencyOptions currency;
   @Mixin private FollowOptions following;
   @Mixin private FormatOptions format;
   @Mixin private Output output;
 
   private final List<Evidence> evidence = new ArrayList<>();
+  private final long startNanos = System.nanoTime();
   private long evidenceBytes;
   private boolean fileIsProvisional;
 
@@ -73,11 +83,18 @@ public final class QueryCommand implements Callable<Integer> {
           : Hubs.use(
               hub,
               client ->
-                  exitCode(read(client, file == null ? options : options.withProof(), printing)));
+                  exitCode(
+                      client,
+                      read(client, file == null ? options : forFile(options), printing),
+                      options));
     } catch (MalformedException e) {
       throw CommandFailure.failed(
           "The hub's answer is wrong: " + e.getMessage() + ".", "Ask another hub.");
     }
+  }
+
+  private ReadOptions forFile(ReadOptions options) {
+    return options.withProof().withConfirmable(!oneHub);
   }
 
   /** With no place to go on from, it prints the answer, and goes on from that answer's frontier. */
@@ -119,7 +136,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
       return first;
     }
-    Reading first = client.prove(currency.toReadOptions());
+    Reading first = client.prove(options);
     AnswerLabel label = new AnswerLabel(first);
     AnswerPrinter printer = printing.with(label);
     if (first.evidence() != null) {
@@ -195,7 +212,10 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   /** Writes the proof file first, if one is wanted. */
-  private int exitCode(Reading first) throws IOException {
+  private int exitCode(HubClient client, Reading first, ReadOptions options) throws IOException {
+    if (file != null && !oneHub && !evidence.isEmpty() && !fileIsProvisional) {
+      return writeConfirmed(client, file, options) ? ReadingText.exitCode(first) : Exit.NOT_YET;
+    }
     if (file != null) {
       ProofFiles.writeIfAny(file, evidence, output);
     }
@@ -207,6 +227,28 @@ public final class QueryCommand implements Callable<Integer> {
       return Exit.NOT_YET;
     }
     return ReadingText.exitCode(first);
+  }
+
+  /** False if a confirmation was due and did not come. The hubs of a past frontier may be gone. */
+  private boolean writeConfirmed(HubClient client, Path path, ReadOptions options)
+      throws IOException {
+    ProofFile proof = Evidence.toFile(evidence);
+    // Another hub must work out every page, as this one has just done.
+    Duration wait =
+        Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT)
+            .plusNanos(System.nanoTime() - startNanos);
+    ConfirmationReply reply;
+    try {
+      reply = client.confirm(proof, Collections.min(List.of(wait, ReadOptions.MAX_FRESH)), false);
+    } catch (IOException e) {
+      reply = new ConfirmationReply(List.of(), e.getMessage(), true, false, null);
+    }
+    ProofFiles.write(path, reply.addTo(proof), output);
+    if (reply.reason() != null) {
+      output.progress(
+          "warning: " + path + " is one hub's word, with no confirmation. " + reply.reason());
+    }
+    return reply.reason() == null || !(reply.disputed() || (reply.due() && options.at() == null));
   }
 
   private void keepEvidence(Reading first, Reading page) {

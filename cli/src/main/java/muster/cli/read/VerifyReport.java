@@ -89,6 +89,7 @@ final class VerifyReport {
             ? "not pinned: if the hubs have changed since, retired keys could have made this proof"
             : "and it has the " + pin.size() + " pinned");
     signer(proof.hub(), proof);
+    proof.confirmedBy().forEach(hub -> signer(hub, proof));
   }
 
   private void signer(HubInfo signer, Verdict.Valid witness) {
@@ -110,7 +111,11 @@ final class VerifyReport {
     boolean forked = isForked(proof);
     json.put("units", roster.units().size()).put(forked ? "records_at_most" : "records", records);
     String label = proof.label() == Label.PROVISIONAL ? "but PROVISIONAL" : proof.label().text();
-    lines.add("Valid, " + label + ", signed by " + proof.hub().name() + ".");
+    List<String> confirmers = proof.confirmedBy().stream().map(HubInfo::name).toList();
+    confirmers.forEach(json.putArray("confirmed_by")::add);
+    String confirmed =
+        confirmers.isEmpty() ? "" : ", confirmed by " + String.join(", ", confirmers);
+    lines.add("Valid, " + label + ", signed by " + proof.hub().name() + confirmed + ".");
     fact(
         "Complete",
         "at root %s: %s of %s",
@@ -164,6 +169,7 @@ final class VerifyReport {
     ObjectNode challenge = json.putObject("challenge").put("current", current);
     if (reply != null) {
       signer(file.hub(), reply);
+      file.confirmedBy().forEach(hub -> signer(hub, reply));
     }
     if (reply == null || !current) {
       fact("Challenge", "the hub cannot show that it is current now");
@@ -210,6 +216,12 @@ final class VerifyReport {
     answers(proof, answers);
   }
 
+  private static String signers(Verdict.Valid proof) {
+    return proof.confirmedBy().isEmpty()
+        ? "one hub's word"
+        : "signed by " + (proof.confirmedBy().size() + 1) + " hubs";
+  }
+
   private void answers(Verdict.Valid proof, FileAnswers answers) {
     List<String> questions = answers.questions(new Names(proof.roster()));
     json.put("answer_recomputed", proof.answerRecomputed());
@@ -225,7 +237,7 @@ final class VerifyReport {
         String.join("; ", questions),
         proof.answerRecomputed()
             ? "recomputed from the records"
-            : "signed by the hub, not recomputed (--audit HUB --full does that)",
+            : signers(proof) + ", not recomputed (--audit HUB --full does that)",
         answers.whole() ? "" : "; SOME PAGES ARE NOT IN THIS FILE");
     if (!answers.whole()) {
       warn("Its answer is CUT SHORT.");

@@ -55,14 +55,15 @@ final class DispatchRoutes {
 
   JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     unit.requireNotRevoked();
-    var fields = new RequestFields(body, "ref", "require", "read", "take", "override");
+    var fields = new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub");
     Terms terms =
         Terms.parse(
-            fields.text("ref"),
-            fields.texts("require"),
-            fields.texts("read"),
-            fields.texts("take"),
-            fields.optionalText("override"));
+                fields.text("ref"),
+                fields.texts("require"),
+                fields.texts("read"),
+                fields.texts("take"),
+                fields.optionalText("override"))
+            .withOneHub(fields.flag("one_hub"));
     Dispatcher.Recorded recorded;
     deciding.acquireUninterruptibly();
     try {

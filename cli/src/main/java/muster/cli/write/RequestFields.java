@@ -54,6 +54,13 @@ final class RequestFields {
     return object.hasNonNull(name) ? text(name) : null;
   }
 
+  /** False if the field is absent. */
+  boolean flag(String name) {
+    MalformedException.require(
+        !object.hasNonNull(name) || object.path(name).isBoolean(), name + " must be true or false");
+    return object.path(name).asBoolean();
+  }
+
   /** Empty if the field is absent. */
   List<String> texts(String name) {
     JsonNode list = object.path(name);

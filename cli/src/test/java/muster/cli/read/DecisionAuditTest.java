@@ -35,7 +35,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a dispatcher is told beside the verdict, and what an auditor is told of a decision. */
 class DecisionAuditTest {
@@ -144,17 +143,6 @@ class DecisionAuditTest {
     assertThat(verify(file).exitedWith(0).out()).contains("Its values are the hub's word");
     assertThat(verify(file, "--audit", cluster.folder.hub(1), "--full").exitedWith(1).out())
         .contains("another answer than the one that the hub signed in the decision T");
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/j40-go-rests-on-one-hub.md")
-  void oneLyingHubGetsNoGo() throws Exception {
-    cluster.save(0, ROAD.formatted("R12", "closed", ""));
-    NodeFolder liar = NodeFolder.open(cluster.folder.hub(0));
-    ForwardingReads.bendQueries(
-        cluster, (honest, question, options) -> reopened(honest.query(question, options), liar));
-
-    decide(R12_OPEN).exitedWith(1);
   }
 
   @Test

@@ -1,13 +1,16 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.time.Duration;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -53,6 +56,12 @@ class ForwardingReads implements Reads {
   @Override
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     return honest.prove(options);
+  }
+
+  @Override
+  public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException {
+    return honest.confirm(proof, answers, wait, withNewest);
   }
 
   @Override

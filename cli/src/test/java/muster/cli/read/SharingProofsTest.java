@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import muster.client.read.ApiException;
@@ -99,6 +100,7 @@ class SharingProofsTest {
             () -> now,
             index,
             _ -> {},
+            _ -> new CompletableFuture<>(),
             () ->
                 new HubGauges(
                     0,

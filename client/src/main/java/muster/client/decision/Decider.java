@@ -5,16 +5,20 @@ import java.net.HttpURLConnection;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
 import muster.client.read.Names;
@@ -23,11 +27,16 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Attested;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all that a decision needs at one frontier, and checks the hub's proof before using it. */
@@ -37,6 +46,29 @@ final class Decider {
 
   private static final int MAX_SILENT = 1_000;
   private static final int MAX_UNOFFERED = 100;
+
+  /** For a confirmation. A backlog that had only just begun may be in the first read's frontier. */
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(2);
+
+  /** For one that a go does not need, since the cluster is still being upgraded. */
+  private static final Duration OPTIONAL_WAIT = Duration.ofMillis(500);
+
+  private static final String NONE_GIVEN = "The hub gave none.";
+  private static final String UNSAVED =
+      "It rests on records that are not saved, and that no other hub could confirm in time.";
+  private static final String ONE_HUB_ADVICE = " --one-hub goes on this hub's word, on record.";
+
+  /** A read whose proof has passed the checker. */
+  private record Read(Reading first, Grounds grounds, String advice) {
+    boolean isComplete() {
+      return grounds.verdict().label() == Label.COMPLETE;
+    }
+  }
+
+  /**
+   * @param mayImprove whether only a confirmation is lacking, which another attempt may get
+   */
+  private record Attempt(Ruling ruling, boolean mayImprove) {}
 
   private final Terms terms;
   private final OwnKnowledge known;
@@ -76,7 +108,7 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
-      return known.read(fresh, options -> judge(hub, options, 0));
+      return rule(hub, fresh);
     } catch (IdInUseException e) {
       throw e;
     } catch (ForbiddenRead e) {
@@ -89,10 +121,118 @@ final class Decider {
     }
   }
 
+  /** Reads again, and waits longer each time, for as long as only a confirmation is lacking. */
+  private Ruling rule(HubClient hub, Duration fresh) throws IOException {
+    if (terms.oneHub()) {
+      return known.read(fresh, options -> ruleOnAll(hub, options, ""));
+    }
+    long endNanos = System.nanoTime() + fresh.toNanos();
+    Duration left = fresh;
+    Ruling unconfirmed = null;
+    for (Duration wait = FIRST_WAIT;
+        ;
+        wait = Collections.min(List.of(wait.multipliedBy(2), left))) {
+      Duration patience = wait;
+      Attempt attempt = known.read(left, options -> ruleOnConfirmed(hub, options, patience));
+      if (!attempt.mayImprove()) {
+        // The time may have run out before this read was complete.
+        boolean complete = attempt.ruling().decision().ageMillis() != null;
+        return complete || unconfirmed == null ? attempt.ruling() : unconfirmed;
+      }
+      unconfirmed = attempt.ruling();
+      LockSupport.parkNanos(OwnKnowledge.READ_AGAIN.toNanos());
+      left = Duration.ofNanos(endNanos - System.nanoTime());
+      if (left.compareTo(OwnKnowledge.READ_AGAIN) < 0) {
+        return unconfirmed;
+      }
+    }
+  }
+
+  /** From all that the hub holds, and so from its word alone. */
+  private Ruling ruleOnAll(HubClient hub, ReadOptions options, String unconfirmed)
+      throws IOException {
+    Read read = readChecked(hub, options, 0);
+    if (!read.isComplete()) {
+      return ruling(read, read.grounds(), read.advice());
+    }
+    known.require(read.grounds().verdict());
+    return ruling(read, read.grounds(), unconfirmed);
+  }
+
+  /**
+   * A go must follow twice: from the confirmed answers with this unit's later records, and from all
+   * that the hub holds, which may have a closure that no other hub has yet.
+   */
+  private Attempt ruleOnConfirmed(HubClient hub, ReadOptions options, Duration wait)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    Read read = readChecked(hub, options.withConfirmable(true), 0);
+    if (!read.isComplete()) {
+      return new Attempt(ruling(read, read.grounds(), read.advice()), false);
+    }
+    Verdict.Valid proof = read.grounds().verdict();
+    if (!proof.lacksConfirmation() || terms.items().isEmpty()) {
+      known.require(proof);
+      return new Attempt(ruling(read, read.grounds(), ""), false);
+    }
+    LaterRecords later = known.requireSaved(proof);
+    boolean needed = terms.needsConfirmation(proof, Occasion.now());
+    // A link on which the read was slow will be as slow again.
+    Duration patience = needed ? wait.plusNanos(System.nanoTime() - startNanos) : OPTIONAL_WAIT;
+    ProofFile file = withHistories(hub, read.grounds().file(), later);
+    ConfirmationReply reply =
+        hub.confirm(file, Collections.min(List.of(patience, ReadOptions.MAX_FRESH)), true);
+    if (reply.disputed() && !needed) {
+      throw new IOException(reply.reason());
+    }
+    file = reply.addTo(file);
+    Grounds signed = new Grounds(file, checker.check(file).orThrow());
+    String why = Objects.requireNonNullElse(reply.reason(), NONE_GIVEN) + ONE_HUB_ADVICE;
+    Ruling ruling =
+        later != null && later.fit(terms.judged(), signed)
+            ? ruling(read, signed.with(later), why)
+            : null;
+    boolean met = ruling != null && ruling.decision().meetsItsTerms();
+    if (ruling == null || !newestAgrees(signed, reply.newest(), met)) {
+      Ruling all = ruleOnAll(hub, options, met ? why : UNSAVED + ONE_HUB_ADVICE);
+      ruling = ruling != null && met && all.decision().meetsItsTerms() ? ruling : all;
+    }
+    Decision made = ruling.decision();
+    return new Attempt(
+        ruling, made.meetsItsTerms() && !made.unmet().isEmpty() && !reply.disputed());
+  }
+
+  private ProofFile withHistories(HubClient hub, ProofFile file, @Nullable LaterRecords later)
+      throws IOException {
+    List<Attested> reads = new ArrayList<>(file.reads());
+    for (Keys keys : later == null ? List.<Keys>of() : later.addedTo()) {
+      var history = new Question.Keyed(keys.kind(), keys.text(), true, true);
+      if (terms.judged().stream().anyMatch(item -> item.keys().equals(keys))) {
+        reads.add(
+            signed(hub, Question.of(history).withLimit(Page.MAX_LIMIT), file.proof().hash())
+                .attested());
+      }
+    }
+    return new ProofFile(file.proof(), reads);
+  }
+
+  /** Whether the hub's newest answers meet the terms if {@code met}, and otherwise do not. */
+  private boolean newestAgrees(Grounds signed, @Nullable List<byte[]> newest, boolean met) {
+    try {
+      Grounds all =
+          newest == null ? signed : signed.supposing(newest.stream().map(Bytes::of).toList());
+      return !all.showsUsedId()
+          && terms.decide(all, Occasion.now(), "", null).meetsItsTerms() == met;
+    } catch (MalformedException _) {
+      // They could not be given, or call for a question that was not asked.
+      return false;
+    }
+  }
+
   /**
    * @param slowMillis how far this unit's clock is known to be behind the hubs'
    */
-  private Ruling judge(HubClient hub, ReadOptions options, long slowMillis) throws IOException {
+  private Read readChecked(HubClient hub, ReadOptions options, long slowMillis) throws IOException {
     Hash nonce = Hash.random(new SecureRandom());
     long nowMillis = System.currentTimeMillis() + slowMillis;
     List<Reading> readings = read(hub, questions(nowMillis), options.withChallenge(nonce));
@@ -101,63 +241,78 @@ final class Decider {
             .flatMap(reading -> reading.reasons().stream())
             .distinct()
             .collect(Collectors.joining(" "));
-    if (readings.getLast().evidence() == null) {
-      return unread(advice);
+    Evidence last = readings.getLast().evidence();
+    if (last == null) {
+      throw new IOException(advice);
     }
-    if (hasTakenAt(hub, Hash.fromHex(readings.getLast().evidence().proofHash()))) {
-      throw new IdInUseException(terms.ref());
-    }
-    ProofFile file = Evidence.toFile(readings.stream().map(Reading::evidence).toList());
+    List<Evidence> evidence = new ArrayList<>(readings.stream().map(Reading::evidence).toList());
+    evidence.addAll(searchesForRef(hub, Hash.fromHex(last.proofHash())));
+    ProofFile file = Evidence.toFile(evidence);
     boolean complete =
         file.reads().stream().allMatch(r -> r.attestation().label() == Label.COMPLETE);
-    Verdict.Valid valid = checker.check(file, complete ? nonce : null).orThrow();
-    Grounds grounds = new Grounds(file, valid);
+    Grounds grounds = new Grounds(file, checker.check(file, complete ? nonce : null).orThrow());
+    if (grounds.showsUsedId()) {
+      throw new IdInUseException(terms.ref());
+    }
     known.noteShown(terms.judged().stream().flatMap(grounds::answersOn));
-    if (complete) {
-      known.require(valid);
+    if (slowMillis == 0 && !terms.dated().isEmpty()) {
+      long witnessMillis = grounds.newestWitnessMillis();
+      if (witnessMillis > nowMillis + ReportAge.MAX_AHEAD.toMillis()) {
+        // The question took reports of the true present for those of a wrong clock.
+        return readChecked(hub, options, witnessMillis - nowMillis);
+      }
     }
-    long witnessMillis = grounds.newestWitnessMillis();
-    if (slowMillis == 0
-        && !terms.dated().isEmpty()
-        && witnessMillis > nowMillis + ReportAge.MAX_AHEAD.toMillis()) {
-      // The question took reports of the true present for those of a wrong clock.
-      return judge(hub, options, witnessMillis - nowMillis);
-    }
-    return Ruling.of(terms, Occasion.now(), grounds, advice, unheard(readings.getFirst(), grounds));
+    return new Read(readings.getFirst(), grounds, advice);
+  }
+
+  private Ruling ruling(Read read, Grounds grounds, String advice) {
+    return Ruling.of(terms, Occasion.now(), grounds, advice, unheard(read.first(), grounds));
   }
 
   /** A restored unit's outbox does not know the refs that it skipped. */
-  private boolean hasTakenAt(HubClient hub, Hash proof) throws IOException {
+  private List<Evidence> searchesForRef(HubClient hub, Hash proof) throws IOException {
     if (terms.takes().isEmpty()) {
-      return false;
+      return List.of();
     }
     try {
-      return isUsed(hub, proof, Decision.KIND, terms.ref(), Take.idOf(terms.ref()));
+      return List.of(
+          search(hub, proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref())));
     } catch (ApiException e) {
       if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
         throw e;
       }
     }
     // A token that may not read decisions may still read what they took, from any of its kinds.
+    List<Evidence> searches = new ArrayList<>();
     for (String kind : hub.allKinds(hub.kinds(null, ReadOptions.RECENT.citing(proof)))) {
-      if (isUsed(hub, proof, kind, null, Take.subtractionsOf(terms.ref()))) {
-        return true;
-      }
+      searches.add(search(hub, proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
     }
-    return false;
+    return searches;
   }
 
-  private boolean isUsed(
-      HubClient hub, Hash proof, String kind, @Nullable String key, String requestId)
+  private Evidence search(HubClient hub, Hash proof, Keys keys, String requestId)
       throws IOException {
-    var subject = new Question.RequestedOn(kind, key, known.folder().self().name(), requestId);
-    Reading found =
-        hub.query(Question.of(subject).canonicalOnly(), ReadOptions.RECENT.citing(proof));
-    Evidence evidence = found.evidence();
+    UnitInfo self = known.folder().self();
+    String key = keys.exact() ? keys.text() : null;
+    Evidence found =
+        signed(
+            hub,
+            Question.of(new Question.RequestedOn(keys.kind(), key, self.name(), requestId)),
+            proof);
+    MalformedException.require(
+        Query.decode(found.attested().attestation().query().toArray())
+            .equals(new Query.Requested(keys, self.id(), requestId, Page.FIRST)),
+        "it answers another question");
+    return found;
+  }
+
+  private static Evidence signed(HubClient hub, Question question, Hash proof) throws IOException {
+    Reading reading = hub.query(question.canonicalOnly(), ReadOptions.RECENT.citing(proof));
+    Evidence evidence = reading.evidence();
     if (evidence == null) {
-      throw new IOException(String.join(" ", found.reasons()));
+      throw new IOException(String.join(" ", reading.reasons()));
     }
-    return !evidence.decoded().results().isEmpty();
+    return evidence;
   }
 
   private Ruling unread(String cause) {

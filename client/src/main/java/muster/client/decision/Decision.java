@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verdict {@code go}, {@code no-go} or {@code override}
  * @param status the label of the read, or {@code unread} if no hub gave a proof that would do
+ * @param confirmedBy the other hubs that signed the same answers
+ * @param oneHub whether the dispatcher chose to do without them
  * @param ageMillis the age that the hub attested for a complete read
  * @param take the stock that was asked for, which all but a no-go has taken
  * @param unmet what stood in the way: for an override, exactly what was overridden
@@ -25,6 +27,8 @@ public record Decision(
     String ref,
     String status,
     @Nullable String hub,
+    List<String> confirmedBy,
+    boolean oneHub,
     @Nullable String root,
     @JsonProperty("age_ms") @Nullable Long ageMillis,
     List<String> require,
@@ -44,6 +48,9 @@ public record Decision(
 
   public static final String A_REQUIREMENT = "a requirement";
 
+  /** It is named only if nothing else stands in the way. */
+  public static final String A_CONFIRMATION = "a confirmation";
+
   /** A condition that failed, and why, in words. */
   public record Unmet(String what, String why) {}
 
@@ -61,6 +68,7 @@ public record Decision(
   }
 
   public Decision {
+    confirmedBy = List.copyOf(Objects.requireNonNullElse(confirmedBy, List.of()));
     require = List.copyOf(require);
     read = List.copyOf(read);
     take = List.copyOf(Objects.requireNonNullElse(take, List.of()));
@@ -76,6 +84,11 @@ public record Decision(
     }
   }
 
+  /** Whether it is a go, or would be with a confirmation. */
+  boolean meetsItsTerms() {
+    return unmet.stream().allMatch(one -> one.what.equals(A_CONFIRMATION));
+  }
+
   public boolean tookStock() {
     return !take.isEmpty() && !NO_GO.equals(verdict);
   }
@@ -84,6 +97,19 @@ public record Decision(
   Decision withoutWords() {
     List<Unmet> bare = unmet.stream().map(one -> new Unmet(one.what, "")).toList();
     return new Decision(
-        verdict, ref, status, hub, root, ageMillis, require, read, take, bare, override, null);
+        verdict,
+        ref,
+        status,
+        hub,
+        confirmedBy,
+        oneHub,
+        root,
+        ageMillis,
+        require,
+        read,
+        take,
+        bare,
+        override,
+        null);
   }
 }

@@ -52,7 +52,7 @@ public final class DecisionRecord {
       value = ApiJson.MAPPER.writeValueAsBytes(decision.withoutWords());
     }
     Occasion occasion = new Occasion(Occasion.LATEST_VERSION, ruling.timeMillis());
-    byte[] file = ruling.grounds() == null ? new byte[0] : ruling.grounds().file().toBytes();
+    byte[] file = ruling.grounds() == null ? new byte[0] : encoded(ruling.grounds());
     List<FieldRecord> records = new ArrayList<>();
     Encoder blob = new Encoder().u8(occasion.version());
     key.sign(message(cluster, occasion, value, file)).write(blob);
@@ -66,6 +66,13 @@ public final class DecisionRecord {
         record(
             decision.ref(), requestId(decision), occasion.timeMillis(), value, blob.toByteArray()));
     return records;
+  }
+
+  private static byte[] encoded(Grounds grounds) {
+    Encoder out = new Encoder();
+    grounds.file().write(out);
+    grounds.later().write(out);
+    return out.toByteArray();
   }
 
   /** A unit refuses another record under a used id, so no ref takes stock twice. */
@@ -130,12 +137,13 @@ public final class DecisionRecord {
   private static Terms termsOf(Decision recorded, Occasion occasion) {
     try {
       return Terms.of(
-          recorded.ref(),
-          recorded.require(),
-          recorded.read(),
-          recorded.take(),
-          recorded.override(),
-          !occasion.isBeforeThirdVersion());
+              recorded.ref(),
+              recorded.require(),
+              recorded.read(),
+              recorded.take(),
+              recorded.override(),
+              !occasion.isBeforeThirdVersion())
+          .withOneHub(recorded.oneHub());
     } catch (IllegalArgumentException e) {
       throw new MalformedException("its terms do not parse: " + e.getMessage());
     }
@@ -145,11 +153,20 @@ public final class DecisionRecord {
     if (bytes.length == 0) {
       return Ruling.unread(terms, occasion, "");
     }
-    ProofFile file = ProofFile.fromBytes(bytes);
+    Decoder in = new Decoder(bytes);
+    ProofFile file = ProofFile.read(in);
+    LaterRecords later =
+        occasion.isBeforeFourthVersion() ? LaterRecords.NONE : LaterRecords.read(in);
+    in.end();
     return switch (checker.check(file)) {
       case Verdict.Invalid(String reason) ->
           throw new MalformedException("its proof is not valid: " + reason);
-      case Verdict.Valid valid -> Ruling.of(terms, occasion, new Grounds(file, valid), "", null);
+      case Verdict.Valid valid -> {
+        Grounds signed = new Grounds(file, valid);
+        MalformedException.require(
+            later.fit(terms.judged(), signed), "it counts records that its proof cannot place");
+        yield Ruling.of(terms, occasion, signed.with(later), "", null);
+      }
     };
   }
 

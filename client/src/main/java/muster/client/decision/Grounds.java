@@ -9,7 +9,9 @@ import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
 import muster.proof.check.Verdict;
 import muster.proof.claim.Inventory;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
+import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
@@ -26,19 +28,63 @@ public final class Grounds {
   private final Verdict.Valid verdict;
 
   /** The first page of each answer, by its question with {@link Page#FIRST}. */
-  private final Map<Query, Attested> firstPages = new LinkedHashMap<>();
+  private final Map<Query, Bytes> firstPages = new LinkedHashMap<>();
+
+  private final LaterRecords later;
 
   Grounds(ProofFile file, Verdict.Valid verdict) {
+    this(file, verdict, signedIn(file), LaterRecords.NONE);
+  }
+
+  private Grounds(ProofFile file, Verdict.Valid verdict, List<Bytes> answers, LaterRecords later) {
     this.file = file;
     this.verdict = verdict;
-    for (Attested read : file.reads()) {
-      if (read.attestation().hasQuery()) {
-        Query query = Query.decode(read.attestation().query().toArray());
-        if (query.page().after() == null) {
-          firstPages.putIfAbsent(query.with(Page.FIRST), read);
-        }
+    this.later = later;
+    List<Bytes> queries = Answers.of(file.reads()).queries();
+    MalformedException.require(queries.size() == answers.size(), "a query has no answer");
+    for (int i = 0; i < queries.size(); i++) {
+      Query query = Query.decode(queries.get(i).toArray());
+      if (query.page().after() == null) {
+        firstPages.putIfAbsent(query.with(Page.FIRST), answers.get(i));
       }
     }
+  }
+
+  private static List<Bytes> signedIn(ProofFile file) {
+    return file.reads().stream()
+        .filter(read -> read.attestation().hasQuery())
+        .map(Attested::answer)
+        .toList();
+  }
+
+  /** The signed answers, with the dispatcher's own records worked into them. */
+  Grounds with(LaterRecords own) {
+    return new Grounds(file, verdict, signedIn(file), own);
+  }
+
+  /** The same queries with other answers. No decision may be recorded on these. */
+  Grounds supposing(List<Bytes> answers) {
+    return new Grounds(file, verdict, answers, LaterRecords.NONE);
+  }
+
+  LaterRecords later() {
+    return later;
+  }
+
+  /** How many of the dispatcher's own records were counted although no signed answer has them. */
+  public int laterRecordCount() {
+    return later.records().size();
+  }
+
+  /** Whether a search for a request id found it. */
+  boolean showsUsedId() {
+    return firstPages.entrySet().stream()
+        .filter(page -> page.getKey() instanceof Query.Requested)
+        .anyMatch(page -> !Answer.decode(page.getValue().toArray()).results().isEmpty());
+  }
+
+  Answer history(Item item) {
+    return answer(new Query.History(item.keys(), Page.FIRST), item);
   }
 
   public ProofFile file() {
@@ -147,11 +193,11 @@ public final class Grounds {
 
   /** The signed answer to exactly this question, so that a hub cannot answer an easier one. */
   private Answer answer(Query question, Item item) {
-    Attested read = firstPages.get(question);
+    Bytes read = firstPages.get(question);
     if (read == null) {
       throw unanswered(item);
     }
-    return Answer.decode(read.answer().toArray());
+    return later.applyTo(question, Answer.decode(read.toArray()));
   }
 
   /** The units whose words make up a key's values. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * from passing over a record that came meanwhile.
  */
 public final class OwnKnowledge {
-  private static final Duration READ_AGAIN = Duration.ofMillis(200);
+  static final Duration READ_AGAIN = Duration.ofMillis(200);
 
   /** A unit may write so fast that its log is never still between a look and an append. */
   private static final int MAX_CONDITIONAL_APPENDS = 8;
@@ -129,6 +130,57 @@ public final class OwnKnowledge {
 
   /** Throws, with the reason, unless a complete proof will do. */
   public void require(Verdict.Valid proof) throws IOException {
+    requireRoster(proof);
+    requireOwnRecords(proof.frontier());
+  }
+
+  /**
+   * As {@link #require}, but the proof may lack queued records, and those that bear on the keys are
+   * returned. Null if they cannot all be had, or are too many.
+   */
+  @Nullable LaterRecords requireSaved(Verdict.Valid proof) throws IOException {
+    try {
+      require(proof);
+      return LaterRecords.NONE;
+    } catch (QueuedRecordsMissing _) {
+      List<Entry> own = proof.frontier().entriesOf(end.unit());
+      Entry held = own.getFirst();
+      boolean behind =
+          own.size() == 1
+              && held.size() >= saved
+              && (held.size() == 0 || log.place(held) == Lineage.ON_LOG);
+      return behind ? bearingFrom(held.size()) : null;
+    }
+  }
+
+  private @Nullable LaterRecords bearingFrom(long from) throws IOException {
+    List<LaterRecords.Later> found = new ArrayList<>();
+    long[] bytes = {0};
+    long[] seen = {0};
+    KeptRecords.walk(
+        folder.disk(),
+        end.unit(),
+        needed,
+        new KeptRecords.Walker() {
+          @Override
+          public void record(FieldRecord record, RecordId id) {
+            if (id.position() >= from) {
+              seen[0]++;
+              if (bearsOn(record) && (bytes[0] += record.encodedSize()) <= LaterRecords.MAX_BYTES) {
+                found.add(new LaterRecords.Later(id, record));
+              }
+            }
+          }
+
+          @Override
+          public void gap(long to, boolean trimmed) {}
+        });
+    return seen[0] == needed - from && bytes[0] <= LaterRecords.MAX_BYTES
+        ? new LaterRecords(found)
+        : null;
+  }
+
+  private void requireRoster(Verdict.Valid proof) throws IOException {
     String stale = new Trust(folder.roster().cluster(), folder.roster().entry()).objection(proof);
     if (stale != null) {
       throw new IOException(knowsMore(stale));
@@ -139,7 +191,6 @@ public final class OwnKnowledge {
           folder.self().name()
               + " has been revoked, so nothing that it records counts. Enrol a new key.");
     }
-    requireOwnRecords(proof.frontier());
   }
 
   /** Throws, with the reason, unless the frontier has the unit's own records. */

@@ -8,6 +8,8 @@ import muster.proof.check.Verdict;
 import muster.proof.file.Label;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param ref the dispatcher's name for the decision, and the key of its record
  * @param reads keys to put on record besides those of the requirements
  * @param override a reason to go ahead even if the answer is no
+ * @param oneHub whether a go may rest on the asked hub's word, with no confirmation
  */
 public record Terms(
     String ref,
     List<Requirement> requirements,
     List<Item> reads,
     List<Take> takes,
-    @Nullable String override) {
+    @Nullable String override,
+    boolean oneHub) {
 
   /** Little enough that a decision which quotes them twice, escaped, still fits a record. */
   static final int MAX_CHARS = 65_536;
@@ -67,12 +71,17 @@ public record Terms(
         require.stream().map(text -> Requirement.parse(text, quoting)).toList(),
         read.stream().map(text -> Item.parse(text, quoting)).toList(),
         take.stream().map(text -> Take.parse(text, quoting)).toList(),
-        override);
+        override,
+        false);
   }
 
   Terms withoutRead(Item item) {
     List<Item> others = reads.stream().filter(read -> !read.equals(item)).toList();
-    return new Terms(ref, requirements, others, takes, override);
+    return new Terms(ref, requirements, others, takes, override, oneHub);
+  }
+
+  public Terms withOneHub(boolean wanted) {
+    return new Terms(ref, requirements, reads, takes, override, wanted);
   }
 
   /** The keys that can block a go. */
@@ -100,7 +109,8 @@ public record Terms(
    * The decision that follows from these terms and these grounds, and from nothing else, so that an
    * auditor arrives at the same one.
    *
-   * @param advice what the hub, or the failure to reach it, says of an incomplete read
+   * @param advice what the hub, or the failure to reach it, says of a read that is incomplete or
+   *     unconfirmed
    */
   Decision decide(
       @Nullable Grounds grounds,
@@ -125,12 +135,17 @@ public record Terms(
     for (Take one : takes) {
       note(unmet, one.text(), objection(one.item(), false, grounds, now, one::objection));
     }
+    if (unmet.isEmpty() && proof != null && needsConfirmation(proof, occasion)) {
+      note(unmet, Decision.A_CONFIRMATION, proof.lacksConfirmation() ? advice : null);
+    }
     String refusal = override == null ? Decision.NO_GO : Decision.OVERRIDE;
     return new Decision(
         unmet.isEmpty() ? Decision.GO : refusal,
         ref,
         proof == null ? "unread" : proof.label().text(),
         proof == null ? null : proof.hub().name(),
+        proof == null ? List.of() : proof.confirmedBy().stream().map(HubInfo::name).toList(),
+        oneHub,
         proof == null ? null : proof.frontier().root().hex(),
         proof != null && complete ? proof.ageMillis() : null,
         requirements.stream().map(Requirement::text).toList(),
@@ -139,6 +154,11 @@ public record Terms(
         unmet,
         unmet.isEmpty() ? null : override,
         unheard);
+  }
+
+  /** Hubs of 0.3 give none, and dispatch must go on while they are being upgraded. */
+  boolean needsConfirmation(Verdict.Valid proof, Occasion occasion) {
+    return !oneHub && !occasion.isBeforeFourthVersion() && proof.roster().allows(ReleaseLevel.V0_4);
   }
 
   private static void note(List<Decision.Unmet> unmet, String what, @Nullable String why) {

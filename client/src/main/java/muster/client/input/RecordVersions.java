@@ -34,6 +34,11 @@ public final class RecordVersions {
     return record.withVersion(2);
   }
 
+  /** Whether the merge reads more into its request id than a key for retries. */
+  public static boolean spellsMeaning(FieldRecord record) {
+    return record.hasSpelledId() && SPELLED.matcher(record.requestId()).matches();
+  }
+
   /** The record as a cluster with this roster can take it. */
   public static FieldRecord fitting(FieldRecord record, Roster roster) {
     if (record.version() == 1 || roster.allows(ReleaseLevel.V0_4)) {

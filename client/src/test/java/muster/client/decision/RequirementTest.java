@@ -134,7 +134,7 @@ class RequirementTest {
 
   @Test
   void anUnreadKeyMeetsNothing() {
-    Terms terms = new Terms("truck", List.of(OPEN), List.of(), List.of(), null);
+    Terms terms = new Terms("truck", List.of(OPEN), List.of(), List.of(), null, false);
 
     Decision decision = terms.decide(null, NOW, "no hub answers", null);
 

@@ -20,7 +20,7 @@ final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
-  private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof";
+  private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
   static final Set<String> QUERY_AT = names(QUESTION, "format");
@@ -57,7 +57,8 @@ final class ReadParameters {
         request.hash("nonce"),
         at,
         request.hash("proof"),
-        request.flag("include_proof"));
+        request.flag("include_proof"),
+        request.flag("confirmable"));
   }
 
   private static Question.Subject subject(Request request) throws ApiException {

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
@@ -12,7 +14,11 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Query;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +31,11 @@ final class ReadRoutes {
     SPLIT,
     FILE
   }
+
+  private static final long CONFIRM_WAIT_MILLIS = 5_000;
+
+  /** With a frontier, they must fit one message to a peer. */
+  private static final int MAX_CONFIRM_BYTES = 2 << 20;
 
   private final Reads reads;
   private final ReadLimiter turns;
@@ -46,6 +57,12 @@ final class ReadRoutes {
         Route.post(
                 "/v1/prove", Role.READ, ReadParameters.PROVE_AT, inTurn(r -> prove(r, frontier(r))))
             .disclosing(Disclosure.NO_RECORDS),
+        Route.post(
+                "/v1/confirm",
+                Role.READ,
+                Set.of("proof", "wait_ms", "newest"),
+                inTurn(this::confirm))
+            .disclosing(Disclosure.GRANTED_KINDS),
         Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
@@ -86,6 +103,33 @@ final class ReadRoutes {
       throws ApiException, InterruptedException {
     Format format = format(request);
     return reply(reads.prove(ReadParameters.options(request, at)), format);
+  }
+
+  private Reply confirm(Request request) throws ApiException, InterruptedException {
+    Hash proof = request.hash("proof");
+    if (proof == null) {
+      throw ApiException.badRequest("Give proof, the proof_hash that the answers cite.");
+    }
+    Long waitMillis = request.number("wait_ms", ReadOptions.MAX_FRESH.toMillis());
+    Answers answers = request.body("queries and their answers' hashes", ReadRoutes::readAnswers);
+    // Even a refusal would tell whether a guess at an answer was right.
+    for (Bytes query : answers.queries()) {
+      String kind = Query.decode(query.toArray()).kind();
+      if (kind == null
+          ? !(request.kinds() instanceof Kinds.All)
+          : !request.kinds().includes(kind)) {
+        throw new ApiException(403, "This token may not read all that those queries ask for.");
+      }
+    }
+    Duration wait = Duration.ofMillis(Objects.requireNonNullElse(waitMillis, CONFIRM_WAIT_MILLIS));
+    return Reply.json(reads.confirm(proof, answers, wait, request.flag("newest")));
+  }
+
+  private static Answers readAnswers(Decoder in) {
+    MalformedException.require(in.remaining() <= MAX_CONFIRM_BYTES, "they may have at most 2 MiB");
+    Answers answers = Answers.read(in);
+    answers.queries().forEach(query -> Query.decode(query.toArray()));
+    return answers;
   }
 
   /** The roll call has a line for each unit, so it costs as much as a page does. */

@@ -176,7 +176,9 @@ public final class ProofBuilder {
       if (waiter.proof.isDone() || !need.heldIn(view.holdings())) {
         continue;
       }
-      if (need.challenge() != null) {
+      if (need.leanAt() != null) {
+        offerLean(waiter, need.leanAt(), state);
+      } else if (need.challenge() != null) {
         if (Prover.seemsToAnswer(view, need.challenge())) {
           offer(waiter, build(need.challenge()));
         }
@@ -189,7 +191,7 @@ public final class ProofBuilder {
     if (easiest != null && Prover.seemsCurrentSince(view, easiest.since())) {
       SharedProof proof = build(null);
       for (Waiter waiter : waiters) {
-        if (waiter.need.challenge() == null) {
+        if (waiter.need.challenge() == null && waiter.need.leanAt() == null) {
           offer(waiter, proof);
         }
       }
@@ -220,6 +222,22 @@ public final class ProofBuilder {
     }
   }
 
+  /** It is not the latest proof, since later reads must not go back to its frontier. */
+  private void offerLean(Waiter waiter, Moment asked, Published state) {
+    Moment start = clock.get();
+    Claim claim =
+        Prover.proveLean(state.view(), start, waiter.need.since(), asked, waiter.need.challenge());
+    if (claim != null) {
+      noteBuilt(claim, start);
+      waiter.proof.complete(new SharedProof(claim, state.era(), start, SharedProof.Choice.LEAN));
+    }
+  }
+
+  private void noteBuilt(Claim claim, Moment start) {
+    built.accept(claim.proof());
+    pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
+  }
+
   private SharedProof build(@Nullable Hash challenge) {
     Published state = Objects.requireNonNull(published);
     HubView view = state.view();
@@ -231,8 +249,7 @@ public final class ProofBuilder {
             : Prover.prove(view, start, maxAgeMillis, challenge);
     var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
     SharedProof proof = new SharedProof(claim, state.era(), start, choice);
-    built.accept(claim.proof());
-    pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
+    noteBuilt(claim, start);
     latest = proof;
     return proof;
   }

@@ -93,12 +93,29 @@ final class ProofPicker {
     if (options.at() != null) {
       return new Basis(past(options.at(), state), maxAgeMillis, null);
     }
+    boolean lean = options.confirmable() && state.view().roster().quorum().liars() > 0;
+    Need need = need(options, asked, state.view());
     Basis current =
         options.fresh() != null
-            ? fresh(need(options, asked, state.view()), options.fresh(), maxAgeMillis)
+            ? fresh(lean ? need.lean(asked) : need, options.fresh(), maxAgeMillis)
             : recent(state.view(), clock.get(), maxAgeMillis);
-    common.adopt(current.proof());
-    return current;
+    if (current.proof().choice() != SharedProof.Choice.LEAN) {
+      common.adopt(current.proof());
+    }
+    return lean && options.fresh() == null ? leanIfAhead(current, state.view()) : current;
+  }
+
+  private Basis leanIfAhead(Basis shared, HubView view) throws InterruptedException {
+    Moment now = clock.get();
+    Claim claim = shared.proof().claim();
+    Moment asOf = claim.asOf();
+    if (asOf == null
+        || !claim.completeAt(now, shared.maxAgeMillis(), view)
+        || Prover.hasSpread(view, shared.proof().frontier(), now)) {
+      return shared;
+    }
+    SharedProof lean = desk.await(new Need(asOf, 0, 0, null).lean(now), BUILD_WAIT);
+    return lean == null ? shared : new Basis(lean, shared.maxAgeMillis(), null);
   }
 
   Basis recent(HubView view, Moment asked, long maxAgeMillis) throws InterruptedException {

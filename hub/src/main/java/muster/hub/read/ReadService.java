@@ -1,10 +1,13 @@
 package muster.hub.read;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
 import muster.client.read.Question;
@@ -15,9 +18,12 @@ import muster.hub.index.QueryIndex;
 import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.proof.merge.Query;
 import muster.protocol.Moment;
+import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.Wanted;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -44,18 +50,21 @@ public final class ReadService implements Reads, AutoCloseable {
   private final Attester attester;
   private final Overview overview;
   private volatile long publishedAtMillis;
+  private final Confirming confirming;
 
   /**
    * Starts the thread that builds proofs.
    *
    * @param clock the same clock as the protocol's
    * @param challenges hands a checker's nonce to the protocol, for its next inventory
+   * @param confirmations has the protocol ask other hubs
    */
   public ReadService(
       SigningKey key,
       Supplier<Moment> clock,
       QueryIndex index,
       Consumer<Hash> challenges,
+      Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
     this.clock = clock;
     this.started = clock.get();
@@ -65,6 +74,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.answerer = new Answerer(index);
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, challenges);
+    this.confirming = new Confirming(index, confirmations);
     this.attester = new Attester(key);
     this.overview = new Overview(this, picker, answerer, index, clock);
   }
@@ -123,6 +133,13 @@ public final class ReadService implements Reads, AutoCloseable {
     } catch (ProofPicker.Lacking e) {
       return Attester.lacking(state().view(), e);
     }
+  }
+
+  @Override
+  public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException {
+    SharedProof cited = picker.named(proof, state());
+    return confirming.confirm(cited, answers, wait, withNewest, state().view());
   }
 
   @Override

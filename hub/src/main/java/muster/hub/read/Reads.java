@@ -1,11 +1,14 @@
 package muster.hub.read;
 
+import java.time.Duration;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -19,6 +22,10 @@ public interface Reads {
 
   /** A reading with no results, whose evidence includes the proof. */
   Reading prove(ReadOptions options) throws ApiException, InterruptedException;
+
+  /** Has other hubs sign answers that this one gave from that proof. */
+  ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException;
 
   /** A proof that a recent reading cited. */
   byte[] proof(Hash hash) throws ApiException;

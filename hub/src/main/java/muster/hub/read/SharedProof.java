@@ -17,6 +17,8 @@ public record SharedProof(Claim claim, long era, Moment builtAt, Choice choice) 
     NEWEST,
     /** The same, but it carries one reader's nonce, so other readers do not share it. */
     CHALLENGED,
+    /** It has little that other hubs do not list, so that they can confirm one reader's answers. */
+    LEAN,
     /** A caller named it. */
     NAMED,
     /** It is as far as the index has got, which is well short of the newest. */

@@ -1,15 +1,18 @@
 package muster.hub.sample;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import muster.client.read.ApiException;
 import muster.client.read.Availability;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -32,6 +35,12 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   @Override
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     return annotate(reads.prove(options));
+  }
+
+  @Override
+  public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException {
+    return reads.confirm(proof, answers, wait, withNewest);
   }
 
   @Override

@@ -1,12 +1,15 @@
 package muster.hub.api;
 
+import java.time.Duration;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -28,6 +31,12 @@ class StartingHub implements Reads {
 
   @Override
   public Reading prove(ReadOptions options) throws ApiException {
+    throw starting();
+  }
+
+  @Override
+  public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException {
     throw starting();
   }
 

@@ -3,11 +3,14 @@ package muster.lab.lie;
 import java.util.ArrayList;
 import java.util.List;
 import muster.lab.scenario.LieMode;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Confirmation;
 import muster.protocol.Moment;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.Node;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pull;
@@ -76,12 +79,21 @@ final class LyingNode implements Node {
             when lies.discards() && inner(message) instanceof Pull -> {}
         case Effect.ToPeer(int hub, Message message) when lies.freezesAny() ->
             told.add(new Effect.ToPeer(hub, forged(message, truth)));
+        case Effect.ToPeer(int hub, ConfirmMessage.Confirmed honest)
+            when lies.has(LieMode.WRONG_ANSWER) ->
+            told.add(new Effect.ToPeer(hub, contradicting(honest, truth.hub())));
         case Effect.Publish(HubView published) when lies.freezesAny() ->
             told.add(new Effect.Publish(frozen.shown(published)));
         default -> told.add(effect);
       }
     }
     return told;
+  }
+
+  private Message contradicting(ConfirmMessage.Confirmed honest, int self) {
+    Hash other = Hash.of(honest.digest().toArray());
+    return new ConfirmMessage.Confirmed(
+        honest.id(), other, Confirmation.sign(liar.cluster(), liar.key(), self, other));
   }
 
   private Message forged(Message message, HubView truth) {

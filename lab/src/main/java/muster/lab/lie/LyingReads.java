@@ -1,7 +1,10 @@
 package muster.lab.lie;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
 import muster.client.read.HubStatus;
 import muster.client.read.Question;
@@ -12,10 +15,12 @@ import muster.lab.scenario.LieMode;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
 import muster.proof.log.Entry;
+import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,14 @@ public final class LyingReads implements Reads {
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     Lies lies = liar.lies();
     return told(lies, real.prove(asked(lies, options)));
+  }
+
+  @Override
+  public ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
+      throws ApiException, InterruptedException {
+    // Its true answers would give it away.
+    boolean candid = !liar.lies().has(LieMode.WRONG_ANSWER);
+    return real.confirm(proof, answers, wait, withNewest && candid);
   }
 
   @Override
@@ -78,16 +91,23 @@ public final class LyingReads implements Reads {
     if (evidence == null) {
       return reading;
     }
+    boolean falsifies = lies.has(LieMode.WRONG_ANSWER) && evidence.query() != null;
     boolean overclaims = lies.overclaims() && !reading.status().equals(Reading.HISTORICAL);
-    if (!overclaims && !lies.has(LieMode.CORRUPT)) {
+    if (!overclaims && !falsifies && !lies.has(LieMode.CORRUPT)) {
       return reading;
     }
+    byte[] answer =
+        falsifies
+            ? WrongAnswers.instead(
+                    Query.decode(Objects.requireNonNull(evidence.query())), evidence.decoded())
+                .encode()
+            : evidence.answer();
     Evidence told =
         new Evidence(
             evidence.proofHash(),
-            overclaims ? completeAndFresh(evidence) : evidence.attestation(),
+            signedAgain(evidence, answer, overclaims),
             evidence.query(),
-            lies.has(LieMode.CORRUPT) ? flipped(evidence.answer()) : evidence.answer(),
+            lies.has(LieMode.CORRUPT) ? flipped(answer) : answer,
             lies.has(LieMode.CORRUPT) ? flipped(evidence.proof()) : evidence.proof(),
             evidence.unitProof());
     return new Reading(
@@ -109,7 +129,8 @@ public final class LyingReads implements Reads {
         told);
   }
 
-  private byte[] completeAndFresh(Evidence evidence) throws ApiException {
+  private byte[] signedAgain(Evidence evidence, byte @Nullable [] answer, boolean completeAndFresh)
+      throws ApiException {
     Attestation honest = Attestation.read(new Decoder(evidence.attestation()));
     Encoder out = new Encoder();
     Attestation.sign(
@@ -117,11 +138,11 @@ public final class LyingReads implements Reads {
             liar.key(),
             honest.hub(),
             Proof.fromBytes(real.proof(honest.proof())),
-            Label.COMPLETE,
-            0,
+            completeAndFresh ? Label.COMPLETE : honest.label(),
+            completeAndFresh ? 0 : honest.ageMillis(),
             honest.timeMillis(),
             honest.query(),
-            honest.answer())
+            answer == null ? honest.answer() : Hash.of(answer))
         .write(out);
     return out.toByteArray();
   }

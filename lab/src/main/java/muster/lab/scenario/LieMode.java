@@ -15,5 +15,7 @@ public enum LieMode {
   /** Signs {@code complete} while it lacks records. */
   FALSE_CLAIM,
   /** Spoils the signatures of heads, as origin, relay and donor, and makes up records. */
-  BAD_HEADS
+  BAD_HEADS,
+  /** Signs false values over a true proof, and false confirmations of other hubs' answers. */
+  WRONG_ANSWER
 }

@@ -1,6 +1,7 @@
 package muster.lab.sim;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -354,7 +355,9 @@ final class Faults {
   }
 
   private void lie(SimHub hub) {
-    LieMode mode = world.anyOf(LieMode.values());
+    // Nobody asks a simulated hub for values.
+    LieMode mode =
+        world.anyOf(EnumSet.complementOf(EnumSet.of(LieMode.WRONG_ANSWER)).toArray(LieMode[]::new));
     if (mode == LieMode.WITHHOLD || world.mayBeDishonest(hub)) {
       hub.liar.tell(new Lies(Set.of(mode), Set.of(UnitId.ordinal(world.anyUnit().id))));
     }

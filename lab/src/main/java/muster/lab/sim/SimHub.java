@@ -308,7 +308,7 @@ final class SimHub extends Machine {
       case Effect.WakeAt(long nanos) ->
           wakeAt(nanos, () -> handle(new Event.Tick(links.linkState())));
       case Effect.Log(boolean _, String text) -> world.log(this, text);
-      case Effect.Ingested _ -> {}
+      case Effect.Ingested _, Effect.Confirm _, Effect.ConfirmationsGathered _ -> {}
     }
   }
 

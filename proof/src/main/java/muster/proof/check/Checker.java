@@ -1,5 +1,6 @@
 package muster.proof.check;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -8,8 +9,10 @@ import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
+import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
+import muster.proof.file.Confirmation;
 import muster.proof.file.Label;
 import muster.proof.file.ProofContents;
 import muster.proof.file.ProofFile;
@@ -103,6 +106,7 @@ public final class Checker {
     }
     return new Verdict.Valid(
         hub,
+        confirmers(file, hub, proof),
         label,
         ageMillis,
         first.timeMillis(),
@@ -111,6 +115,32 @@ public final class Checker {
         proof.frontier(),
         currency,
         null);
+  }
+
+  /** A file has no confirmations, or else enough sound ones. */
+  private static List<HubInfo> confirmers(ProofFile file, HubInfo attester, Examined proof) {
+    if (file.confirmations().isEmpty()) {
+      return List.of();
+    }
+    Roster roster = proof.rosters().roster();
+    Hash digest = Answers.of(file.reads()).digest(proof.frontier().root());
+    List<HubInfo> confirmers = new ArrayList<>();
+    for (Confirmation one : file.confirmations()) {
+      MalformedException.require(
+          confirmers.isEmpty() || confirmers.getLast().id() < one.hub(),
+          "confirmations are repeated or out of order");
+      MalformedException.require(
+          one.holds(roster, digest),
+          "a confirmation is not a serving hub's, or not of these answers");
+      confirmers.add(roster.hubs().get(one.hub()));
+      MalformedException.require(
+          !confirmers.getLast().key().equals(attester.key()), "a hub confirms its own answer");
+    }
+    int needed = Confirmation.needed(roster, attester);
+    MalformedException.require(
+        confirmers.size() >= needed,
+        "it has only %d of %d confirmations".formatted(confirmers.size(), needed));
+    return List.copyOf(confirmers);
   }
 
   private Examined examine(ProofContents proof) {

@@ -2,6 +2,7 @@ package muster.proof.check;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
@@ -35,9 +36,11 @@ public record Trust(Hash cluster, @Nullable Entry roster) {
       return "it lacks record %d of the roster, so %s and its witnesses may have been retired"
           .formatted(roster.size(), proof.hub().name());
     }
-    return proof.hasRetired(proof.hub())
-        ? "it is signed by " + proof.hub().name() + ", which has been retired"
-        : null;
+    return Stream.concat(Stream.of(proof.hub()), proof.confirmedBy().stream())
+        .filter(proof::hasRetired)
+        .findFirst()
+        .map(hub -> "it is signed by " + hub.name() + ", which has been retired")
+        .orElse(null);
   }
 
   /** A read at an old frontier need only carry the prefix. A complete one must include it. */

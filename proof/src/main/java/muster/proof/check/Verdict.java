@@ -2,6 +2,7 @@ package muster.proof.check;
 
 import java.util.List;
 import muster.proof.codec.MalformedException;
+import muster.proof.file.Confirmation;
 import muster.proof.file.Label;
 import muster.proof.log.Frontier;
 import muster.proof.roster.HubInfo;
@@ -25,6 +26,7 @@ public sealed interface Verdict {
    * The hub signed that it is complete at a frontier, which lists every unit of the roster and only
    * what their heads sign.
    *
+   * @param confirmedBy the other hubs that signed the same answers; none if they are its word alone
    * @param label complete only if every attestation says so, and then the evidence bears it out
    * @param ageMillis the largest age that the hub attested; its word alone
    * @param timeMillis the hub's clock at its first attestation; its word alone
@@ -33,6 +35,7 @@ public sealed interface Verdict {
    */
   record Valid(
       HubInfo hub,
+      List<HubInfo> confirmedBy,
       Label label,
       long ageMillis,
       long timeMillis,
@@ -43,7 +46,12 @@ public sealed interface Verdict {
       @Nullable Findings audit)
       implements Verdict {
 
-    /** Whether the file has answers and each was recomputed. If not, they are the hub's word. */
+    /** Whether so few hubs have signed the answers that all of them may be liars. */
+    public boolean lacksConfirmation() {
+      return confirmedBy.size() < Confirmation.needed(roster, hub);
+    }
+
+    /** Whether the file has answers and each was recomputed. If not, they are its signers' word. */
     public boolean answerRecomputed() {
       return audit instanceof Findings.Full full && full.answersRecomputed() > 0;
     }
@@ -64,7 +72,16 @@ public sealed interface Verdict {
 
     Valid with(Findings findings) {
       return new Valid(
-          hub, label, ageMillis, timeMillis, roster, rosterBranches, frontier, currency, findings);
+          hub,
+          confirmedBy,
+          label,
+          ageMillis,
+          timeMillis,
+          roster,
+          rosterBranches,
+          frontier,
+          currency,
+          findings);
     }
   }
 }

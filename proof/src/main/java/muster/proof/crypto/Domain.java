@@ -15,7 +15,8 @@ public enum Domain {
   NONCE("nonce"),
   DECISION("decision"),
   STRIPE("stripe"),
-  GREETING("greeting");
+  GREETING("greeting"),
+  CONFIRMATION("confirmation");
 
   private static final int VERSION = 1;
   private static final int USUAL_BYTES = 128;

@@ -9,24 +9,38 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.roster.Roster;
 
 /**
  * All that an outsider needs: one proof, and one or more of a hub's attestations over it, such as
  * the pages of a long answer or the queries behind a decision.
+ *
+ * @param confirmations other hubs' signatures over all of its answers together, in order of hub;
+ *     none if the answers are one hub's word
  */
-public record ProofFile(Proof proof, List<Attested> reads) {
+public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> confirmations) {
   public static final int MAX_BYTES = 1 << 30;
   public static final int MAX_READS = 1 << 16;
 
   private static final byte[] MAGIC = "MUSTERPF".getBytes(StandardCharsets.US_ASCII);
-  private static final int VERSION = 1;
+  private static final int ONE_HUB_VERSION = 1;
+  private static final int CONFIRMED_VERSION = 2;
   private static final int FIRST_READ_BYTES = 1 << 20;
 
   public ProofFile {
     reads = List.copyOf(reads);
+    confirmations = List.copyOf(confirmations);
     MalformedException.require(
         !reads.isEmpty() && reads.size() <= MAX_READS,
         "a proof file holds 1 to " + MAX_READS + " attestations");
+  }
+
+  public ProofFile(Proof proof, List<Attested> reads) {
+    this(proof, reads, List.of());
+  }
+
+  public ProofFile confirmedBy(List<Confirmation> others) {
+    return new ProofFile(proof, reads, others);
   }
 
   /** A proof with no query. */
@@ -65,13 +79,25 @@ public record ProofFile(Proof proof, List<Attested> reads) {
     MalformedException.require(
         in.remaining() >= MAGIC.length && Arrays.equals(in.raw(MAGIC.length), MAGIC),
         "this is not a Muster proof file");
-    in.version(VERSION, "the proof file");
-    return new ProofFile(Proof.read(in), in.list(MAX_READS, Attested::read));
+    int version = in.u8();
+    MalformedException.require(
+        version == ONE_HUB_VERSION || version == CONFIRMED_VERSION,
+        "the proof file has format version " + version + ", and this program reads 1 and 2");
+    ProofFile file = new ProofFile(Proof.read(in), in.list(MAX_READS, Attested::read));
+    if (version == ONE_HUB_VERSION) {
+      return file;
+    }
+    List<Confirmation> confirmations = in.list(Roster.MAX_HUBS, Confirmation::read);
+    MalformedException.require(!confirmations.isEmpty(), "the file's confirmations are missing");
+    return file.confirmedBy(confirmations);
   }
 
   public void write(Encoder out) {
-    proof.write(out.raw(MAGIC).u8(VERSION));
+    proof.write(out.raw(MAGIC).u8(confirmations.isEmpty() ? ONE_HUB_VERSION : CONFIRMED_VERSION));
     out.list(reads, Attested::write);
+    if (!confirmations.isEmpty()) {
+      out.list(confirmations, Confirmation::write);
+    }
   }
 
   public byte[] toBytes() {

@@ -19,6 +19,12 @@ public sealed interface Query {
     return null;
   }
 
+  /** The one kind of which its answer can tell; null if that is any. */
+  default @Nullable String kind() {
+    Keys keys = keys();
+    return keys == null ? null : keys.kind();
+  }
+
   /** The same question, for another page. */
   Query with(Page page);
 

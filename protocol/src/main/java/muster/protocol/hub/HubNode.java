@@ -10,6 +10,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.confirm.ConfirmationGatherer;
+import muster.protocol.confirm.Confirmer;
+import muster.protocol.confirm.Wanted;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
@@ -46,6 +49,7 @@ import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.StandingRecovery;
+import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
@@ -104,8 +108,11 @@ public final class HubNode implements Node {
   private final PeerSelection peerSelection;
   private final HeadAnnouncer headAnnouncer;
   private final Publisher publisher;
+  private final ConfirmationGatherer confirmations;
+  private final Confirmer confirmer;
 
   private Effect.@Nullable Enrolled enrolled;
+  private boolean readWaits;
   private long behindRecords;
   private long choresAtMillis;
   private long slowChoresAtMillis;
@@ -172,6 +179,8 @@ public final class HubNode implements Node {
     salvage = new Salvage(replica, ledger, identity, turn);
     ingestion = new Ingestion(ledger, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
+    confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
+    confirmer = new Confirmer(setup.key(), peers, turn);
     peerSelection =
         new PeerSelection(self, identity.oldestNeededEpoch(ledger.holdings()), now.millis());
     choresAtMillis = now.millis();
@@ -199,12 +208,15 @@ public final class HubNode implements Node {
       case Event.FromUnit(long session, Message message) -> desk.receive(session, message);
       case Event.Fetched(List<Run> runs) -> release.fetched(runs);
       case Event.Checked _ -> checked();
-      case Event.ReadWaits(boolean waits) -> checks.setReadWaits(waits);
+      case Event.ReadWaits(boolean waits) -> readWaits = waits;
       case Event.Synced(long mark) -> synced(mark);
       case Event.DiskState(boolean writable) -> diskState(writable);
       case Event.DamageFound _ -> damageFound();
       case Event.Challenge(Hash nonce) -> announcer.challenge(nonce);
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
+      case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
+          confirmations.seek(ticket, wanted);
+      case Event.Rechecked(int hub, long micros) -> rechecked(hub, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
     }
@@ -271,6 +283,9 @@ public final class HubNode implements Node {
       case RouteQuery query -> routes.answer(peer, query);
       case RouteOffer offer -> routes.offered(peer, offer);
       case Routed routed -> routed(peer, routed, share);
+      case ConfirmMessage.Confirm asked -> confirmer.receive(peer, asked);
+      case ConfirmMessage.Confirmed reply -> confirmations.receive(peer, reply);
+      case ConfirmMessage.Unconfirmed reply -> confirmations.receive(peer, reply);
       case Message.Ping _, SampleMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }
@@ -384,6 +399,12 @@ public final class HubNode implements Node {
     signer.synced();
   }
 
+  private void rechecked(int hub, long micros) {
+    Standing standing = currentStanding.standing();
+    boolean sound = identity.isEnrolled() && !standing.lost() && standing.damaged().isEmpty();
+    confirmer.worked(hub, micros, ledger.roster().cluster(), sound);
+  }
+
   private void stopping() {
     checks.settleAll();
     witnesses.save();
@@ -443,6 +464,11 @@ public final class HubNode implements Node {
     if (now >= bundler.dueAtMillis()) {
       bundler.flush();
     }
+    if (now >= confirmations.dueAtMillis()) {
+      confirmations.tick();
+    }
+    confirmer.tick(ledger.holdings());
+    checks.setReadWaits(readWaits || confirmer.isWaiting());
     if (now >= checks.dueAtMillis()) {
       checks.begin();
     }
@@ -457,6 +483,7 @@ public final class HubNode implements Node {
 
     long due = Math.min(choresAtMillis, Math.min(signer.dueAtMillis(), bundler.dueAtMillis()));
     due = Math.min(due, Math.min(checks.dueAtMillis(), announcer.dueAtMillis()));
+    due = Math.min(due, Math.min(confirmations.dueAtMillis(), confirmer.dueAtMillis()));
     if (Math.max(due, now) < wakeAtMillis) {
       wakeAtMillis = Math.max(due, now);
       turn.emit(new Effect.WakeAt(wakeAtMillis * 1_000_000));

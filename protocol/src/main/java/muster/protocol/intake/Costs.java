@@ -2,6 +2,7 @@ package muster.protocol.intake;
 
 import muster.proof.claim.Standing;
 import muster.proof.log.Run;
+import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 
@@ -59,7 +60,13 @@ public final class Costs {
   }
 
   private static long ofOther(Message message) {
-    return message instanceof Message.StandingBody(Standing standing) ? ofStanding(standing) : 0;
+    return switch (message) {
+      case Message.StandingBody(Standing standing) -> ofStanding(standing);
+      case ConfirmMessage.Confirm asked ->
+          SIGNATURE + asked.sizes().size() / 16 + asked.spelled().size() + asked.queries().size();
+      case ConfirmMessage _ -> SIGNATURE;
+      default -> 0;
+    };
   }
 
   private static long ofStanding(Standing standing) {

@@ -3,6 +3,8 @@ package muster.protocol.node;
 import java.util.List;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
+import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.Recheck;
 import muster.protocol.replica.Donor;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
@@ -52,6 +54,12 @@ public sealed interface Effect {
    * @param fresh how many of its records the hub lacked, or held only as damaged copies
    */
   record Ingested(long ticket, long fresh, @Nullable String refusal) implements Effect {}
+
+  /** Takes a few steps of the work off this thread. {@link Event.Rechecked} follows. */
+  record Confirm(int hub, Recheck work) implements Effect {}
+
+  /** Ends the {@link Event.ConfirmationsWanted} of that ticket. */
+  record ConfirmationsGathered(long ticket, Gathered gathered) implements Effect {}
 
   /** Something that an operator should be able to read. */
   record Log(boolean warning, String text) implements Effect {}

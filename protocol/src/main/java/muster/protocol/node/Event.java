@@ -3,6 +3,7 @@ package muster.protocol.node;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Run;
+import muster.protocol.confirm.Wanted;
 import muster.protocol.replica.Replica;
 import muster.protocol.wire.Message;
 import muster.transport.flow.LinkState;
@@ -58,6 +59,12 @@ public sealed interface Event {
    * They are checked like any others, and {@link Effect.Ingested} follows.
    */
   record Ingest(long ticket, Run run) implements Event {}
+
+  /** A reader wants other hubs' signatures. {@link Effect.ConfirmationsGathered} follows. */
+  record ConfirmationsWanted(long ticket, Wanted wanted) implements Event {}
+
+  /** The {@link Effect.Confirm} for that hub has had its turn, which took so long. */
+  record Rechecked(int hub, long micros) implements Event {}
 
   /** Sampling or an audit has caught this peer at something. */
   record Suspect(int hub, String reason) implements Event {}

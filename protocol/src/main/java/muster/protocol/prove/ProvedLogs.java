@@ -1,7 +1,9 @@
 package muster.protocol.prove;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.file.ProvedLog;
 import muster.proof.log.Entry;
@@ -13,6 +15,7 @@ import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
+import org.jspecify.annotations.Nullable;
 
 /** Finds, in what the hub holds, the entries of a proof's frontier and the means to prove them. */
 final class ProvedLogs {
@@ -61,6 +64,70 @@ final class ProvedLogs {
       }
     }
     return logs;
+  }
+
+  /**
+   * The logs of the least frontier that has all that the hub holds of what these witnesses list.
+   *
+   * @param floor by ordinal, sizes that logs with one branch must reach too, as far as they are
+   *     held
+   */
+  static List<ProvedLog> least(Holdings held, List<ReceivedInventory> witnesses, long[] floor) {
+    List<ProvedLog> logs = new ArrayList<>(held.count());
+    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
+      leastEntries(held, ordinal, witnesses, floor[ordinal])
+          .forEach(entry -> logs.add(at(held, entry)));
+    }
+    return logs;
+  }
+
+  private static List<Entry> leastEntries(
+      Holdings held, int ordinal, List<ReceivedInventory> witnesses, long floor) {
+    Entry cutOff = held.cutOff(held.unitAt(ordinal));
+    if (ordinal == 0 || (cutOff != null && !held.holds(cutOff))) {
+      return held.entriesAt(ordinal);
+    }
+    boolean forked = held.branchesAt(ordinal).size() > 1;
+    List<@Nullable Entry> listed = new ArrayList<>();
+    long size = forked ? 0 : Math.min(floor, held.sizeAt(ordinal));
+    for (ReceivedInventory witness : witnesses) {
+      List<Entry> spelled = witness.spelled().isEmpty() ? null : witness.spelled().get(ordinal);
+      if (spelled != null) {
+        listed.addAll(spelled);
+      } else if (forked) {
+        listed.add(held.prefixAt(ordinal, witness.sizeAt(ordinal)));
+      } else {
+        size = Math.max(size, witness.sizeAt(ordinal));
+      }
+    }
+    Entry bySize = Objects.requireNonNull(held.prefixAt(ordinal, size));
+    if (listed.isEmpty() && cutOff == null) {
+      return List.of(bySize);
+    }
+    listed.add(bySize);
+    listed.add(cutOff);
+    return tips(held, bySize.unit(), listed);
+  }
+
+  /** Those held entries of the unit that are no prefix of another. */
+  private static List<Entry> tips(Holdings held, long unit, List<@Nullable Entry> entries) {
+    List<Entry> longestFirst =
+        entries.stream()
+            .filter(Objects::nonNull)
+            .distinct()
+            .filter(entry -> entry.unit() == unit && entry.size() > 0)
+            .sorted(Comparator.comparingLong(Entry::size).reversed())
+            .toList();
+    List<Entry> tips = new ArrayList<>();
+    List<Branch> branches = new ArrayList<>();
+    for (Entry entry : longestFirst) {
+      Branch branch = held.branchWith(entry);
+      if (branch != null && branches.stream().noneMatch(b -> b.holds(entry.size(), entry.root()))) {
+        tips.add(entry);
+        branches.add(branch);
+      }
+    }
+    return tips.isEmpty() ? List.of(Entry.empty(unit)) : tips;
   }
 
   /** The branch of the roster that has this prefix, and if possible the one in force. */

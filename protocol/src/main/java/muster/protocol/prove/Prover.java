@@ -3,6 +3,7 @@ package muster.protocol.prove;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
@@ -101,13 +102,62 @@ public final class Prover {
     if (currency == null || now.millisSince(currency.asOf()) > ageMillis) {
       return claim(view, now, ageMillis, null, null, floor);
     }
+    return claim(view, now, ageMillis, currency, anchor(chain, currency), floor);
+  }
+
+  /**
+   * A current proof that other hubs can confirm at once, since it has little that they do not list.
+   * Null if there is none yet.
+   *
+   * @param since it is current as of this moment
+   * @param asked it has what the other hubs had listed by this moment
+   */
+  public static @Nullable Claim proveLean(
+      HubView view, Moment now, Moment since, Moment asked, @Nullable Hash challenge) {
+    List<OwnInventory> chain = challenge == null ? List.of() : chainFrom(view, challenge);
+    if (!isHeard(view, since) || (challenge != null && chain.isEmpty())) {
+      return null;
+    }
+    Spread spread = new Spread(view);
+    Predicate<ReceivedInventory> admitted =
+        (chain.isEmpty()
+                ? CurrencyEvidence.madeSince(view.roster(), since.monotonicNanos())
+                : CurrencyEvidence.following(view.roster(), chain.getFirst()))
+            .and(spread.withoutBacklogs(asked, now));
+    CurrencyEvidence currency = CurrencyEvidence.among(view, admitted);
+    Shortfall shortfall = new Shortfall(view, now);
+    if (currency == null || !shortfall.faults().isEmpty()) {
+      return null;
+    }
+    Holdings held = view.holdings();
+    Proof proof =
+        write(
+            held,
+            ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis())),
+            currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList(),
+            chain.isEmpty() ? null : anchor(chain, currency));
+    Reasons notes = shortfall.notes(shortfall.unheard(view.roster().maxAgeMillis()));
+    return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
+  }
+
+  /** Whether enough other hubs list all of a frontier for it to be confirmed at once. */
+  public static boolean hasSpread(HubView view, Frontier frontier, Moment now) {
+    long[] spread = new Spread(view).sizesBy(now.millis());
+    return view.holdings().forked().isEmpty()
+        && frontier.entries().stream()
+            .allMatch(entry -> {
+              int ordinal = view.holdings().ordinalOf(entry.unit());
+              return ordinal >= 0 && entry.size() <= spread[ordinal];
+            });
+  }
+
+  private static Anchor anchor(List<OwnInventory> chain, CurrencyEvidence currency) {
     long last =
         currency.witnesses().stream().mapToLong(seen -> seen.echo().counter()).max().orElseThrow();
     long end = Math.max(last, chain.getFirst().inventory().counter());
     List<Inventory> links =
         chain.stream().map(OwnInventory::inventory).filter(own -> own.counter() <= end).toList();
-    return claim(
-        view, now, ageMillis, currency, new Anchor(chain.getFirst().nonceParts(), links), floor);
+    return new Anchor(chain.getFirst().nonceParts(), links);
   }
 
   /** Why a read that is no older than {@code maxAgeMillis} cannot be complete. */
@@ -167,7 +217,8 @@ public final class Prover {
     return self != null && carried.hubWithKey(self.key()) != null;
   }
 
-  private static Roster rosterAt(Holdings held, Frontier frontier) {
+  /** The roster that governs a frontier which the hub holds. */
+  public static Roster rosterAt(Holdings held, Frontier frontier) {
     List<Roster> branches =
         frontier.entriesOf(UnitId.ROSTER).stream()
             .map(entry -> ProvedLogs.rosterWith(held, entry).at(entry.size()))

@@ -10,6 +10,7 @@ public sealed interface Message
         UnitMessage,
         HubMessage,
         SampleMessage,
+        ConfirmMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

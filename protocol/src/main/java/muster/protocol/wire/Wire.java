@@ -127,6 +127,9 @@ public final class Wire {
       case Declined _ -> 39;
       case UnitMessage.Inquiry _ -> 27;
       case HubMessage.Finding _ -> 41;
+      case ConfirmMessage.Confirm _ -> 50;
+      case ConfirmMessage.Confirmed _ -> 51;
+      case ConfirmMessage.Unconfirmed _ -> 52;
     };
   }
 
@@ -174,6 +177,9 @@ public final class Wire {
       case 39 -> new Declined(in.varint());
       case 27 -> new UnitMessage.Inquiry(in.varint(), Entry.read(in));
       case 41 -> new HubMessage.Finding(in.varint(), in.list(MAX_ITEMS, Seal::read));
+      case 50 -> ConfirmMessage.Confirm.read(in);
+      case 51 -> ConfirmMessage.Confirmed.read(in);
+      case 52 -> new ConfirmMessage.Unconfirmed(in.i64(), in.bool());
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }

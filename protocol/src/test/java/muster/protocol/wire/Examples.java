@@ -11,6 +11,7 @@ import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
+import muster.proof.file.Confirmation;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -102,6 +103,11 @@ final class Examples {
         new PeerMessage.Resync(true),
         new PeerMessage.Pull(1, Lane.BULK, Wire.MAX_RUN_BYTES, List.of(named, longest)),
         new PeerMessage.Pulled(1, List.of(RUN)),
+        new ConfirmMessage.Confirm(
+            -7, Hash.ZERO, List.of(2L, 0L, 9L), List.of(Entry.empty(5)), List.of(Bytes.utf8("q"))),
+        new ConfirmMessage.Confirmed(
+            -7, Hash.ZERO, new Confirmation(3, Signature.of(new byte[Signature.BYTES]))),
+        new ConfirmMessage.Unconfirmed(-7, true),
         new PeerMessage.RouteQuery(List.of(5, 6)),
         new PeerMessage.RouteOffer(List.of(List.of(5), List.of(7, 6))),
         new PeerMessage.Routed(List.of(1, 2, 3), new PeerMessage.Resync(false)));

@@ -1,0 +1,237 @@
+package muster.client.decision;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import muster.client.input.RecordVersions;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Part;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dispatcher's own records that bear on a decision and lie past the confirmed frontier. They
+ * may be behind a backlog, where no second hub can see them, so the dispatcher works them into the
+ * answers itself. It can do that only for plain reports and additions, and for takes.
+ */
+record LaterRecords(List<Later> records) {
+  static final LaterRecords NONE = new LaterRecords(List.of());
+
+  /** With more than this, a decision waits until other hubs hold them. */
+  static final int MAX_BYTES = 4 << 20;
+
+  /** One record, in the log's order. */
+  record Later(RecordId id, FieldRecord record) {}
+
+  LaterRecords {
+    records = List.copyOf(records);
+  }
+
+  static LaterRecords read(Decoder in) {
+    return new LaterRecords(
+        in.list(MAX_BYTES, from -> new Later(RecordId.read(from), FieldRecord.read(from))));
+  }
+
+  void write(Encoder out) {
+    out.list(
+        records,
+        (later, to) -> {
+          later.id().write(to);
+          later.record().write(to);
+        });
+  }
+
+  /** The sums whose history must show that these additions are not in them already. */
+  List<Keys> addedTo() {
+    return records.stream()
+        .map(Later::record)
+        .filter(LaterRecords::isAddition)
+        .map(LaterRecords::keysOf)
+        .distinct()
+        .toList();
+  }
+
+  /** Whether each record's effect follows from the signed answers, and so can be applied. */
+  boolean fit(List<Item> judged, Grounds signed) {
+    for (Keys keys : records.stream().map(later -> keysOf(later.record())).distinct().toList()) {
+      Item item = judged.stream().filter(one -> one.keys().equals(keys)).findFirst().orElse(null);
+      if (item == null || !fit(item, signed)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean fit(Item item, Grounds signed) {
+    Answer values = signed.values(item);
+    List<Later> own = on(item.keys());
+    for (Later later : own) {
+      FieldRecord record = later.record();
+      boolean fits =
+          signed.verdict().frontier().entriesOf(later.id().unit()).size() == 1
+              && isPlain(record)
+              && values.next() == null
+              && values.results().stream()
+                  .allMatch(row -> row.series().op() == record.op() && !row.abridged())
+              && switch (record.op()) {
+                case ADD -> record.listedIds().isEmpty();
+                case SET -> replacesCleanly(later, candidatesIn(values));
+                default -> false;
+              };
+      if (!fits) {
+        return false;
+      }
+      values = withValue(values, later);
+    }
+    return !addedTo().contains(item.keys()) || areNew(own, signed.history(item));
+  }
+
+  private static boolean isPlain(FieldRecord record) {
+    return Take.isPartOfOne(record)
+        || (record.details().withName("").equals(Details.NONE)
+            && !RecordVersions.spellsMeaning(record));
+  }
+
+  /**
+   * Whether no other record, and no count, can have these additions in it already. Past one page of
+   * history, only those with no name or id are taken to be new.
+   */
+  private static boolean areNew(List<Later> own, Answer history) {
+    Set<String> names = new HashSet<>();
+    Set<RecordId> counted = new HashSet<>();
+    long countedMillis = Long.MIN_VALUE;
+    for (Result row : history.results()) {
+      if (row instanceof Report report) {
+        names.addAll(List.of(report.requestId(), report.details().name()));
+        Count count = report.details().count();
+        if (count != null) {
+          names.addAll(count.names());
+          counted.addAll(count.records());
+          countedMillis = Math.max(countedMillis, report.timeMillis());
+        }
+      }
+    }
+    for (Later later : own.stream().filter(one -> isAddition(one.record())).toList()) {
+      FieldRecord record = later.record();
+      boolean unused =
+          Stream.of(record.requestId(), record.details().name())
+              .filter(name -> !name.isEmpty())
+              .distinct()
+              .allMatch(name -> history.next() == null && names.add(name));
+      if (!unused || counted.contains(later.id()) || record.timeMillis() <= countedMillis) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** A report that is older than the unit's last would put the key in doubt. */
+  private static boolean replacesCleanly(Later later, List<Candidate> candidates) {
+    return candidates.stream().map(Candidate::id).toList().containsAll(later.record().listedIds())
+        && candidates.stream()
+            .filter(one -> one.id().unit() == later.id().unit())
+            .allMatch(own -> own.timeMillis() <= later.record().timeMillis());
+  }
+
+  /** The answer as it will be once other hubs hold these records, which must {@link #fit}. */
+  Answer applyTo(Query query, Answer signed) {
+    Answer answer = signed;
+    for (Later later : on(query.keys())) {
+      if (query instanceof Query.Values) {
+        answer = withValue(answer, later);
+      } else if (query instanceof Query.Newest newest && isNewest(later.record(), newest, answer)) {
+        Report report = Report.of(later.id(), later.record(), false, Report.Status.COUNTED, false);
+        answer = new Answer(List.of(report), null);
+      }
+    }
+    return answer;
+  }
+
+  private static boolean isNewest(FieldRecord record, Query.Newest query, Answer before) {
+    return record.op() == Op.ADD
+        && (query.anyChange() || !Take.isPartOfOne(record))
+        && record.timeMillis() <= query.untilMillis()
+        && before.results().stream()
+            .allMatch(
+                row -> row instanceof Report last && last.timeMillis() <= record.timeMillis());
+  }
+
+  private static Answer withValue(Answer values, Later later) {
+    return new Answer(
+        List.of(
+            later.record().op() == Op.ADD
+                ? withAddition(values, later)
+                : withReport(values, later)),
+        null);
+  }
+
+  private static Result withAddition(Answer values, Later later) {
+    FieldRecord record = later.record();
+    long unit = later.id().unit();
+    Map<Long, Part> parts = new TreeMap<>(Long::compareUnsigned);
+    for (Result row : values.results()) {
+      if (row instanceof Result.Sum sum) {
+        sum.parts().forEach(part -> parts.put(part.unit(), part));
+      }
+    }
+    parts.merge(
+        unit,
+        new Part(
+            unit,
+            new BigInteger(record.valueText()),
+            1,
+            later.id().position(),
+            record.timeMillis()),
+        Part::plus);
+    return new Result.Sum(Series.of(record), List.copyOf(parts.values()));
+  }
+
+  private static Result withReport(Answer values, Later later) {
+    FieldRecord record = later.record();
+    Stream<Candidate> others =
+        candidatesIn(values).stream()
+            .filter(one -> one.id().unit() != later.id().unit())
+            .filter(one -> !record.supersedes().contains(one.id()));
+    Candidate own = new Candidate(later.id(), record.timeMillis(), Content.of(record, false));
+    return new Result.Latest(
+        Series.of(record),
+        Stream.concat(others, Stream.of(own)).sorted(Comparator.comparing(Candidate::id)).toList());
+  }
+
+  private static List<Candidate> candidatesIn(Answer values) {
+    return values.results().stream()
+        .flatMap(
+            row -> row instanceof Result.Latest set ? set.candidates().stream() : Stream.empty())
+        .toList();
+  }
+
+  private List<Later> on(@Nullable Keys keys) {
+    return records.stream().filter(later -> keysOf(later.record()).equals(keys)).toList();
+  }
+
+  private static boolean isAddition(FieldRecord record) {
+    return record.op() == Op.ADD && !Take.isPartOfOne(record);
+  }
+
+  private static Keys keysOf(FieldRecord record) {
+    return Keys.one(record.kind(), record.key());
+  }
+}

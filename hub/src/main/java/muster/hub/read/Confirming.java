@@ -1,0 +1,124 @@
+package muster.hub.read;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
+import muster.client.read.Names;
+import muster.client.read.Words;
+import muster.hub.index.IndexBehindException;
+import muster.hub.index.QueryIndex;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
+import muster.proof.file.Confirmation;
+import muster.proof.merge.Query;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.Wanted;
+import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
+import muster.protocol.view.HubView;
+import org.jspecify.annotations.Nullable;
+
+/** Gets a reader other hubs' signatures on this hub's answers. */
+final class Confirming {
+  /** Each keeps its queries at this hub and at a few others. */
+  private static final int MAX_AT_ONCE = 256;
+
+  private static final int MAX_NEWEST_BYTES = 16 << 20;
+  private static final Duration INDEX_WAIT = Duration.ofSeconds(2);
+
+  private final QueryIndex index;
+  private final Function<Wanted, CompletableFuture<Gathered>> protocol;
+  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+
+  Confirming(QueryIndex index, Function<Wanted, CompletableFuture<Gathered>> protocol) {
+    this.index = index;
+    this.protocol = protocol;
+  }
+
+  ConfirmationReply confirm(
+      SharedProof proof, Answers answers, Duration wait, boolean withNewest, HubView view)
+      throws ApiException, InterruptedException {
+    Roster roster = proof.claim().roster();
+    HubInfo self = view.roster().hub(view.hub());
+    int needed = self == null ? 1 : Confirmation.needed(roster, self);
+    if (needed == 0) {
+      return new ConfirmationReply(List.of(), null, false, false, null);
+    }
+    if (!places.tryAcquire()) {
+      throw new ApiException(
+          503, "This hub is waiting for too many confirmations. Try again, or ask another hub.");
+    }
+    CompletableFuture<Gathered> asked =
+        protocol.apply(new Wanted(roster, proof.frontier(), answers, needed, wait.toMillis()));
+    var _ = asked.whenComplete((_, _) -> places.release());
+    List<byte[]> newest = withNewest ? newest(answers, proof, view.holdings()) : null;
+    Gathered got = await(asked);
+    return new ConfirmationReply(
+        got.confirmations().stream().map(Confirming::encoded).toList(),
+        got.confirmations().isEmpty() ? reason(got, needed, new Names(roster)) : null,
+        roster.allows(ReleaseLevel.V0_4),
+        got.differing().size() > roster.quorum().liars(),
+        newest);
+  }
+
+  /** Null if all are the same, and empty if they cannot be given. */
+  private @Nullable List<byte[]> newest(Answers answers, SharedProof proof, Holdings held) {
+    if (held.frontier().equals(proof.frontier())) {
+      return null;
+    }
+    List<byte[]> newest = new ArrayList<>();
+    long bytes = 0;
+    try {
+      for (Bytes query : answers.queries()) {
+        Query asked = Query.decode(query.toArray());
+        newest.add(index.answer(asked, held.frontier(), held.roster(), INDEX_WAIT).encode());
+        bytes += newest.getLast().length;
+        if (bytes > MAX_NEWEST_BYTES) {
+          return List.of();
+        }
+      }
+    } catch (IndexBehindException | DamagedException _) {
+      return List.of();
+    }
+    return newest.stream().map(Hash::of).toList().equals(answers.hashes()) ? null : newest;
+  }
+
+  private static Gathered await(CompletableFuture<Gathered> asked)
+      throws ApiException, InterruptedException {
+    try (var _ = ReadLimiter.lend()) {
+      return Caller.await(asked::get);
+    } catch (ExecutionException _) {
+      throw new ApiException(503, "The hub is stopping. Ask another hub.");
+    }
+  }
+
+  private static String reason(Gathered got, int needed, Names names) {
+    if (!got.differing().isEmpty()) {
+      return "%s signed OTHER ANSWERS at the same frontier, so a hub is faulty or lying. Ask another hub."
+          .formatted(Words.some(got.differing().stream().map(names::hub).toList()));
+    }
+    String why =
+        got.silent().isEmpty()
+            ? "too few that can are in reach"
+            : Words.some(got.silent().stream().map(names::hub).toList()) + " did not in time";
+    return "%s must sign the same answers, and %s. Try again, or ask another hub."
+        .formatted(Words.count(needed, "more hub"), why);
+  }
+
+  private static byte[] encoded(Confirmation confirmation) {
+    Encoder out = new Encoder();
+    confirmation.write(out);
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,242 @@
+package muster.protocol.confirm;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Confirmation;
+import muster.protocol.link.Peer;
+import muster.protocol.link.Peers;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.WitnessLog;
+import muster.protocol.wire.ConfirmMessage.Confirm;
+import muster.protocol.wire.ConfirmMessage.Confirmed;
+import muster.protocol.wire.ConfirmMessage.Unconfirmed;
+import muster.protocol.wire.PreviousRelease;
+
+/**
+ * Asks other hubs to confirm this hub's answers. It starts with twice as many as it needs, so that
+ * the liars among them cost nothing, and asks twice as many more each time that they are late.
+ */
+public final class ConfirmationGatherer {
+  /** What a peer may take beyond two round trips before others are asked. */
+  private static final long WORK_MILLIS = 60;
+
+  /** Any message may be lost, so once all have been asked, they are asked again. */
+  private static final long AGAIN_MILLIS = 1_000;
+
+  /** For so long, a hub that let a request down is asked last. */
+  private static final long PASSED_OVER_MILLIS = 30_000;
+
+  /** Lacking this many records of the frontier ranks as a millisecond more of distance. */
+  private static final long RECORDS_IN_A_MILLI = 20;
+
+  private final Peers peers;
+  private final Supplier<List<WitnessLog>> witnesses;
+  private final RandomGenerator random;
+  private final Turn turn;
+  private final Map<Long, Round> rounds = new LinkedHashMap<>();
+  private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+
+  /** {@code witnesses} gives each hub's recent inventories, by id. */
+  public ConfirmationGatherer(
+      Peers peers, Supplier<List<WitnessLog>> witnesses, RandomGenerator random, Turn turn) {
+    this.peers = peers;
+    this.witnesses = witnesses;
+    this.random = random;
+    this.turn = turn;
+  }
+
+  /** {@link Effect.ConfirmationsGathered} follows, by the end of the wait at the latest. */
+  public void seek(long ticket, Wanted wanted) {
+    Round round = new Round(ticket, random.nextLong(), wanted);
+    rounds.put(round.request.id(), round);
+    if (peers.all().stream().filter(peer -> round.canConfirm(peer.hub())).count()
+        < wanted.needed()) {
+      round.finish();
+    } else {
+      round.widen();
+    }
+  }
+
+  /** A relay may have forged it, so only a signature is held against anyone. */
+  public void receive(Peer peer, Confirmed reply) {
+    Round round = rounds.get(reply.id());
+    if (round != null
+        && reply.confirmation().hub() == peer.hub()
+        && round.awaits(peer.hub())
+        && reply.confirmation().holds(round.wanted.roster(), reply.digest())) {
+      round.signed(reply);
+    }
+  }
+
+  public void receive(Peer peer, Unconfirmed reply) {
+    Round round = rounds.get(reply.id());
+    if (round == null || !round.awaits(peer.hub())) {
+      return;
+    }
+    if (reply.spellAll() && round.toldInFull.add(peer.hub())) {
+      round.send(peer);
+    } else if (round.declined.add(peer.hub())) {
+      round.replace(peer.hub());
+    }
+  }
+
+  public long dueAtMillis() {
+    long due = Long.MAX_VALUE;
+    for (Round round : rounds.values()) {
+      due = Math.min(due, Math.min(round.widenAtMillis, round.endMillis));
+    }
+    return due;
+  }
+
+  public void tick() {
+    for (Round round : List.copyOf(rounds.values())) {
+      if (turn.millis() >= round.endMillis) {
+        round.finish();
+      } else if (turn.millis() >= round.widenAtMillis) {
+        round.widen();
+      }
+    }
+  }
+
+  /** One request. */
+  private final class Round {
+    final long ticket;
+    final Wanted wanted;
+    final Hash digest;
+    final Confirm request;
+    final long endMillis;
+    final Set<Integer> asked = new TreeSet<>();
+    final Set<Integer> declined = new HashSet<>();
+    final Set<Integer> toldInFull = new HashSet<>();
+    final Set<Integer> differing = new TreeSet<>();
+    final Map<Integer, Confirmation> agreeing = new TreeMap<>();
+    long widenAtMillis;
+
+    Round(long ticket, long id, Wanted wanted) {
+      this.ticket = ticket;
+      this.wanted = wanted;
+      this.digest = wanted.answers().digest(wanted.frontier().root());
+      this.request = Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries());
+      this.endMillis = turn.millis() + wanted.waitMillis();
+    }
+
+    boolean awaits(int hub) {
+      return asked.contains(hub) && !agreeing.containsKey(hub) && !differing.contains(hub);
+    }
+
+    void widen() {
+      asked.stream().filter(this::awaits).forEach(hub -> failedAtMillis.put(hub, turn.millis()));
+      List<Peer> more = askNext(Math.max(2 * wanted.needed(), 2 * asked.size()));
+      if (more.isEmpty()) {
+        candidates().filter(peer -> awaits(peer.hub())).forEach(this::send);
+      }
+      long tripMillis = more.stream().mapToLong(Peer::roundTripMillis).max().orElse(0);
+      widenAtMillis =
+          turn.millis() + (more.isEmpty() ? AGAIN_MILLIS : 2 * tripMillis + WORK_MILLIS);
+    }
+
+    void replace(int hub) {
+      failedAtMillis.put(hub, turn.millis());
+      var _ = askNext(1);
+    }
+
+    void signed(Confirmed reply) {
+      int hub = reply.confirmation().hub();
+      if (reply.digest().equals(digest)) {
+        agreeing.put(hub, reply.confirmation());
+        failedAtMillis.remove(hub);
+      } else {
+        differing.add(hub);
+        replace(hub);
+      }
+      if (agreeing.size() >= wanted.needed()
+          || differing.size() > wanted.roster().quorum().liars()) {
+        finish();
+      }
+    }
+
+    void finish() {
+      rounds.remove(request.id());
+      if (!differing.isEmpty()) {
+        turn.warn(
+            "hubs %s signed other answers than this hub at the state root %s, where %s agreed"
+                .formatted(differing, request.stateRoot().hex(), agreeing.keySet()));
+      }
+      boolean enough = agreeing.size() >= wanted.needed();
+      turn.emit(
+          new Effect.ConfirmationsGathered(
+              ticket,
+              new Gathered(
+                  enough ? List.copyOf(agreeing.values()) : List.of(),
+                  List.copyOf(differing),
+                  asked.stream().filter(this::awaits).toList())));
+    }
+
+    void send(Peer peer) {
+      peers.send(
+          peer,
+          toldInFull.contains(peer.hub())
+              ? Confirm.spelledOut(request.id(), wanted.frontier(), request.queries())
+              : request);
+    }
+
+    private List<Peer> askNext(int count) {
+      Map<Peer, Long> delays = new LinkedHashMap<>();
+      candidates()
+          .filter(peer -> !asked.contains(peer.hub()))
+          .forEach(peer -> delays.put(peer, likelyMillis(peer)));
+      List<Peer> next =
+          delays.entrySet().stream()
+              .sorted(Map.Entry.comparingByValue())
+              .limit(count)
+              .map(Map.Entry::getKey)
+              .toList();
+      for (Peer peer : next) {
+        asked.add(peer.hub());
+        send(peer);
+      }
+      return next;
+    }
+
+    private Stream<Peer> candidates() {
+      return peers.all().stream().filter(peer -> peer.reachable() && canConfirm(peer.hub()));
+    }
+
+    boolean canConfirm(int hub) {
+      List<WitnessLog> heard = witnesses.get();
+      ReceivedInventory newest = hub < heard.size() ? heard.get(hub).newest() : null;
+      return wanted.roster().quorum().contains(hub)
+          && (newest == null || !PreviousRelease.made(newest.inventory()));
+    }
+
+    /** Only ranks peers, so it need not be right. */
+    private long likelyMillis(Peer peer) {
+      ReceivedInventory newest = witnesses.get().get(peer.hub()).newest();
+      Long failedAt = failedAtMillis.get(peer.hub());
+      boolean doubted =
+          newest == null
+              || newest.standing().lost()
+              || peer.suspicion(turn.millis()) != null
+              || (failedAt != null && turn.millis() - failedAt < PASSED_OVER_MILLIS);
+      long lacked = 0;
+      for (int ordinal = 0; newest != null && ordinal < request.sizes().size(); ordinal++) {
+        lacked += Math.max(0, request.sizes().get(ordinal) - newest.sizeAt(ordinal));
+      }
+      return (doubted ? PASSED_OVER_MILLIS : 0)
+          + peer.roundTripMillis()
+          + Math.ceilDiv(lacked, RECORDS_IN_A_MILLI);
+    }
+  }
+}

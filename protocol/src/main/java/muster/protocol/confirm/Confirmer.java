@@ -1,0 +1,182 @@
+package muster.protocol.confirm;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.file.Confirmation;
+import muster.protocol.link.Peer;
+import muster.protocol.link.Peers;
+import muster.protocol.node.Effect;
+import muster.protocol.node.Turn;
+import muster.protocol.view.Holdings;
+import muster.protocol.wire.ConfirmMessage.Confirm;
+import muster.protocol.wire.ConfirmMessage.Confirmed;
+import muster.protocol.wire.ConfirmMessage.Unconfirmed;
+import muster.transport.flow.TokenBucket;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each asker has
+ * its own share of memory and of time, and they take turns, so none can keep another waiting long.
+ */
+public final class Confirmer {
+  /** An asker's share of one core. */
+  private static final double MICROS_PER_SECOND = 250_000;
+
+  private static final long BURST_MILLIS = 8_000;
+  private static final int MAX_REQUESTS = 256;
+  private static final long MAX_ASKER_BYTES = 8 << 20;
+
+  /** An asker that still wants an answer asks again well before this. */
+  private static final long KEPT_MILLIS = 10_000;
+
+  private static final class Request {
+    final Confirm asked;
+    final long heldBytes;
+    long askedAtMillis;
+    @Nullable Recheck work;
+
+    Request(Confirm asked, long askedAtMillis) {
+      this.asked = asked;
+      this.heldBytes = asked.heldBytes();
+      this.askedAtMillis = askedAtMillis;
+    }
+  }
+
+  private record Asker(Peer peer, TokenBucket micros, Deque<Request> requests) {}
+
+  private record Job(Asker asker, Request request) {}
+
+  private final SigningKey key;
+  private final Peers peers;
+  private final Turn turn;
+  private final Map<Integer, Asker> askers = new HashMap<>();
+
+  /** Those with requests and no job, with the longest wait first. */
+  private final SequencedMap<Integer, Asker> line = new LinkedHashMap<>();
+
+  private final Map<Integer, Job> jobs = new HashMap<>();
+  private long lookedAtVersion = -1;
+  private long dueAtMillis = Long.MAX_VALUE;
+
+  public Confirmer(SigningKey key, Peers peers, Turn turn) {
+    this.key = key;
+    this.peers = peers;
+    this.turn = turn;
+  }
+
+  public void receive(Peer peer, Confirm asked) {
+    Asker asker =
+        askers.computeIfAbsent(
+            peer.hub(),
+            _ ->
+                new Asker(
+                    peer,
+                    new TokenBucket(MICROS_PER_SECOND, BURST_MILLIS, turn.millis()),
+                    new ArrayDeque<>()));
+    Job job = jobs.get(peer.hub());
+    Request known =
+        Stream.concat(asker.requests.stream(), Stream.ofNullable(job).map(Job::request))
+            .filter(request -> request.asked.id() == asked.id())
+            .findFirst()
+            .orElse(null);
+    if (known != null) {
+      known.askedAtMillis = turn.millis();
+      return;
+    }
+    asker.requests.add(new Request(asked, turn.millis()));
+    while (asker.requests.size() > MAX_REQUESTS
+        || asker.requests.stream().mapToLong(one -> one.heldBytes).sum() > MAX_ASKER_BYTES) {
+      decline(asker, asker.requests.removeFirst());
+    }
+    queue(asker);
+  }
+
+  /** Whether a request may be waiting for records, as a reader does. */
+  public boolean isWaiting() {
+    return !line.isEmpty();
+  }
+
+  /**
+   * Takes back the work of an {@link Effect.Confirm}.
+   *
+   * @param sound false if the hub is lost or damaged, and so may sign nothing
+   */
+  public void worked(int hub, long micros, Hash cluster, boolean sound) {
+    Job job = Objects.requireNonNull(jobs.remove(hub));
+    Recheck work = Objects.requireNonNull(job.request.work);
+    long id = job.request.asked.id();
+    job.asker.micros.spend((double) micros, turn.millis());
+    switch (sound ? work.state() : Recheck.State.FAILED) {
+      case OPEN -> job.asker.requests.add(job.request);
+      case ANSWERED -> {
+        Hash digest = work.digest();
+        peers.send(
+            job.asker.peer,
+            new Confirmed(id, digest, Confirmation.sign(cluster, key, peers.self(), digest)));
+      }
+      case OTHER_FRONTIER -> peers.send(job.asker.peer, new Unconfirmed(id, true));
+      case FAILED -> decline(job.asker, job.request);
+    }
+    queue(job.asker);
+  }
+
+  public long dueAtMillis() {
+    return dueAtMillis;
+  }
+
+  /** Starts what can start. It is cheap if nothing has changed. */
+  public void tick(Holdings held) {
+    if (line.isEmpty() || (turn.millis() < dueAtMillis && held.version() == lookedAtVersion)) {
+      return;
+    }
+    lookedAtVersion = held.version();
+    dueAtMillis = Long.MAX_VALUE;
+    for (Asker asker : List.copyOf(line.values())) {
+      asker.requests.removeIf(request -> turn.millis() - request.askedAtMillis >= KEPT_MILLIS);
+      long debtMillis = asker.micros.debtMillis(turn.millis());
+      // One worker more than there are liars to keep them busy.
+      boolean free = debtMillis == 0 && jobs.size() <= Math.max(1, held.roster().quorum().liars());
+      if (asker.requests.isEmpty() || (free && start(asker, held))) {
+        line.remove(asker.peer.hub());
+      } else {
+        long waitMillis = debtMillis > 0 ? debtMillis : KEPT_MILLIS;
+        dueAtMillis = Math.min(dueAtMillis, turn.millis() + waitMillis);
+      }
+    }
+  }
+
+  private boolean start(Asker asker, Holdings held) {
+    for (Request request : asker.requests) {
+      if (request.work == null && Recheck.isWithin(request.asked, held)) {
+        request.work = new Recheck(request.asked, held);
+      }
+      if (request.work != null) {
+        asker.requests.remove(request);
+        jobs.put(asker.peer.hub(), new Job(asker, request));
+        turn.emit(new Effect.Confirm(asker.peer.hub(), request.work));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void queue(Asker asker) {
+    if (!asker.requests.isEmpty() && !jobs.containsKey(asker.peer.hub())) {
+      line.putIfAbsent(asker.peer.hub(), asker);
+    }
+    dueAtMillis = line.isEmpty() ? Long.MAX_VALUE : turn.millis();
+  }
+
+  private void decline(Asker asker, Request request) {
+    peers.send(asker.peer, new Unconfirmed(request.asked.id(), false));
+  }
+}

@@ -1,0 +1,121 @@
+package muster.protocol.confirm;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Query;
+import muster.proof.roster.Roster;
+import muster.protocol.prove.Prover;
+import muster.protocol.view.Holdings;
+import muster.protocol.wire.ConfirmMessage.Confirm;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of answering another hub's queries, which may wait for the disk. It passes between the
+ * protocol's thread and a worker, and only one of them has it at a time.
+ */
+public final class Recheck {
+  /** Where answers come from. It throws if it cannot give one. */
+  public interface Source {
+    Answer answer(Query query, Frontier frontier, Roster roster);
+  }
+
+  enum State {
+    OPEN,
+    ANSWERED,
+    /** The request's sizes do not lead to its state root here. */
+    OTHER_FRONTIER,
+    FAILED
+  }
+
+  private final Confirm request;
+  private final Holdings held;
+  private final List<Hash> hashes = new ArrayList<>();
+  private @Nullable Frontier frontier;
+  private @Nullable Roster roster;
+  private State state = State.OPEN;
+
+  Recheck(Confirm request, Holdings held) {
+    this.request = request;
+    this.held = held;
+  }
+
+  /** Whether the hub holds as many records as the request names. It looks at no hash. */
+  static boolean isWithin(Confirm request, Holdings held) {
+    List<Long> sizes = request.sizes();
+    if (sizes.size() > held.count()) {
+      return false;
+    }
+    for (int ordinal = 0; ordinal < sizes.size(); ordinal++) {
+      if (sizes.get(ordinal) > held.sizeAt(ordinal)) {
+        return false;
+      }
+    }
+    for (Entry entry : request.spelled()) {
+      int ordinal = held.ordinalOf(entry.unit());
+      if (ordinal < 0 || entry.size() > held.sizeAt(ordinal)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Answers one more query, and says whether any is left. No request makes it throw. */
+  public boolean step(Source source) {
+    try {
+      if (frontier == null) {
+        frontier = namedFrontier();
+      }
+      if (frontier == null) {
+        state = request.sizes().isEmpty() ? State.FAILED : State.OTHER_FRONTIER;
+        return false;
+      }
+      if (roster == null) {
+        roster = Prover.rosterAt(held, frontier);
+      }
+      if (hashes.size() < request.queries().size()) {
+        Query query = Query.decode(request.queries().get(hashes.size()).toArray());
+        hashes.add(source.answer(query, frontier, roster).hash());
+      }
+      state = hashes.size() < request.queries().size() ? State.OPEN : State.ANSWERED;
+    } catch (RuntimeException _) {
+      // A query that is not sound, damage, or an index that is behind: others are asked instead.
+      state = State.FAILED;
+    }
+    return state == State.OPEN;
+  }
+
+  State state() {
+    return state;
+  }
+
+  Hash digest() {
+    return new Answers(request.queries(), hashes).digest(request.stateRoot());
+  }
+
+  /** Null unless this hub holds all of it. */
+  private @Nullable Frontier namedFrontier() {
+    List<Entry> entries = new ArrayList<>(request.spelled());
+    if (!entries.stream().allMatch(held::holds)) {
+      return null;
+    }
+    Set<Long> spelled = entries.stream().map(Entry::unit).collect(Collectors.toSet());
+    for (int ordinal = 0; ordinal < request.sizes().size(); ordinal++) {
+      if (!spelled.contains(held.unitAt(ordinal))) {
+        Entry prefix = held.prefixAt(ordinal, request.sizes().get(ordinal));
+        if (prefix == null) {
+          return null;
+        }
+        entries.add(prefix);
+      }
+    }
+    Frontier named = Frontier.of(entries);
+    return named.root().equals(request.stateRoot()) ? named : null;
+  }
+}
