@@ -192,6 +192,27 @@
         <directory>${project.basedir}/target/bundle</directory>
       </build>
     </profile>
+    <!-- Tests what is compiled already, and changes no class, so that several runs can share them. -->
+    <profile>
+      <id>compiled</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skipMain>true</skipMain>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code, and NullAway on the source alone. -->
     <profile>
       <id>lint</id>

@@ -22,7 +22,7 @@ stage() {
     ((code != 0)) || rm "$stage_logs/$name.unfinished"
     until mkdir "$stage_logs/printing" 2>/dev/null; do sleep 0.1; done
     cat "$stage_logs/$name.log"
-    echo "==== $name: exit $code after $((SECONDS - started)) s"
+    printf '\n==== %s: exit %d after %d s\n' "$name" "$code" $((SECONDS - started))
     rmdir "$stage_logs/printing"
   ) &
 }
