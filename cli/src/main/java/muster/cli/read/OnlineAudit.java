@@ -12,6 +12,7 @@ import muster.client.read.HubClient;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.Words;
+import muster.io.disk.TemporaryScratch;
 import muster.proof.check.Audit;
 import muster.proof.check.AuditSource;
 import muster.proof.check.Checker;
@@ -69,7 +70,14 @@ final class OnlineAudit {
       throws IOException {
     Frontier skipped = Objects.requireNonNullElse(audited, Frontier.of(List.of()));
     try (AuditedHub source = hub.auditSource()) {
-      return Audit.since(checked, file, new Watched(source), skipped, enclosed).orThrow();
+      return Audit.since(
+              checked,
+              file,
+              new Watched(source),
+              TemporaryScratch.inTemporaryFolder(),
+              skipped,
+              enclosed)
+          .orThrow();
     }
   }
 

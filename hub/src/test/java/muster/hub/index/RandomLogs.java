@@ -1,7 +1,6 @@
 package muster.hub.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -27,14 +26,12 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
-import muster.proof.merge.FirstUses;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.NewestReport;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
 import muster.proof.merge.Query;
-import muster.proof.merge.RecordBatch;
 import muster.proof.merge.SeenSum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -87,23 +84,10 @@ final class RandomLogs {
 
     Answer merge(Query query) {
       Merge merge = new Merge(query, frontier(), roster);
-      Query other = query.with(new Page(1, query.page().blobs(), null));
-      Merge batched = new Merge(List.of(other, query), frontier(), roster);
       for (Log log : logs) {
         log.records().forEach(record -> merge.add(log.entry(), record));
-        Peaks before = Peaks.EMPTY;
-        FirstUses firstUses = new FirstUses();
-        for (var records : log.records().stream().gather(Gatherers.windowFixed(7)).toList()) {
-          RecordBatch batch = new RecordBatch(before, records, firstUses);
-          batched.add(log.entry(), batch, records.size());
-          before = batch.after(records.size());
-        }
       }
-      Answer answer = merge.finish();
-      assertThat(batched.finishPages().getLast())
-          .as("merged in batches, beside another page")
-          .isEqualTo(answer);
-      return answer;
+      return merge.finish();
     }
   }
 

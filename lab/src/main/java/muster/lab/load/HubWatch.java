@@ -5,6 +5,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import muster.client.read.AuditedHub;
 import muster.client.read.ReadOptions;
+import muster.io.disk.TemporaryScratch;
 import muster.lab.history.Observation;
 import muster.lab.history.Read;
 import muster.lab.history.Spans;
@@ -93,7 +94,8 @@ final class HubWatch {
     try (AuditedHub source = reader.client().auditSource()) {
       Verdict verdict =
           full
-              ? Audit.full(proof.verdict(), proof.file(), source)
+              ? Audit.full(
+                  proof.verdict(), proof.file(), source, TemporaryScratch.inTemporaryFolder())
               : Audit.spot(proof.verdict(), source, Audit.DEFAULT_SAMPLES, random);
       failure = verdict instanceof Verdict.Invalid(String reason) ? reason : "";
     } catch (IOException e) {

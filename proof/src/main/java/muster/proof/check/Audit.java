@@ -6,23 +6,25 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.FirstUses;
-import muster.proof.merge.RecordBatch;
+import muster.proof.log.UnitId;
+import muster.proof.merge.HeldLog;
+import muster.proof.merge.HeldRecords;
+import muster.proof.merge.Query;
+import muster.proof.scratch.Scratch;
 import muster.proof.tree.Peaks;
 
 /**
@@ -79,31 +81,27 @@ public final class Audit {
    * Streams every record, recomputes every root, and recomputes each answer in the file.
    *
    * @param checked the verdict on {@code file}
+   * @param scratch gets about 60 bytes for each record, 100 more if it has a request id, and the
+   *     records that the answers are about
    */
-  public static Verdict full(Verdict.Valid checked, ProofFile file, AuditSource source)
+  public static Verdict full(
+      Verdict.Valid checked, ProofFile file, AuditSource source, Scratch scratch)
       throws IOException {
-    return since(checked, file, source, Frontier.of(List.of()));
+    return since(checked, file, source, scratch, Frontier.of(List.of()), List.of());
   }
 
   /**
-   * A full audit that skips the records at or below a frontier that passed one before. If it skips
-   * any, it cannot recompute the answers.
-   */
-  public static Verdict since(
-      Verdict.Valid checked, ProofFile file, AuditSource source, Frontier audited)
-      throws IOException {
-    return since(checked, file, source, audited, List.of());
-  }
-
-  /**
-   * The same, which also recomputes the answers of enclosed files, from the same stream. One may
-   * rest on records that were never saved, so the hub is held only to those of the file's own
-   * frontier.
+   * A full audit that also recomputes the answers of enclosed files. One may rest on records that
+   * were never saved, so the hub is held only to those of the file's own frontier.
+   *
+   * @param audited a frontier that passed a full audit before. Its records are skipped if there is
+   *     no answer to recompute, since an answer rests on all of them.
    */
   public static Verdict since(
       Verdict.Valid checked,
       ProofFile file,
       AuditSource source,
+      Scratch scratch,
       Frontier audited,
       List<Enclosed> enclosed)
       throws IOException {
@@ -111,9 +109,11 @@ public final class Audit {
       throw new IllegalArgumentException("the verdict is on another file");
     }
     try {
-      return checked.with(new Audit(checked, source).stream(file, audited, enclosed));
+      return checked.with(new Audit(checked, source).stream(file, scratch, audited, enclosed));
     } catch (MalformedException e) {
       return Checker.invalid(e);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
@@ -169,58 +169,55 @@ public final class Audit {
     }
   }
 
-  private Findings stream(ProofFile file, Frontier audited, List<Enclosed> enclosed)
+  private Findings stream(
+      ProofFile file, Scratch scratch, Frontier audited, List<Enclosed> enclosed)
       throws IOException {
-    Map<Entry, Peaks> starts = new HashMap<>();
+    List<Recount> recounts =
+        new ArrayList<>(List.of(Recount.of("the file", checked, file.reads())));
+    enclosed.forEach(one -> recounts.add(Recount.of(one.name, one.verdict, one.file.reads())));
+    List<Query> queries = recounts.stream().flatMap(one -> one.queries().stream()).toList();
+    if (queries.isEmpty()) {
+      long skipped = 0;
+      for (Entry entry : checked.frontier().entries()) {
+        Peaks start = resumeAt(entry, audited);
+        skipped += start.size();
+        streamOwn(entry, start, _ -> {});
+      }
+      return new Findings.Full(served, skipped, 0, Set.of());
+    }
+    HeldRecords held = new HeldRecords(queries, scratch);
     for (Entry entry : checked.frontier().entries()) {
-      starts.put(entry, resumeAt(entry, audited));
+      streamOwn(entry, Peaks.EMPTY, keeper(entry, held));
     }
-    long skipped = starts.values().stream().mapToLong(Peaks::size).sum();
-    List<Recount> recounts = new ArrayList<>();
-    recounts.add(new Recount("the file", checked, skipped > 0 ? List.of() : file.reads()));
-    if (skipped == 0) {
-      enclosed.forEach(one -> recounts.add(new Recount(one.name, one.verdict, one.file.reads())));
-    }
-    Set<Long> units = new LinkedHashSet<>();
-    recounts.forEach(one -> one.frontier().entries().forEach(entry -> units.add(entry.unit())));
-    for (long unit : units) {
-      for (List<Entry> prefixes : chains(unit, recounts)) {
-        streamLog(prefixes, starts.getOrDefault(prefixes.getLast(), Peaks.EMPTY), recounts);
+    for (Entry entry : longestFirst(recounts)) {
+      if (entry.unit() != UnitId.ROSTER && held.holding(entry) == null) {
+        streamOther(entry, keeper(entry, held));
       }
     }
-    recounts.forEach(Recount::requireSameAnswers);
-    Set<Hash> lacked =
-        recounts.stream()
-            .filter(Recount::lacksRecords)
-            .map(recount -> recount.frontier().root())
-            .collect(Collectors.toSet());
-    return new Findings.Full(served, skipped, recounts.getFirst().answerCount(), lacked);
+    Set<Hash> lacked = new HashSet<>();
+    for (Recount recount : recounts) {
+      if (!recount.requireSameAnswers(held)) {
+        lacked.add(recount.frontier().root());
+      }
+    }
+    return new Findings.Full(served, 0, recounts.getFirst().signed().size(), lacked);
   }
 
-  /**
-   * The unit's entries in all the frontiers, in lists that one stream serves, shortest first. Only
-   * a log that no frontier shows as forked or revoked is likely to be a single chain, and the hub
-   * is sure to hold it only as far as the audited file's entry.
-   */
-  private List<List<Entry>> chains(long unit, List<Recount> recounts) {
-    List<Entry> entries =
-        recounts.stream()
-            .flatMap(recount -> recount.frontier().entriesOf(unit).stream())
-            .distinct()
-            .sorted(Comparator.comparingLong(Entry::size).thenComparing(this::isOwn))
-            .toList();
-    List<Entry> own = checked.frontier().entriesOf(unit);
-    int chained =
-        !own.isEmpty() && recounts.stream().allMatch(recount -> recount.hasOneBranchOf(unit))
-            ? entries.indexOf(own.getFirst()) + 1
-            : 1;
-    return Stream.concat(
-            Stream.of(entries.subList(0, chained)), entries.stream().skip(chained).map(List::of))
+  private static Consumer<FieldRecord> keeper(Entry entry, HeldRecords held) {
+    if (entry.unit() == UnitId.ROSTER) {
+      return _ -> {};
+    }
+    HeldLog log = held.begin(entry.unit());
+    return record -> held.add(log, record);
+  }
+
+  /** So that one stream serves all the entries that are prefixes of it. */
+  private static List<Entry> longestFirst(List<Recount> recounts) {
+    return recounts.stream()
+        .flatMap(recount -> recount.frontier().entries().stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(Entry::size).reversed())
         .toList();
-  }
-
-  private boolean isOwn(Entry entry) {
-    return checked.frontier().entriesOf(entry.unit()).contains(entry);
   }
 
   /** The peaks of the longest audited entry that is a prefix of this one. */
@@ -237,39 +234,34 @@ public final class Audit {
     return longest;
   }
 
-  private void streamLog(List<Entry> prefixes, Peaks start, List<Recount> recounts)
+  private void streamOwn(Entry entry, Peaks start, Consumer<FieldRecord> keeper)
       throws IOException {
-    Entry longest = prefixes.getLast();
     Peaks peaks = start;
-    FirstUses firstUses = new FirstUses();
-    while (peaks.size() < longest.size()) {
-      long from = peaks.size();
-      List<FieldRecord> batch = source.records(longest, from, longest.size());
-      if (batch.isEmpty() && !isOwn(longest)) {
-        recounts.forEach(recount -> recount.doWithout(longest));
+    while (peaks.size() < entry.size()) {
+      List<FieldRecord> batch = source.records(entry, peaks.size(), entry.size());
+      if (batch.isEmpty() || batch.size() > entry.size() - peaks.size()) {
+        throw lacks(entry, peaks.size());
+      }
+      peaks = extended(entry, peaks, FieldRecord.leafHashes(batch));
+      served += batch.size();
+      batch.forEach(keeper);
+    }
+    requireRoot(entry, peaks);
+  }
+
+  /** An entry that only enclosed files have. The hub may lack it, but must not serve another. */
+  private void streamOther(Entry entry, Consumer<FieldRecord> keeper) throws IOException {
+    Peaks peaks = Peaks.EMPTY;
+    while (peaks.size() < entry.size()) {
+      List<FieldRecord> batch = source.records(entry, peaks.size(), entry.size());
+      if (batch.isEmpty()) {
         return;
       }
-      if (batch.isEmpty() || batch.size() > longest.size() - from) {
-        throw lacks(longest, from);
-      }
-      RecordBatch shared = new RecordBatch(peaks, batch, firstUses);
-      peaks = extended(longest, peaks, FieldRecord.leafHashes(batch));
+      peaks = peaks.appendAll(FieldRecord.leafHashes(batch));
       served += batch.size();
-      for (Entry prefix : prefixes) {
-        int count = Math.clamp(prefix.size() - from, 0, batch.size());
-        if (count > 0 && from + count == prefix.size()) {
-          Peaks end = count == batch.size() ? peaks : shared.after(count);
-          if (prefix.equals(longest)) {
-            requireRoot(prefix, end);
-          } else if (!end.root().equals(prefix.root())) {
-            // It lies on a branch that the audited file does not have.
-            recounts.forEach(recount -> recount.doWithout(prefix));
-          }
-        }
-        recounts.forEach(recount -> recount.add(prefix, shared, count));
-      }
+      batch.forEach(keeper);
     }
-    requireRoot(longest, peaks);
+    requireRoot(entry, peaks);
   }
 
   private void requireRoot(Entry entry, Peaks peaks) {
@@ -282,9 +274,6 @@ public final class Audit {
   /** A proof shows only of a log's shortest entries that none is a prefix of another. */
   private Peaks extended(Entry entry, Peaks from, List<Hash> leaves) {
     List<Entry> branches = checked.frontier().entriesOf(entry.unit());
-    if (!branches.contains(entry)) {
-      return from.appendAll(leaves);
-    }
     long end = Math.min(entry.size() - 1, from.size() + leaves.size());
     Peaks peaks = from;
     int taken = 0;

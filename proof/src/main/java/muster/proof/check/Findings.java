@@ -20,7 +20,7 @@ public sealed interface Findings {
    * Every record was there, but for those that an earlier audit covered.
    *
    * @param skipped how many the earlier audit covered
-   * @param answersRecomputed none if records were skipped, since an answer rests on all of them
+   * @param answersRecomputed those of the audited file; no record is skipped if it has any
    * @param lackedRoots the state roots of enclosed files that could not be recomputed, since they
    *     have records that neither the audited file nor the hub has
    */

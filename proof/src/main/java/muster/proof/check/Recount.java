@@ -1,87 +1,53 @@
 package muster.proof.check;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import muster.proof.codec.MalformedException;
-import muster.proof.crypto.Hash;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
-import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Answer;
+import muster.proof.log.UnitId;
+import muster.proof.merge.FrontierRecords;
+import muster.proof.merge.HeldRecords;
 import muster.proof.merge.Merge;
 import muster.proof.merge.Query;
-import muster.proof.merge.RecordBatch;
-import muster.proof.merge.Revocation;
 
 /** Works out one file's answers again, from the records at its frontier. */
-final class Recount {
-  private final String name;
-  private final Verdict.Valid verdict;
-  private final Map<Merge, List<Hash>> signedAnswers = new HashMap<>();
-  private boolean lacksRecords;
-
-  Recount(String name, Verdict.Valid verdict, List<Attested> reads) {
-    this.name = name;
-    this.verdict = verdict;
-    reads.stream()
-        .map(Attested::attestation)
-        .filter(Attestation::hasQuery)
-        .collect(Collectors.groupingBy(page -> Merge.questionOf(queryOf(page))))
-        .forEach((_, pages) ->
-            signedAnswers.put(
-                new Merge(
-                    pages.stream().map(Recount::queryOf).toList(),
-                    verdict.frontier(),
-                    verdict.roster()),
-                pages.stream().map(Attestation::answer).toList()));
-  }
-
-  private static Query queryOf(Attestation page) {
-    return Query.decode(page.query().toArray());
+record Recount(String name, Verdict.Valid verdict, List<Attestation> signed) {
+  static Recount of(String name, Verdict.Valid verdict, List<Attested> reads) {
+    return new Recount(
+        name,
+        verdict,
+        reads.stream().map(Attested::attestation).filter(Attestation::hasQuery).toList());
   }
 
   Frontier frontier() {
     return verdict.frontier();
   }
 
-  int answerCount() {
-    return signedAnswers.values().stream().mapToInt(List::size).sum();
+  List<Query> queries() {
+    return signed.stream().map(Recount::queryOf).toList();
   }
 
-  /** Gives up, if this frontier has that entry. */
-  void doWithout(Entry entry) {
-    if (has(entry)) {
-      lacksRecords = true;
-      signedAnswers.clear();
+  /** Says false, and checks nothing, if some of the frontier's records are not held. */
+  boolean requireSameAnswers(HeldRecords held) {
+    if (signed.isEmpty()) {
+      return true;
     }
-  }
-
-  boolean lacksRecords() {
-    return lacksRecords;
-  }
-
-  boolean has(Entry entry) {
-    return frontier().entriesOf(entry.unit()).contains(entry);
-  }
-
-  boolean hasOneBranchOf(long unit) {
-    return frontier().entriesOf(unit).size() <= 1 && Revocation.of(verdict.roster(), unit) == null;
-  }
-
-  /** Takes an entry's next records, and ignores those of other frontiers' entries. */
-  void add(Entry entry, RecordBatch batch, int count) {
-    if (count > 0 && has(entry)) {
-      signedAnswers.keySet().forEach(merge -> merge.add(entry, batch, count));
+    if (!frontier().entries().stream()
+        .allMatch(entry ->
+            entry.unit() == UnitId.ROSTER || entry.size() == 0 || held.holding(entry) != null)) {
+      return false;
     }
+    FrontierRecords records = new FrontierRecords(held, frontier(), verdict.roster());
+    for (Attestation page : signed) {
+      MalformedException.require(
+          Merge.answer(queryOf(page), records).hash().equals(page.answer()),
+          "the records give another answer than the one that the hub signed in " + name);
+    }
+    return true;
   }
 
-  void requireSameAnswers() {
-    signedAnswers.forEach((merge, signed) ->
-        MalformedException.require(
-            merge.finishPages().stream().map(Answer::hash).toList().equals(signed),
-            "the records give another answer than the one that the hub signed in " + name));
+  private static Query queryOf(Attestation page) {
+    return Query.decode(page.query().toArray());
   }
 }

@@ -7,7 +7,8 @@ sealed interface DoubtedRecords permits FirstDoubts, SecondDoubts {
   static DoubtedRecords of(Query.Doubts query, Succession succession) {
     return switch (query.rules()) {
       case FIRST -> new FirstDoubts(query.keys());
-      case SECOND, THIRD -> new SecondDoubts(query.keys(), succession);
+      case SECOND -> new SecondDoubts(query.keys(), succession);
+      case THIRD -> throw new IllegalArgumentException("these are today's rules");
     };
   }
 

@@ -30,6 +30,11 @@ public record Part(long unit, BigInteger sum, long count, long position, long ti
     return new Part(unit, sum.add(other.sum), count + other.count, last.position, last.timeMillis);
   }
 
+  /** The same records, with more in their sum. */
+  Part plus(BigInteger amount) {
+    return new Part(unit, sum.add(amount), count, position, timeMillis);
+  }
+
   void write(Encoder out) {
     out.i64(unit).bytes(sum.toByteArray()).varint(count).varint(position).i64(timeMillis);
   }

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import muster.proof.codec.Bytes;
@@ -50,6 +51,10 @@ public record Report(
       return this != EXCLUDED && this != REPEAT;
     }
   }
+
+  /** By time, and then by id. */
+  public static final Comparator<Report> RANK =
+      Comparator.comparingLong(Report::timeMillis).thenComparing(Report::id);
 
   /** Added to the code of the status if details follow. */
   private static final int SECOND_VERSION = 0x80;

@@ -23,6 +23,16 @@ public final class SetRow {
         : of(series, mentions, contentOf, query.page());
   }
 
+  /** The same, from the candidates' records. */
+  public static Result.Latest answering(Query query, Series series, List<HeldRecord> candidates) {
+    List<Mention> mentions = candidates.stream().map(HeldRecord::mention).toList();
+    return answering(
+        query,
+        series,
+        mentions,
+        one -> Content.of(candidates.get(mentions.indexOf(one)).record(), query.page().blobs()));
+  }
+
   /** The winner and, if any candidate differs from it, the highest-ranked that does. */
   private static Result.Latest conflict(
       Series series, List<Mention> mentions, Function<Mention, Content> contentOf) {

@@ -21,6 +21,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Answer;
+import muster.proof.scratch.Scratch;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.Test;
 
@@ -83,12 +84,22 @@ class AuditTest extends CheckerCase {
   }
 
   private Verdict full(ProofFile file, Source source) throws IOException {
-    return Audit.full(valid(checker.check(file)), file, source);
+    return Audit.full(valid(checker.check(file)), file, source, Scratch.HEAP);
   }
 
   private Verdict since(List<TestLog> audited, Source source) throws IOException {
-    ProofFile file = file(logs, merged(WATER, logs));
-    return Audit.since(valid(checker.check(file)), file, source, TestCluster.frontier(audited));
+    Proof proof = cluster.proof(logs, cluster.witnesses(4, logs), null);
+    return since(cluster.attest(proof, Label.COMPLETE), audited, source);
+  }
+
+  private Verdict since(ProofFile file, List<TestLog> audited, Source source) throws IOException {
+    return Audit.since(
+        valid(checker.check(file)),
+        file,
+        source,
+        Scratch.HEAP,
+        TestCluster.frontier(audited),
+        List.of());
   }
 
   @Test
@@ -130,7 +141,16 @@ class AuditTest extends CheckerCase {
   }
 
   @Test
-  void anAuditSinceAFrontierReadsOnlyWhatIsNewAndLeavesTheAnswerOpen() throws IOException {
+  void anAuditSinceAFrontierStillRecomputesTheAnswer() throws IOException {
+    List<TestLog> audited = List.of(roster, u0.prefix(3), u1, u2);
+    ProofFile wrong = file(logs, merged(WATER, audited));
+    assertThat(reason(since(wrong, audited, Source.honest(logs)))).contains("another answer");
+    ProofFile right = file(logs, merged(WATER, logs));
+    assertThat(valid(since(right, audited, Source.honest(logs))).answerRecomputed()).isTrue();
+  }
+
+  @Test
+  void anAuditSinceAFrontierReadsOnlyWhatIsNewIfThereIsNoAnswer() throws IOException {
     List<TestLog> audited = List.of(roster, u0.prefix(3), u1, u2);
     Verdict.Valid verdict = valid(since(audited, Source.honest(logs)));
     assertThat(verdict.audit()).isEqualTo(new Findings.Full(2, 7, 0, Set.of()));
@@ -222,6 +242,7 @@ class AuditTest extends CheckerCase {
                 valid(checker.check(file)),
                 file,
                 Source.honest(logs),
+                Scratch.HEAP,
                 TestCluster.frontier(List.of()),
                 enclosed));
 

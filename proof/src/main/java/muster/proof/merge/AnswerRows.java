@@ -1,0 +1,185 @@
+package muster.proof.merge;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.Role;
+import muster.proof.merge.Report.Status;
+
+/** Fills one page of an answer, a series at a time. */
+final class AnswerRows {
+  private final Query query;
+  private final FrontierRecords records;
+  private final CurrentSheets sheets;
+  private final PageBuilder page;
+
+  AnswerRows(Query query, FrontierRecords records) {
+    this.query = query;
+    this.records = records;
+    sheets = new CurrentSheets(records, _ -> true);
+    page = new PageBuilder(query);
+  }
+
+  Answer answer() {
+    if (query instanceof Query.Unit unit) {
+      addUnit(unit);
+    } else {
+      records.seriesFor(query).takeWhile(_ -> !page.closed()).forEach(this::add);
+    }
+    return page.build();
+  }
+
+  private void add(Series key) {
+    Op op = key.op();
+    boolean wanted =
+        switch (query) {
+          case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
+          case Query.Contested _, Query.Overruled _ -> op == Op.SET;
+          case Query.Newest _ -> op == Op.ADD;
+          case Query.Sheets _ -> op == Op.SHEET;
+          case Query.History _, Query.Unit _ -> true;
+        };
+    if (!wanted) {
+      return;
+    }
+    SeriesRecords series = new SeriesRecords(records, sheets, key);
+    switch (query) {
+      case Query.Values _, Query.Contested _, Query.Overruled _ -> addValue(series);
+      case Query.History _, Query.Unit _ -> list(series, series.all());
+      case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
+      case Query.Newest asked -> addNewest(series, asked);
+      case Query.Sheets _ -> addSheet(series);
+      case Query.Doubts asked -> addDoubts(series, new DoubtFinder(asked, series));
+    }
+  }
+
+  private void addValue(SeriesRecords series) {
+    Op op = series.series().op();
+    if (op == Op.LOG) {
+      list(series, series.counted());
+    } else if (op == Op.ADD) {
+      Result.Sum sum = new MergedSum(series).value();
+      if (!sum.parts().isEmpty()) {
+        page.add(sum);
+      }
+    } else if (series.counted().findAny().isPresent()) {
+      List<HeldRecord> shown =
+          query instanceof Query.Overruled
+              ? series.lasts().stream().filter(this::isOverruled).toList()
+              : series.candidates();
+      page.add(series.latest(shown, query));
+    }
+  }
+
+  /** Whether another unit supersedes it, or the report that it restates. */
+  private boolean isOverruled(HeldRecord last) {
+    return records.supersededBy((by, id) -> by.unit() != id.unit()).test(last);
+  }
+
+  private static boolean isOf(Query.Requested asked, HeldRecord record) {
+    return record.unit() == asked.unit()
+        && (asked.matches(record.record().requestId())
+            || asked.requestId().equals(record.oldTakeId()));
+  }
+
+  private void addNewest(SeriesRecords sum, Query.Newest asked) {
+    NewestReport<HeldRecord> newest =
+        new NewestReport<>(Comparator.comparing(HeldRecord::mention, Mention.RANK));
+    sum.all()
+        .forEach(one -> {
+          Status status = records.unit(one.unit()).statusOf(one);
+          BatchName batch = one.batch();
+          if (batch != null && status != Status.EXCLUDED) {
+            newest.noteBatch(one.unit(), one.id().position(), batch);
+          }
+          if (status.stands() && one.record().timeMillis() <= asked.untilMillis()) {
+            newest.add(one);
+          }
+        });
+    HeldRecord found =
+        newest.answer(
+            asked,
+            HeldRecord::id,
+            HeldRecord::spelledId,
+            id -> {
+              HeldRecord one = Objects.requireNonNull(records.find(id));
+              return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
+            },
+            one -> SumDoubtFinder.isTake(one) || one.details().role() == Role.CANCEL);
+    list(sum, Stream.ofNullable(found));
+  }
+
+  private void addSheet(SeriesRecords sheet) {
+    SheetChoice choice = sheets.of(sheet.series());
+    for (Report candidate : choice.candidates()) {
+      HeldRecord held = Objects.requireNonNull(records.find(candidate.id()));
+      page.add(sheet.report(held, query.page()).marked(choice.statusOf(candidate), false));
+    }
+  }
+
+  private void addDoubts(SeriesRecords series, DoubtFinder finder) {
+    Result.Doubt onValue = finder.onValue();
+    if (onValue != null) {
+      page.add(onValue);
+    }
+    TreeMap<RecordId, Cause> causes = new TreeMap<>();
+    finder.onRecords((cause, record) ->
+        keep(causes, record, cause, BinaryOperator.minBy(Comparator.naturalOrder())));
+    causes.forEach((id, cause) -> page.add(new Result.Doubt(cause, reportOf(series, id))));
+  }
+
+  private void addUnit(Query.Unit asked) {
+    UnitBranches unit = records.unit(asked.unit());
+    Place after = query.page().after();
+    RecordId last = after == null ? null : after.record();
+    long from =
+        Math.max(asked.from(), last == null || last.unit() != asked.unit() ? 0 : last.position());
+    TreeMap<RecordId, Series> wanted = new TreeMap<>();
+    for (int branch = 0; branch < unit.count(); branch++) {
+      // One more, since the record at which the last page ended may be among them.
+      for (long at = from; at < unit.sizeOf(branch) && at - from <= page.rowsWanted(); at++) {
+        HeldRecord record = Objects.requireNonNull(unit.at(branch, at));
+        keep(wanted, record, record.series(), (same, _) -> same);
+      }
+    }
+    Map<Series, SeriesRecords> bySeries = new HashMap<>();
+    wanted.forEach((id, key) -> {
+      if (!page.closed()) {
+        page.add(
+            reportOf(
+                bySeries.computeIfAbsent(key, _ -> new SeriesRecords(records, sheets, key)), id));
+      }
+    });
+  }
+
+  private void list(SeriesRecords series, Stream<HeldRecord> some) {
+    TreeMap<RecordId, Boolean> ids = new TreeMap<>();
+    some.forEach(record -> keep(ids, record, true, (same, _) -> same));
+    ids.keySet().stream()
+        .takeWhile(_ -> !page.closed())
+        .forEach(id -> page.add(reportOf(series, id)));
+  }
+
+  /** Keeps the lowest ids that the page has room for, and one to close it. */
+  private <T> void keep(
+      NavigableMap<RecordId, T> kept, HeldRecord record, T value, BinaryOperator<T> merge) {
+    if (page.wants(page.placeOf(record.series(), record.id()))) {
+      kept.merge(record.id(), value, merge);
+      if (kept.size() > page.rowsWanted()) {
+        kept.pollLastEntry();
+      }
+    }
+  }
+
+  private Report reportOf(SeriesRecords series, RecordId id) {
+    return series.report(Objects.requireNonNull(records.find(id)), query.page());
+  }
+}

@@ -1,0 +1,54 @@
+package muster.proof.merge;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+
+/** The {@link SheetChoice} of each sheet, as some of a frontier's records have it. */
+final class CurrentSheets {
+  private static final int MAX_REMEMBERED = 1024;
+
+  private final FrontierRecords records;
+  private final Predicate<HeldRecord> known;
+  private final Map<Series, SheetChoice> choices = new HashMap<>();
+
+  CurrentSheets(FrontierRecords records, Predicate<HeldRecord> known) {
+    this.records = records;
+    this.known = known;
+  }
+
+  static Series seriesOf(String kind, SheetRow row) {
+    return new Series(kind, row.sheet(), Op.SHEET);
+  }
+
+  SheetChoice of(Series sheet) {
+    if (choices.size() == MAX_REMEMBERED) {
+      choices.clear();
+    }
+    return choices.computeIfAbsent(sheet, this::choose);
+  }
+
+  /** Whether the record is a row of another version, or part of an old import that is replaced. */
+  boolean leaveOut(HeldRecord record) {
+    SheetRow row = record.details().row();
+    return row == null
+        ? records.replacing(record).anyMatch(known)
+        : !of(seriesOf(record.record().kind(), row)).counts(row);
+  }
+
+  private SheetChoice choose(Series sheet) {
+    return SheetChoice.among(
+        records
+            .lastOnEachBranch(
+                records
+                    .of(sheet)
+                    .filter(
+                        one -> known.test(one) && records.stands(one) && !records.isSpareCopy(one)))
+            .stream()
+            .filter(last -> records.superseding(last).noneMatch(known))
+            .map(HeldRecord::report)
+            .toList());
+  }
+}

@@ -1,0 +1,133 @@
+package muster.proof.merge;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Report.Status;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that one series gives a {@link Query.Doubts}. */
+final class DoubtFinder {
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
+
+  private final Query.Doubts query;
+  private final SeriesRecords series;
+  private final FrontierRecords records;
+  private final @Nullable MergedSum sum;
+  private final @Nullable Coverage coverage;
+
+  DoubtFinder(Query.Doubts query, SeriesRecords series) {
+    this.query = query;
+    this.series = series;
+    records = series.frontier();
+    sum = series.series().op() == Op.ADD ? new MergedSum(series) : null;
+    coverage = sum == null ? null : sum.coverage();
+  }
+
+  /** Whether a {@code set} value could be taken for a count of its key. */
+  static boolean isWholeNumber(Content content) {
+    return WHOLE_NUMBER.matcher(content.valueText()).matches();
+  }
+
+  /** The doubt on the value as a whole, if it has one. */
+  Result.@Nullable Doubt onValue() {
+    boolean own = query.keys().contains(series.series());
+    if (sum != null) {
+      Result.Sum value = sum.value();
+      if (own) {
+        return value.total().signum() < 0 && series.standing().anyMatch(SumDoubtFinder::isTake)
+            ? new Result.Doubt(Cause.OVERDRAWN, value)
+            : null;
+      }
+      return value.total().signum() != 0 ? new Result.Doubt(Cause.LOOK_ALIKE, value) : null;
+    }
+    List<HeldRecord> candidates = series.series().op() == Op.SET ? series.candidates() : List.of();
+    if (candidates.isEmpty()) {
+      return null;
+    }
+    Result.Latest value = series.latest(candidates, query);
+    if (!own) {
+      return new Result.Doubt(Cause.LOOK_ALIKE, value);
+    }
+    return isWholeNumber(value.winner().content()) && hasSum()
+        ? new Result.Doubt(Cause.TWO_OPS, value)
+        : null;
+  }
+
+  /** Gives the records in doubt in no order, and one perhaps for several causes. */
+  void onRecords(BiConsumer<Cause, HeldRecord> found) {
+    Op op = series.series().op();
+    if (op != Op.ADD && !query.keys().contains(series.series())) {
+      series
+          .counted()
+          .filter(one -> op == Op.LOG && !series.isSuperseded(one))
+          .forEach(one -> found.accept(Cause.LOOK_ALIKE, one));
+      return;
+    }
+    series.all().filter(this::reusesId).forEach(one -> found.accept(Cause.REUSED_ID, one));
+    series
+        .all()
+        .filter(one -> series.conflictsByName(one) && (coverage == null || !coverage.takesIn(one)))
+        .forEach(one -> found.accept(Cause.NAME_CONFLICT, one));
+    RivalVersions.find(series, this::isCovered, one -> found.accept(Cause.RIVAL_VERSIONS, one));
+    Map<Series, Boolean> suspectSheets = new HashMap<>();
+    series
+        .standing()
+        .filter(one -> dependsOnSuspect(one, suspectSheets))
+        .min(Comparator.comparing(HeldRecord::id))
+        .ifPresent(one -> found.accept(Cause.LACKED_CUT_OFF, one));
+    if (sum != null) {
+      SumDoubtFinder.find(sum, found);
+    }
+    if (op == Op.SET && query.keys().exact()) {
+      HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
+    }
+  }
+
+  private boolean hasSum() {
+    Series add = new Series(series.series().kind(), series.series().key(), Op.ADD);
+    return new MergedSum(new SeriesRecords(records, series.sheets(), add)).value().total().signum()
+        != 0;
+  }
+
+  private boolean isCovered(HeldRecord record) {
+    return coverage != null && coverage.covers().has(record);
+  }
+
+  private boolean reusesId(HeldRecord record) {
+    UnitBranches unit = records.unit(record.unit());
+    if (unit.statusOf(record) != Status.REPEAT || isCovered(record)) {
+      return false;
+    }
+    if (unit.clashes(record)) {
+      return !series.isSuperseded(record);
+    }
+    HeldRecord first = series.isSuperseded(record) ? records.find(unit.firstUseOf(record)) : null;
+    return first != null && first.series().equals(record.series()) && !series.isSuperseded(first);
+  }
+
+  /** Whether a unit that is revoked at a lacked cut-off may have decided its status. */
+  private boolean dependsOnSuspect(HeldRecord record, Map<Series, Boolean> suspectSheets) {
+    SheetRow row = record.details().row();
+    return hasSuspectWord(record)
+        || records.replacing(record).anyMatch(this::isSuspect)
+        || (row != null
+            && suspectSheets.computeIfAbsent(
+                CurrentSheets.seriesOf(series.series().kind(), row),
+                sheet -> records.of(sheet).filter(records::stands).anyMatch(this::hasSuspectWord)));
+  }
+
+  private boolean hasSuspectWord(HeldRecord record) {
+    return Stream.concat(Stream.of(record), records.superseding(record)).anyMatch(this::isSuspect);
+  }
+
+  private boolean isSuspect(HeldRecord record) {
+    return records.unit(record.unit()).isSuspect();
+  }
+}

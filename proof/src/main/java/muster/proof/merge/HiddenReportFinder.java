@@ -1,0 +1,50 @@
+package muster.proof.merge;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
+final class HiddenReportFinder {
+  private HiddenReportFinder() {}
+
+  static List<HeldRecord> in(SeriesRecords set) {
+    FrontierRecords records = set.frontier();
+    Keys key = Keys.one(set.series().kind(), set.series().key());
+    List<HeldRecord> candidates = set.candidates();
+    return set.lasts().stream()
+        .flatMap(last -> {
+          Predicate<HeldRecord> settled =
+              records.supersededBy((by, id) -> {
+                boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
+                return Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
+              });
+          List<HeldRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
+          long lastSettled =
+              upTo(last, set)
+                  .filter(settled)
+                  .mapToLong(one -> one.id().position())
+                  .max()
+                  .orElse(-1);
+          return upTo(last, set)
+              .filter(one -> one.id().position() > lastSettled && !set.isSuperseded(one))
+              .max(Comparator.comparing(HeldRecord::mention, Mention.RANK))
+              .filter(newest -> hiding.stream().anyMatch(other -> differ(other, newest)))
+              .stream();
+        })
+        .toList();
+  }
+
+  /** The counted records on the branch that ends with {@code last}. */
+  private static Stream<HeldRecord> upTo(HeldRecord last, SeriesRecords set) {
+    return set.all()
+        .filter(one -> one.unit() == last.unit() && one.id().position() <= last.id().position())
+        .filter(one -> one.id().position() < one.log().sharedWith(last.log()))
+        .filter(one -> set.statusOf(one) == Report.Status.COUNTED);
+  }
+
+  private static boolean differ(HeldRecord one, HeldRecord other) {
+    return !one.report().content().equals(other.report().content());
+  }
+}

@@ -1,0 +1,132 @@
+package muster.proof.merge;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.log.Role;
+import muster.proof.merge.Report.Status;
+import muster.proof.scratch.ScratchTable;
+
+/** The records of one series at a frontier, and the status of each. Streams are in no order. */
+final class SeriesRecords {
+  private final FrontierRecords records;
+  private final CurrentSheets sheets;
+  private final Series series;
+  private final Predicate<HeldRecord> superseded;
+
+  /** The address of the record that counts for each name. */
+  private final ScratchTable byName;
+
+  SeriesRecords(FrontierRecords records, CurrentSheets sheets, Series series) {
+    this.records = records;
+    this.sheets = sheets;
+    this.series = series;
+    superseded = records.supersededBy((_, _) -> true);
+    byName = records.newTable();
+    all()
+        .filter(one -> sharesItsName(one) && statusByItself(one) == Status.COUNTED)
+        .forEach(one -> {
+          Hash name = LookupKey.ofFact(one);
+          if (!byName.has(name) || one.id().compareTo(countedFor(one).id()) < 0) {
+            byName.put(name, one.address());
+          }
+        });
+  }
+
+  Series series() {
+    return series;
+  }
+
+  FrontierRecords frontier() {
+    return records;
+  }
+
+  CurrentSheets sheets() {
+    return sheets;
+  }
+
+  Stream<HeldRecord> all() {
+    return records.of(series);
+  }
+
+  Stream<HeldRecord> standing() {
+    return all().filter(records::stands);
+  }
+
+  Stream<HeldRecord> counted() {
+    return all().filter(one -> statusOf(one) == Status.COUNTED);
+  }
+
+  Status statusOf(HeldRecord record) {
+    Status status = statusByItself(record);
+    return status == Status.COUNTED && losesItsName(record) ? Status.DUPLICATE : status;
+  }
+
+  boolean isSuperseded(HeldRecord record) {
+    return superseded.test(record);
+  }
+
+  /** Whether it is a duplicate by its name, and the record that counts says something else. */
+  boolean conflictsByName(HeldRecord record) {
+    return statusByItself(record) == Status.COUNTED
+        && losesItsName(record)
+        && !countedFor(record).report().content().equals(record.report().content());
+  }
+
+  /** The record that counts for the name of this one, which must have one. */
+  HeldRecord countedFor(HeldRecord named) {
+    return records.at(byName.get(LookupKey.ofFact(named)));
+  }
+
+  /** Whether it takes the adds of its series that it supersedes out of the sum. */
+  boolean removes(HeldRecord superseder) {
+    return superseder.record().op() == Op.ADD
+        && superseder.series().equals(series)
+        && (!superseder.details().name().isEmpty() || superseder.details().role() == Role.CANCEL);
+  }
+
+  /** Each branch's last counted record, in id order. */
+  List<HeldRecord> lasts() {
+    return records.lastOnEachBranch(counted());
+  }
+
+  /** Those of a {@code set} value, in id order. */
+  List<HeldRecord> candidates() {
+    return lasts().stream().filter(last -> !isSuperseded(last)).toList();
+  }
+
+  Report report(HeldRecord record, Page page) {
+    return Report.of(
+        record.id(), record.record(), page.blobs(), statusOf(record), isSuperseded(record));
+  }
+
+  /** The row of a {@code set} value with these candidates. */
+  Result.Latest latest(List<HeldRecord> candidates, Query query) {
+    return SetRow.answering(query, series, candidates);
+  }
+
+  private Status statusByItself(HeldRecord record) {
+    Status status = records.unit(record.unit()).statusOf(record);
+    if (!status.stands()) {
+      return status;
+    }
+    if (records.isSpareCopy(record)) {
+      return Status.DUPLICATE;
+    }
+    boolean removed =
+        record.record().op() == Op.ADD && records.superseding(record).anyMatch(this::removes);
+    return removed || sheets.leaveOut(record) ? Status.VOID : Status.COUNTED;
+  }
+
+  private boolean losesItsName(HeldRecord record) {
+    return sharesItsName(record) && !countedFor(record).id().equals(record.id());
+  }
+
+  private boolean sharesItsName(HeldRecord record) {
+    Op op = record.record().op();
+    return !record.details().name().isEmpty()
+        && (op == Op.ADD || (op == Op.LOG && !isSuperseded(record)));
+  }
+}

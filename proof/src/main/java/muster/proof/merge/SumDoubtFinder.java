@@ -1,0 +1,172 @@
+package muster.proof.merge;
+
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.log.Role;
+import muster.proof.scratch.ScratchTable;
+
+/** The causes of doubt that only a sum can have, and that name a record. */
+final class SumDoubtFinder {
+  /** With more candidates than this, a sum's counts are in doubt without being worked out. */
+  static final int MAX_COUNTS = 8;
+
+  private final MergedSum merged;
+  private final SeriesRecords sum;
+  private final FrontierRecords records;
+  private final BiConsumer<Cause, HeldRecord> found;
+
+  private SumDoubtFinder(MergedSum merged, BiConsumer<Cause, HeldRecord> found) {
+    this.merged = merged;
+    this.sum = merged.records();
+    this.records = sum.frontier();
+    this.found = found;
+  }
+
+  static void find(MergedSum merged, BiConsumer<Cause, HeldRecord> found) {
+    SumDoubtFinder finder = new SumDoubtFinder(merged, found);
+    finder.findEnteredTwice();
+    finder.findOldRecords();
+    ImportDoubts.find(merged, found);
+    Coverage coverage = merged.coverage();
+    if (coverage != null) {
+      finder.findRivalCounts(coverage);
+      finder.findCrossings(coverage);
+      finder.findLackedRecords(coverage);
+    }
+  }
+
+  static boolean isTake(HeldRecord record) {
+    BatchName batch = record.batch();
+    return record.details().role() == Role.TAKE
+        || record.oldTakeId() != null
+        || (batch != null && batch.role() == BatchName.Role.TAKE);
+  }
+
+  private void findEnteredTwice() {
+    ScratchTable byAny = records.newTable();
+    ScratchTable byUnnamed = records.newTable();
+    // Each table has the one unit that wrote an entry, or this if several did.
+    long several = -1;
+    Map<Long, Long> numbers = new HashMap<>();
+    sum.counted()
+        .filter(SumDoubtFinder::mayBeEnteredTwice)
+        .forEach(one -> {
+          long unit = numbers.computeIfAbsent(one.unit(), _ -> numbers.size() + 1L);
+          Hash entry = entryOf(one);
+          for (ScratchTable table :
+              one.details().name().isEmpty() ? List.of(byAny, byUnnamed) : List.of(byAny)) {
+            long before = table.get(entry);
+            table.put(entry, before == 0 || before == unit ? unit : several);
+          }
+        });
+    if (numbers.size() > 1) {
+      merged
+          .added()
+          .filter(SumDoubtFinder::mayBeEnteredTwice)
+          .filter(one -> {
+            long unit = (one.details().name().isEmpty() ? byAny : byUnnamed).get(entryOf(one));
+            return unit != 0 && unit != numbers.getOrDefault(one.unit(), 0L);
+          })
+          .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+    }
+  }
+
+  private static boolean mayBeEnteredTwice(HeldRecord record) {
+    BatchName batch = record.batch();
+    return record.record().op() == Op.ADD
+        && !record.record().requestId().isEmpty()
+        && record.amount().signum() != 0
+        && (batch == null || batch.role() == BatchName.Role.TAKE);
+  }
+
+  private static Hash entryOf(HeldRecord record) {
+    return LookupKey.of(record.record().valueText() + " " + record.record().requestId());
+  }
+
+  private void findOldRecords() {
+    merged
+        .added()
+        .filter(one ->
+            one.batch() instanceof BatchName(var role, _) && role == BatchName.Role.CORRECTION)
+        .forEach(one -> found.accept(Cause.OLD_CORRECTION, one));
+    if (merged.added().allMatch(one -> one.oldTakeId() == null)) {
+      return;
+    }
+    ScratchTable takes = records.newTable();
+    sum.counted().forEach(one -> refOf(one).forEach(ref -> takes.put(ref, takes.get(ref) + 1)));
+    merged
+        .added()
+        .filter(one -> one.oldTakeId() != null && refOf(one).anyMatch(ref -> takes.get(ref) > 1))
+        .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+  }
+
+  /** The decision that a take belongs to, if its request id or its place shows one. */
+  private static Stream<Hash> refOf(HeldRecord record) {
+    String requestId = isTake(record) ? record.record().requestId() : "";
+    return Stream.ofNullable(
+            Subtraction.of(record.unit(), record.record().op(), requestId, record.oldTakeId()))
+        .map(take -> LookupKey.of(take.ref()));
+  }
+
+  private void findRivalCounts(Coverage coverage) {
+    List<HeldRecord> rivals = merged.rivalCounts();
+    BigInteger total = rivals.isEmpty() ? BigInteger.ZERO : coverage.total();
+    rivals.stream()
+        .filter(one -> rivals.size() >= MAX_COUNTS || !new Coverage(sum, one).total().equals(total))
+        .forEach(one -> found.accept(Cause.RIVAL_COUNTS, one));
+  }
+
+  private void findCrossings(Coverage coverage) {
+    Prefixes checked = new Prefixes(records, Coverage.countOf(coverage.count()).checked());
+    long countedMillis = coverage.count().record().timeMillis();
+    boolean lostRow = hasLostRow(coverage);
+    ScratchTable correcting = records.newTable();
+    sum.standing()
+        .filter(one -> one.record().op() == Op.ADD && coverage.takesIn(one))
+        .flatMap(records::superseding)
+        .forEach(one -> correcting.add(LookupKey.of(one.id())));
+    Predicate<HeldRecord> corrects = one -> correcting.has(LookupKey.of(one.id()));
+    coverage
+        .added()
+        .filter(one ->
+            one.amount().signum() == 0
+                ? one.details().role() == Role.CANCEL && corrects.test(one)
+                : corrects.test(one)
+                    || (lostRow && one.details().row() != null)
+                    || (one.record().timeMillis() <= countedMillis && !checked.has(one)))
+        .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
+  }
+
+  /** Whether a sheet or an old import has dropped a row since the count, which nothing repeats. */
+  private boolean hasLostRow(Coverage coverage) {
+    ScratchTable counted = records.newTable();
+    sum.counted()
+        .filter(one -> one.record().op() == Op.ADD && !one.details().name().isEmpty())
+        .forEach(one -> counted.add(LookupKey.ofFact(one)));
+    return sum.standing()
+        .anyMatch(one ->
+            one.record().op() == Op.ADD
+                && one.amount().signum() != 0
+                && sum.sheets().leaveOut(one)
+                && coverage.wasThere(one)
+                && !counted.has(LookupKey.ofFact(one)));
+  }
+
+  private void findLackedRecords(Coverage coverage) {
+    Prefixes covers = coverage.covers();
+    if (covers.lacksAny()
+        && (sum.standing().anyMatch(covers::mayHave)
+            || coverage
+                .added()
+                .anyMatch(one -> !one.details().name().isEmpty() || one.details().row() != null))) {
+      found.accept(Cause.LACKED_RECORDS, coverage.count());
+    }
+  }
+}
