@@ -1,5 +1,6 @@
 package muster.hub;
 
+import muster.protocol.save.RoomRule;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -151,7 +152,7 @@ public final class Hub implements AutoCloseable {
         own(new RosterPort(network, options.listen(), folder.enrolled(), roster, lost, () -> view));
     sampler.start(
         node.key(),
-        new ColumnFiles(folder.columns(), parts.disk()),
+        new ColumnFiles(folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes())),
         new Sampler.Wiring(
             network::toPeerFromAnyThread,
             loop::ingest,

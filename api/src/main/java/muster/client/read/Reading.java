@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param silent units that have not been heard from lately
  * @param unoffered records that a signed head promises and no hub offers
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
+ * @param refusals says that hubs are refusing reports, so that units may have news; else null
  * @param doubts on rendered values and changes, what they leave out or count twice; else null
  * @param cursor asks for the next page, at the same frontier; null on the last
  * @param evidence what a checker needs; null if the hub can make no claim, because it lacks the
@@ -39,6 +40,7 @@ public record Reading(
     List<String> silent,
     List<Range> unoffered,
     @Nullable String declaredLoss,
+    @Nullable List<String> refusals,
     @Nullable List<KeyDoubt> doubts,
     List<JsonNode> results,
     @Nullable String cursor,
@@ -108,6 +110,7 @@ public record Reading(
         silent,
         unoffered,
         declaredLoss,
+        refusals,
         doubts,
         results,
         cursor,

@@ -54,6 +54,9 @@ final class ReadingText {
     if (reading.declaredLoss() != null) {
       warnings.add(reading.declaredLoss());
     }
+    if (reading.refusals() != null) {
+      warnings.addAll(reading.refusals());
+    }
     warnings.addAll(doubts(reading));
     return warnings;
   }

@@ -58,6 +58,7 @@ final class Attester {
         reasons.silent().stream().map(silence -> names.unit(silence.unit())).toList(),
         names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
         Words.declaredLoss(basis.proof().claim().roster()),
+        Refusals.in(view),
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? List.of() : page.results(),
         page == null || page.next() == null
@@ -82,6 +83,7 @@ final class Attester {
         List.of(),
         List.of(),
         Words.declaredLoss(view.roster()),
+        Refusals.in(view),
         null,
         List.of(),
         null,

@@ -1,5 +1,6 @@
 package muster.hub.sample;
 
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger;
@@ -42,6 +43,7 @@ public final class ColumnFiles implements ColumnStore {
 
   private final Path folder;
   private final Disk volume;
+  private final LongSupplier keptRoomBytes;
 
   /** Of the files last read or written. Most questions are about these, and not about the cells. */
   private final BoundedCache<Path, Certificate> certificates =
@@ -54,6 +56,12 @@ public final class ColumnFiles implements ColumnStore {
 
   /** {@code volume} is asked only for its free space. */
   public ColumnFiles(Path folder, Disk volume) {
+    this(folder, volume, () -> 0);
+  }
+
+  /** Columns also stay out of the room that is kept for units' records. */
+  public ColumnFiles(Path folder, Disk volume, LongSupplier keptRoomBytes) {
+    this.keptRoomBytes = keptRoomBytes;
     this.folder = folder;
     this.volume = volume;
   }
@@ -101,7 +109,7 @@ public final class ColumnFiles implements ColumnStore {
       name = known.containsValue(next) ? null : next;
     }
     try {
-      if (volume.freeBytes() < RESERVED_BYTES) {
+      if (volume.freeBytes() < RESERVED_BYTES + keptRoomBytes.getAsLong()) {
         throw new IOException("the disk is nearly full");
       }
       Path file = NodeOwner.createFolders(folderOf(stripe.unit())).resolve(name);

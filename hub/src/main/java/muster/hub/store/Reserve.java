@@ -20,17 +20,58 @@ final class Reserve {
   private final Disk disk;
   private final StoreLimits limits;
   private final Health health;
+  private final Durable durable;
   private boolean whole;
 
-  Reserve(Parts parts) {
+  /** The address at which the segments would leave nothing free, as last measured. */
+  private volatile long fullAddress;
+
+  /** What the file held when it was last looked at. */
+  private volatile long heldBytes;
+
+  Reserve(Parts parts, Durable durable) {
     this.disk = parts.disk;
     this.limits = parts.limits;
     this.health = parts.health;
+    this.durable = durable;
+    try {
+      measure();
+      if (disk.list().contains(NAME)) {
+        try (DiskFile file = disk.openToRead(NAME)) {
+          heldBytes = file.size();
+        }
+      }
+    } catch (IOException _) {
+      // The first review looks again.
+    }
+  }
+
+  /** Units are turned away a little before writes stop, so that what is on its way still fits. */
+  long roomAfter(long address) {
+    long unheldBytes = limits.reserveBytes() - heldBytes;
+    return fullAddress - address - unheldBytes - limits.lowSpaceBytes() * 3 / 2;
+  }
+
+  /** Half of the low space and a quarter of the file are left for notes and the roster. */
+  long spareAfter(long address) {
+    long durableAddress = durable.point().address();
+    return Math.max(0, fullAddress - durableAddress - limits.lowSpaceBytes() / 2)
+        + heldBytes
+        - limits.reserveBytes() / 4
+        - SLACK_BYTES
+        - (address - durableAddress);
+  }
+
+  private long measure() throws IOException {
+    long address = durable.point().address();
+    long freeBytes = disk.freeBytes();
+    fullAddress = address + Math.min(freeBytes, Location.MAX_ADDRESS - address);
+    return freeBytes;
   }
 
   /** Asks for writes to stop if space is low, and to resume once there is clearly enough again. */
   synchronized void review() throws IOException {
-    long freeBytes = disk.freeBytes();
+    long freeBytes = measure();
     if (freeBytes < limits.lowSpaceBytes()) {
       reportFull();
     } else if (freeBytes >= 2 * limits.lowSpaceBytes() + (whole ? 0 : limits.reserveBytes())) {
@@ -41,14 +82,14 @@ final class Reserve {
 
   /** The half of {@link #review} that is cheap enough for the commit path. */
   void stopIfLow() throws IOException {
-    if (disk.freeBytes() < limits.lowSpaceBytes()) {
+    if (measure() < limits.lowSpaceBytes()) {
       reportFull();
     }
   }
 
   /** After a failed write: frees space if that was the cause, and says whether it did. */
   synchronized boolean release(long neededBytes) throws IOException {
-    long shortBytes = neededBytes + SLACK_BYTES - disk.freeBytes();
+    long shortBytes = neededBytes + SLACK_BYTES - measure();
     if (shortBytes <= 0) {
       return false;
     }
@@ -56,7 +97,8 @@ final class Reserve {
     whole = false;
     try (DiskFile file = disk.open(NAME)) {
       long size = file.size();
-      file.truncate(Math.max(0, size - shortBytes));
+      heldBytes = Math.max(0, size - shortBytes);
+      file.truncate(heldBytes);
       file.sync();
       return size > 0;
     }
@@ -74,6 +116,8 @@ final class Reserve {
     }
     disk.syncFolder();
     whole = true;
+    heldBytes = limits.reserveBytes();
+    measure();
   }
 
   private void reportFull() {

@@ -56,7 +56,7 @@ public final class Store implements Replica, Closeable {
     }
     extents = new Extents(parts, queue);
     durable = new Durable(live.copy(), found.point());
-    reserve = new Reserve(parts);
+    reserve = new Reserve(parts, durable);
     committer = new Committer(parts, queue, durable, reserve, found.owed());
     scrubber = new Scrubber(parts, durable, found.scrubAddress());
     upkeep = new Upkeep(parts, durable, scrubber, found);
@@ -343,6 +343,16 @@ public final class Store implements Replica, Closeable {
   public long unsyncedBytes() {
     long waitingPageBytes = Math.max(0, parts.pages.unsyncedBytes() - MAX_WAITING_PAGE_BYTES);
     return queue.unsyncedBytes() + parts.cache.restoredBytes() + waitingPageBytes;
+  }
+
+  @Override
+  public long roomBytes() {
+    return reserve.roomAfter(queue.endAddress());
+  }
+
+  @Override
+  public long spareBytes() {
+    return trouble() == DiskTrouble.FULL ? reserve.spareAfter(queue.endAddress()) : 0;
   }
 
   WriteQueue queue() {

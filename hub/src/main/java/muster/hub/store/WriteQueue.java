@@ -46,6 +46,10 @@ final class WriteQueue {
     return mark;
   }
 
+  synchronized long endAddress() {
+    return endAddress;
+  }
+
   synchronized long unsyncedBytes() {
     return endAddress - syncedAddress;
   }

@@ -123,6 +123,7 @@ public final class LyingReads implements Reads {
         reading.silent(),
         List.of(),
         reading.declaredLoss(),
+        reading.refusals(),
         reading.doubts(),
         reading.results(),
         reading.cursor(),

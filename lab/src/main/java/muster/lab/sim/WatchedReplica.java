@@ -157,4 +157,14 @@ final class WatchedReplica implements Replica {
   public long unsyncedBytes() {
     return real.unsyncedBytes();
   }
+
+  @Override
+  public long roomBytes() {
+    return real.roomBytes();
+  }
+
+  @Override
+  public long spareBytes() {
+    return real.spareBytes();
+  }
 }

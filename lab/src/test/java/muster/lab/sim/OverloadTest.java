@@ -40,7 +40,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/j43-no-disk-quota.md")
   void aUnitThatWritesMoreThanTheDisksHoldLeavesRoomForOthers() {
     stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(20L * RECORD_BYTES));
     heavy.append(

@@ -1,5 +1,7 @@
 package muster.protocol.hub;
 
+import muster.protocol.wire.PeerMessage;
+import muster.protocol.save.SharedRoom;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -99,6 +101,7 @@ public final class HubNode implements Node {
 
   private final Bundler bundler;
   private final HeadChecks checks;
+  private final SharedRoom room;
   private final UnitDesk desk;
   private final Puller puller;
   private final BacklogPush release;
@@ -160,7 +163,8 @@ public final class HubNode implements Node {
     checks =
         new HeadChecks(
             ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
-    Admission admission = new Admission(ledger, intake, bundler, peers, monitor, turn);
+    room = new SharedRoom(replica, ledger, intake, peers, witnesses);
+    Admission admission = new Admission(ledger, intake, room, bundler, peers, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
     release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
     desk =
@@ -280,6 +284,7 @@ public final class HubNode implements Node {
         standing(peer, standing);
         listener.takeEarly(peer, share);
       }
+      case PeerMessage.Room said -> room.heard(peer, said);
       case RouteQuery query -> routes.answer(peer, query);
       case RouteOffer offer -> routes.offered(peer, offer);
       case Routed routed -> routed(peer, routed, share);
@@ -302,6 +307,7 @@ public final class HubNode implements Node {
     } else if (source != null
         && !(message instanceof Pull
             || message instanceof RouteOffer
+            || message instanceof PeerMessage.Room
             || message instanceof Greeting
             || message.carriesRecords())) {
       fromPeer(source, message, share);
@@ -506,6 +512,7 @@ public final class HubNode implements Node {
     puller.tick();
     release.tick();
 
+    room.tell();
     desk.tick();
     if (now >= slowChoresAtMillis) {
       slowChoresAtMillis = now + SLOW_CHORES_MILLIS;
@@ -529,7 +536,9 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     refreshStanding();
-    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits());
+    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room.refusing());
+    intake.setSavingStopped(!room.canSave());
+    room.save();
     if (publisher.isStalled()) {
       ingestion.stalled();
     }

@@ -48,7 +48,10 @@ public final class Intake {
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private final Replays replays = new Replays();
+  private final LogBytes logBytes = new LogBytes();
   private boolean writable = true;
+  private boolean savingStopped;
+  private boolean spareRoomSpent;
   private long addedBytes;
   private long repeatedBytes;
   private long addedRecords;
@@ -81,6 +84,32 @@ public final class Intake {
 
   public void setWritable(boolean writable) {
     this.writable = writable;
+    spareRoomSpent = false;
+  }
+
+  public LogBytes logBytes() {
+    return logBytes;
+  }
+
+  /** Says whether too few hubs take writes for any record to be saved. */
+  public void setSavingStopped(boolean stopped) {
+    savingStopped = stopped;
+  }
+
+  /**
+   * Whether a full hub pulls all the same. Hubs that fill together stop a few records apart, and no
+   * more are coming, so with those few it can go on proving.
+   */
+  public boolean pullsWhileFull() {
+    return !writable && savingStopped && !spareRoomSpent && replica.spareBytes() > 0;
+  }
+
+  /** Whether a full hub takes this pulled run. After the first that does not fit, it asks no more. */
+  public boolean fitsWhileFull(Run run) {
+    if (pullsWhileFull()) {
+      spareRoomSpent = LogBytes.of(run, run.start()) >= replica.spareBytes();
+    }
+    return pullsWhileFull();
   }
 
   public boolean writable() {
@@ -239,6 +268,7 @@ public final class Intake {
     }
     if (kept.bytes() != keptBefore) {
       wastedMicros = wastedBefore;
+      logBytes.add(run.unit(), Math.max(0, kept.bytes() - keptBefore));
     }
     return Outcome.GAP;
   }
@@ -353,6 +383,7 @@ public final class Intake {
     }
     addedBytes += run.byteSize();
     addedRecords += run.records().size();
+    logBytes.add(run.unit(), LogBytes.of(run, run.start()));
     return true;
   }
 
@@ -438,6 +469,7 @@ public final class Intake {
     unchecked.grewChecked(run.unit());
     addedBytes += run.byteSize();
     addedRecords += run.end() - splice.position();
+    logBytes.add(run.unit(), LogBytes.of(run, splice.position()));
     return Outcome.ADDED;
   }
 

@@ -175,6 +175,7 @@ public final class Puller {
       time(asked, bytes, late);
     }
     if (intake.mendsOnly()
+        || intake.pullsWhileFull()
         || asked.pull().wants().stream().allMatch(want -> intake.hasRoomFor(want.unit()))) {
       take(asked, pulled.runs());
     }
@@ -240,7 +241,7 @@ public final class Puller {
       return false;
     }
     needs.observe(run);
-    if (intake.mendsOnly() && !intake.hasRoomFor(run.unit())) {
+    if (!intake.writable() && !intake.hasRoomFor(run.unit()) && !intake.fitsWhileFull(run)) {
       intake.mend(run);
       return true;
     }
@@ -307,7 +308,7 @@ public final class Puller {
 
   /** Whether the disk is too full or too far behind for more of any unit's log. */
   private boolean isPressed() {
-    return intake.pressure() > MAX_PRESSURE;
+    return intake.pressure() > MAX_PRESSURE && !intake.pullsWhileFull();
   }
 
   /** How long what a peer lists may still be on its way here, or be waiting for this hub. */

@@ -110,4 +110,17 @@ public interface Replica {
 
   /** The size of the writes that are not yet durable. The caller stops writing when it is large. */
   long unsyncedBytes();
+
+  /**
+   * About how much more the disk can take of units' records, after the writes so far and a margin
+   * for those on their way. It may be negative, and is {@code Long.MAX_VALUE} if there is no limit.
+   */
+  default long roomBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** While the store refuses writes only because it is full, how much it could commit even so. */
+  default long spareBytes() {
+    return 0;
+  }
 }

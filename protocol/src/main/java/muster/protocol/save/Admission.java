@@ -1,5 +1,6 @@
 package muster.protocol.save;
 
+import muster.protocol.wire.HubMessage.Refused.Cause;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,6 +34,7 @@ public final class Admission {
 
   private final Ledger ledger;
   private final Intake intake;
+  private final SharedRoom room;
   private final Bundler bundler;
   private final Peers peers;
   private final LinkMonitor monitor;
@@ -47,9 +49,10 @@ public final class Admission {
   private int busyUnits;
 
   public Admission(
-      Ledger ledger, Intake intake, Bundler bundler, Peers peers, LinkMonitor monitor, Turn turn) {
+      Ledger ledger, Intake intake, SharedRoom room, Bundler bundler, Peers peers, LinkMonitor monitor, Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
+    this.room = room;
     this.bundler = bundler;
     this.peers = peers;
     this.monitor = monitor;
@@ -64,6 +67,15 @@ public final class Admission {
         || append.run().records().isEmpty()
         || !intake.writable()) {
       return true;
+    }
+    if (!room.admits(append.run())) {
+      // The refusal ends the session, so the receipts for what was taken go first.
+      if (session.waiting == null || !canSave) {
+        session.turnAway(
+            Cause.DISK_FULL,
+            "this unit has used its share of the hubs' disks; its records wait until they have more room");
+      }
+      return false;
     }
     boolean backlog = session.share.isBacklog(append, turn.millis());
     boolean unsavable = !canSave || isBehindGap(session);

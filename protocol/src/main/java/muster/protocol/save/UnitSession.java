@@ -99,18 +99,21 @@ final class UnitSession {
   }
 
   /** Drops what is held. The unit still has it. */
-  void turnAway(String text) {
+  void turnAway(HubMessage.Refused.Cause cause, String text) {
     held.clear();
     heldBytes = 0;
-    refuse(HubMessage.Refused.Cause.BUSY, text);
+    refuse(cause, text);
   }
 
   /** Keeps a message until it is admitted. */
   void hold(Message message) {
+    if (closed) {
+      return;
+    }
     held.add(message);
     heldBytes += bytesOf(message);
     if (heldBytes > MAX_HELD_BYTES) {
-      turnAway("this unit has sent far more than its credit");
+      turnAway(HubMessage.Refused.Cause.BUSY, "this unit has sent far more than its credit");
     }
   }
 

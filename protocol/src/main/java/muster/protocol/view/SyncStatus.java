@@ -25,7 +25,17 @@ public record SyncStatus(
     boolean crawling,
     long repeatedBytes,
     long parkedBytes,
-    int waitingUnits) {
+    int waitingUnits,
+    Refusing refusing) {
+  /**
+   * Whose records hubs turn away for want of room.
+   *
+   * @param units those that have used their share of the disks
+   */
+  public record Refusing(boolean everyone, List<Long> units) {
+    public static final Refusing NOBODY = new Refusing(false, List.of());
+  }
+
 
   boolean reaches(int hub) {
     return peers.stream().anyMatch(peer -> peer.hub() == hub && peer.reach() != Reach.NONE);
