@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} will fill its disk within a day.'
 
+      - alert: MusterRefusing
+        expr: muster_refusing == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: 'Hubs are refusing reports for want of room. `muster status` at {{ $labels.instance }} says whose.'
+
       - alert: MusterDamage
         expr: muster_damaged_logs > 0
         for: 10m

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param release the release whose formats the roster has turned on; null at a hub before 0.4
  * @param status the label that an ordinary read would get now
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
+ * @param refusals says that hubs are refusing reports; else null
  * @param records how many records the hub's frontier holds
  * @param behindRecords how many more records its peers list
  * @param catchUp null unless it has been far behind them for some seconds
@@ -42,6 +43,7 @@ public record HubStatus(
     @JsonProperty("age_ms") @Nullable Long ageMillis,
     List<String> reasons,
     @Nullable String declaredLoss,
+    @Nullable List<String> refusals,
     long records,
     long behindRecords,
     @Nullable CatchUp catchUp,
@@ -74,6 +76,7 @@ public record HubStatus(
         ageMillis,
         reasons,
         declaredLoss,
+        refusals,
         records,
         behindRecords,
         catchUp,

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ public final class DecisionText {
     if (unheard != null) {
       lines.addAll(
           ReadingText.unheard(unheard.silent(), unheard.silentCount(), unheard.unoffered()));
+      lines.addAll(Objects.requireNonNullElse(unheard.refusals(), List.of()));
     }
     if (ruling.followsDeclaredLoss()) {
       lines.add(Words.DECLARED_LOSS);

@@ -59,6 +59,9 @@ public final class StatusCommand implements Callable<Integer> {
             ? hub.hub() + ": copy complete, checked " + Words.ago(hub.ageMillis())
             : hub.hub() + ": PROVISIONAL, the copy may lack saved records");
     hub.reasons().forEach(output::line);
+    if (hub.refusals() != null) {
+      hub.refusals().forEach(output::line);
+    }
     if (hub.declaredLoss() != null) {
       output.line(hub.declaredLoss());
     }

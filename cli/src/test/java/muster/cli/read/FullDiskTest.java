@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.io.IOException;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,11 +25,7 @@ class FullDiskTest {
       throws Exception {
     AtomicBoolean full = new AtomicBoolean();
     try (RunningCluster cluster = new RunningCluster(temp)) {
-      cluster.hub(2).close();
-      HubFolder folder = HubFolder.open(cluster.folder.hub(2));
-      HubParts parts = HubParts.real(folder);
-      try (Hub _ =
-          Hub.start(folder, HubOptions.DEFAULT, parts.withDisk(filling(parts.disk(), full)))) {
+      try (Hub _ = restartFilling(cluster, 2, full)) {
         HubClient peer = cluster.client(0);
         eventually(peer::status, status -> status.safeToStop() && status.hubsSaving() == 3);
 
@@ -50,6 +47,36 @@ class FullDiskTest {
         eventually(peer::status, HubStatus::safeToStop);
       }
     }
+  }
+
+  @Test
+  void anAnswerAndADecisionSayThatHubsAreRefusingReports(@TempDir Path temp) throws Exception {
+    AtomicBoolean full = new AtomicBoolean();
+    try (RunningCluster cluster = new RunningCluster(temp);
+        Hub _ = restartFilling(cluster, 1, full);
+        Hub _ = restartFilling(cluster, 2, full)) {
+      cluster.save(0, "{'kind':'road','key':'B7','op':'set','value':'open'}");
+      cluster.awaitCurrent(0);
+      Path hub = cluster.folder.hub(0);
+      assertThat(muster("query", hub, "--kind=road").out()).doesNotContain("REFUSING");
+
+      full.set(true);
+      eventually(cluster.client(0)::status, status -> status.refusals() != null);
+
+      assertThat(muster("query", hub, "--kind=road").out()).contains("REFUSING");
+      Path unit = cluster.folder.unit(1);
+      var ran =
+          muster("decide", unit, "--hub", hub, "--ref=T1", "--require=road:B7:=open", "--wait=1s");
+      assertThat(ran.out()).contains("REFUSING");
+    }
+  }
+
+  private static Hub restartFilling(RunningCluster cluster, int hub, AtomicBoolean full)
+      throws IOException {
+    cluster.hub(hub).close();
+    HubFolder folder = HubFolder.open(cluster.folder.hub(hub));
+    HubParts parts = HubParts.real(folder);
+    return Hub.start(folder, HubOptions.DEFAULT, parts.withDisk(filling(parts.disk(), full)));
   }
 
   private static Disk filling(Disk real, AtomicBoolean full) {

@@ -335,7 +335,8 @@ final class Decider {
             .distinct()
             .limit(MAX_UNOFFERED)
             .map(Reading.Range::text)
-            .toList());
+            .toList(),
+        reading.refusals());
   }
 
   private SequencedMap<Question, Item> questions(long nowMillis) {

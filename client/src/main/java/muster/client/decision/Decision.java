@@ -59,8 +59,13 @@ public record Decision(
    *
    * @param silent the first of the silent units, starting with those whose reports were read
    * @param unoffered the first of the ranges that a unit signed and no hub offers
+   * @param refusals says that hubs were refusing reports; else null
    */
-  public record Unheard(int silentCount, List<String> silent, List<String> unoffered) {
+  public record Unheard(
+      int silentCount,
+      List<String> silent,
+      List<String> unoffered,
+      @Nullable List<String> refusals) {
     public Unheard {
       silent = List.copyOf(silent);
       unoffered = List.copyOf(unoffered);

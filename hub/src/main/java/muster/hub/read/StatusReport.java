@@ -65,6 +65,7 @@ final class StatusReport {
         label.ageMillis(),
         label.advice(),
         Words.declaredLoss(roster),
+        Refusals.in(view),
         IntStream.range(1, holdings.count()).mapToLong(holdings::sizeAt).sum(),
         view.sync().behindRecords(),
         catchUp(),

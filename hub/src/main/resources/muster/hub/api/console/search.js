@@ -60,9 +60,10 @@ async function read(question) {
 
 /** What a dispatcher should know even of a complete answer. */
 function cautions(pages) {
-  const [{ declared_loss: declaredLoss, silent, unoffered }] = pages;
+  const [{ declared_loss: declaredLoss, refusals = [], silent, unoffered }] = pages;
   return [
     declaredLoss,
+    ...refusals,
     pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
     silent.length && `Silent, and may know more: ${some(silent)}.`,
     unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,

@@ -1,0 +1,115 @@
+package muster.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.proof.log.Op;
+import muster.protocol.view.SyncStatus.Refusing;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One unit sends more than the disks hold, and the others must still be heard. */
+class SharedRoomTest {
+  private static final int DISK_BYTES = 4_000_000;
+
+  private final ScriptedCluster stage = new ScriptedCluster(5, 1, 1);
+  private final SimUnit heavy = stage.unit(0);
+  private final SimUnit light = stage.unit(1);
+
+  @ParameterizedTest
+  @CsvSource({"10000, 1", "10000, 1.2", "10000, 50", "10000, 0.7", "300, 1", "300, 50"})
+  void whateverItsRecordsAndItsHubsDisk(int recordBytes, double firstDisk) {
+    setDisks(firstDisk);
+    flood(heavy, recordBytes);
+
+    assertOthersAreHeard();
+    assertThat(heavy.progress().accepted() * (recordBytes + 250L)).isGreaterThan(DISK_BYTES / 3);
+    assertThat(stage.view(3).sync().refusing()).isEqualTo(new Refusing(false, List.of(heavy.id)));
+  }
+
+  @Test
+  void throughEveryHubAndAcrossRestarts() {
+    setDisks(50);
+    flood(heavy, 10_000);
+    for (int round = 0; round < 10; round++) {
+      stage.world.hubs.forEach(SimHub::restart);
+      heavy.move(List.of(round % 5));
+      stage.run(10_000);
+    }
+    assertOthersAreHeard();
+  }
+
+  @Test
+  void atARoomyHubThatIsCutOff() {
+    setDisks(50);
+    stage.isolate(heavy, 0);
+    stage.run(10_000);
+    flood(heavy, 10_000);
+    stage.world.network.heal();
+    stage.run(60_000);
+    assertOthersAreHeard();
+  }
+
+  @Test
+  void moreRoomEndsTheRefusal() {
+    setDisks(1);
+    flood(heavy, 10_000);
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(100L * DISK_BYTES));
+    stage.awaitSaved(heavy);
+    stage.until(() -> stage.view(3).sync().refusing().equals(Refusing.NOBODY));
+  }
+
+  @Test
+  void aDiskThatIsFarSmallerHoldsNobodyBack() {
+    stage.hub(3).disk().setFreeBytes(DISK_BYTES / 10);
+    flood(heavy, 10_000);
+    stage.awaitSaved(heavy);
+  }
+
+  @Test
+  void disksThatFillAtOneStrokeUnderLoadLeaveEveryHubComplete() {
+    for (int step = 0; step < 200; step++) {
+      stage.add(stage.unit(step % 3), 1);
+      stage.run(5);
+      if (step >= 100 && step < 105) {
+        stage.hub(step - 100).disk().setFull(true);
+      }
+    }
+    stage.run(30_000);
+    assertThat(stage.view(0).writable()).isFalse();
+    stage.throughout(this::allAreComplete);
+  }
+
+  private void assertOthersAreHeard() {
+    for (int report = 0; report < 300; report++) {
+      stage.add(light, 1);
+      stage.run(100);
+    }
+    stage.awaitSaved(light);
+    assertThat(heavy.unsaved()).isPositive();
+    assertThat(IntStream.range(0, 5).mapToObj(stage::view)).allMatch(view -> view.writable());
+    stage.until(this::allAreComplete);
+  }
+
+  private boolean allAreComplete() {
+    return IntStream.range(0, 5).allMatch(stage::isComplete);
+  }
+
+  /** The heavy unit's own hub has this many times the others' disk. */
+  private void setDisks(double first) {
+    stage.world.hubs.forEach(hub -> hub.disk().setFreeBytes(DISK_BYTES));
+    stage.hub(0).disk().setFreeBytes((long) (first * DISK_BYTES));
+    stage.run(2_000);
+  }
+
+  private void flood(SimUnit unit, int recordBytes) {
+    unit.append(
+        Stream.generate(() -> stage.record(unit, Op.LOG, "1", "", recordBytes))
+            .limit(3L * DISK_BYTES / 2 / recordBytes)
+            .toList());
+    stage.run(60_000);
+  }
+}
