@@ -1,6 +1,5 @@
 package muster.hub;
 
-import muster.protocol.save.RoomRule;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -42,6 +41,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
+import muster.protocol.save.RoomRule;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
@@ -152,7 +152,8 @@ public final class Hub implements AutoCloseable {
         own(new RosterPort(network, options.listen(), folder.enrolled(), roster, lost, () -> view));
     sampler.start(
         node.key(),
-        new ColumnFiles(folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes())),
+        new ColumnFiles(
+            folder.columns(), parts.disk(), () -> RoomRule.leftBy(store.status().diskBytes())),
         new Sampler.Wiring(
             network::toPeerFromAnyThread,
             loop::ingest,

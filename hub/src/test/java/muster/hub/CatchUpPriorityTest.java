@@ -36,6 +36,8 @@ class CatchUpPriorityTest {
 
   private boolean isOn(long pulled, long millis) {
     return catchUpPriority.isOn(
-        new SyncStatus(List.of(), MISSING - pulled, null, pulled, false, 0, 0, 0, SyncStatus.Refusing.NOBODY), millis);
+        new SyncStatus(
+            List.of(), MISSING - pulled, null, pulled, false, 0, 0, 0, SyncStatus.Refusing.NOBODY),
+        millis);
   }
 }

@@ -1,10 +1,10 @@
 package muster.cli.read;
 
-import java.util.Objects;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import muster.cli.write.Sent;
 import muster.client.decision.Decision;
 import muster.client.decision.Grounds;

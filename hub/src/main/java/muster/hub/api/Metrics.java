@@ -38,7 +38,8 @@ final class Metrics {
         flag("muster_lost", "The hub is recovering from a lost disk", hub.lost()),
         flag("muster_safe_to_stop", "The cluster can spare this hub", hub.safeToStop()),
         flag("muster_disk_writable", "The disk takes writes", hub.disk().writable()),
-        flag("muster_refusing", "Hubs refuse some reports for want of room", hub.refusals() != null),
+        flag(
+            "muster_refusing", "Hubs refuse some reports for want of room", hub.refusals() != null),
         gauge("muster_proof_age_seconds", "Age of the shared proof; NaN if provisional", age),
         gauge("muster_records", "Records held", hub.records()),
         gauge("muster_behind_records", "Records that peers list beyond those", hub.behindRecords()),

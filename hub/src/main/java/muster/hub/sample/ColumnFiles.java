@@ -1,6 +1,5 @@
 package muster.hub.sample;
 
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.System.Logger;
@@ -16,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import muster.io.disk.Disk;
 import muster.io.disk.NodeOwner;

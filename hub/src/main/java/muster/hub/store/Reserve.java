@@ -49,7 +49,9 @@ final class Reserve {
   /** Units are turned away a little before writes stop, so that what is on its way still fits. */
   long roomAfter(long address) {
     long unheldBytes = limits.reserveBytes() - heldBytes;
-    return fullAddress - address - unheldBytes - limits.lowSpaceBytes() * 3 / 2;
+    return fullAddress == Long.MAX_VALUE
+        ? Long.MAX_VALUE
+        : fullAddress - address - unheldBytes - limits.lowSpaceBytes() * 3 / 2;
   }
 
   /** Half of the low space and a quarter of the file are left for notes and the roster. */
@@ -65,7 +67,7 @@ final class Reserve {
   private long measure() throws IOException {
     long address = durable.point().address();
     long freeBytes = disk.freeBytes();
-    fullAddress = address + Math.min(freeBytes, Location.MAX_ADDRESS - address);
+    fullAddress = address + Math.min(freeBytes, Long.MAX_VALUE - address);
     return freeBytes;
   }
 

@@ -13,7 +13,6 @@ import muster.protocol.wire.Wire;
 import muster.transport.flow.Batching;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heavy unit and a light one share hub 0, while hubs are too slow to get any receipt out. */
 class OverloadTest {

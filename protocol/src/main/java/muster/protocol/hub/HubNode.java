@@ -1,7 +1,5 @@
 package muster.protocol.hub;
 
-import muster.protocol.wire.PeerMessage;
-import muster.protocol.save.SharedRoom;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -46,6 +44,7 @@ import muster.protocol.save.Bundler;
 import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
+import muster.protocol.save.SharedRoom;
 import muster.protocol.save.UnitDesk;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
@@ -54,6 +53,7 @@ import muster.protocol.standing.StandingRecovery;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
 import muster.protocol.wire.PeerMessage.Explain;
@@ -163,7 +163,7 @@ public final class HubNode implements Node {
     checks =
         new HeadChecks(
             ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
-    room = new SharedRoom(replica, ledger, intake, peers, witnesses);
+    room = new SharedRoom(replica, ledger, intake, peers, witnesses, turn);
     Admission admission = new Admission(ledger, intake, room, bundler, peers, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
     release = new BacklogPush(ledger, listing, peers, fanout, witnesses, admission, monitor, turn);
@@ -536,8 +536,9 @@ public final class HubNode implements Node {
       peers.all().forEach(Peer::restart);
     }
     refreshStanding();
-    publisher.survey(puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room.refusing());
-    intake.setSavingStopped(!room.canSave());
+    publisher.survey(
+        puller.pulledRecords(), puller.isCrawling(), desk.waitingUnits(), room.refusing());
+    intake.setSavingStopped(room.haveFilledTogether());
     room.save();
     if (publisher.isStalled()) {
       ingestion.stalled();

@@ -33,7 +33,8 @@ final class Publisher {
   private final DiskStall stall = new DiskStall();
   private final Map<Integer, PeerPace> paces = new HashMap<>();
   private @Nullable HubView published;
-  private SyncStatus status = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, SyncStatus.Refusing.NOBODY);
+  private SyncStatus status =
+      new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, SyncStatus.Refusing.NOBODY);
   private Map<Integer, Heard> heard = Map.of();
 
   Publisher(
@@ -54,7 +55,8 @@ final class Publisher {
   }
 
   /** Takes the figures that are too costly to keep up with each event. */
-  void survey(long pulledRecords, boolean crawling, int waitingUnits, SyncStatus.Refusing refusing) {
+  void survey(
+      long pulledRecords, boolean crawling, int waitingUnits, SyncStatus.Refusing refusing) {
     Holdings held = ledger.stored();
     heard = intake.heard();
     stall.check(intake.mark(), ledger.syncedMark(), turn.millis());

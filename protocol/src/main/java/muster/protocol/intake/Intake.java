@@ -91,7 +91,7 @@ public final class Intake {
     return logBytes;
   }
 
-  /** Says whether too few hubs take writes for any record to be saved. */
+  /** Says whether so many hubs are full that no record can be saved. */
   public void setSavingStopped(boolean stopped) {
     savingStopped = stopped;
   }
@@ -104,7 +104,9 @@ public final class Intake {
     return !writable && savingStopped && !spareRoomSpent && replica.spareBytes() > 0;
   }
 
-  /** Whether a full hub takes this pulled run. After the first that does not fit, it asks no more. */
+  /**
+   * Whether a full hub takes this pulled run. After the first that does not fit, it asks no more.
+   */
   public boolean fitsWhileFull(Run run) {
     if (pullsWhileFull()) {
       spareRoomSpent = LogBytes.of(run, run.start()) >= replica.spareBytes();

@@ -17,7 +17,8 @@ public final class LogBytes {
   /** What a run's records from that position on would take. */
   public static long of(Run run, long from) {
     long bytes = 0;
-    for (FieldRecord record : run.records().subList((int) (from - run.start()), run.records().size())) {
+    for (FieldRecord record :
+        run.records().subList((int) (from - run.start()), run.records().size())) {
       bytes += record.encodedSize() + RECORD_OVERHEAD_BYTES;
     }
     return bytes;

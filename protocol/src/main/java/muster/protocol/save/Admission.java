@@ -1,6 +1,5 @@
 package muster.protocol.save;
 
-import muster.protocol.wire.HubMessage.Refused.Cause;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +11,7 @@ import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.HubMessage.Credit;
+import muster.protocol.wire.HubMessage.Refused.Cause;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.transport.flow.IntakeControl;
@@ -49,7 +49,13 @@ public final class Admission {
   private int busyUnits;
 
   public Admission(
-      Ledger ledger, Intake intake, SharedRoom room, Bundler bundler, Peers peers, LinkMonitor monitor, Turn turn) {
+      Ledger ledger,
+      Intake intake,
+      SharedRoom room,
+      Bundler bundler,
+      Peers peers,
+      LinkMonitor monitor,
+      Turn turn) {
     this.ledger = ledger;
     this.intake = intake;
     this.room = room;

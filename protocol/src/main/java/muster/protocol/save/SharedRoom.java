@@ -20,6 +20,7 @@ import muster.protocol.intake.LogBytes;
 import muster.protocol.inventory.Witnesses;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
+import muster.protocol.node.Turn;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.SyncStatus;
@@ -41,6 +42,9 @@ public final class SharedRoom {
   /** Disks that differ by this part of what they hold are alike, and stop together. */
   private static final int ALIKE_PART = 16;
 
+  /** What a hub told before it was linked anew holds this long, unless it tells again. */
+  private static final long RETELL_MILLIS = 5_000;
+
   private record Told(long session, long bytes) {}
 
   private final Replica replica;
@@ -49,15 +53,18 @@ public final class SharedRoom {
   private final LogBytes logBytes;
   private final Peers peers;
   private final Witnesses witnesses;
+  private final Turn turn;
 
   /** By hub. */
   private final Map<Long, Long> heard = new HashMap<>();
 
+  private final Map<Integer, Long> heardAtMillis = new HashMap<>();
   private final Map<Integer, Told> told = new HashMap<>();
   private long notedTotal;
 
   public SharedRoom(
-      Replica replica, Ledger ledger, Intake intake, Peers peers, Witnesses witnesses) {
+      Replica replica, Ledger ledger, Intake intake, Peers peers, Witnesses witnesses, Turn turn) {
+    this.turn = turn;
     this.replica = replica;
     this.ledger = ledger;
     this.intake = intake;
@@ -77,26 +84,26 @@ public final class SharedRoom {
   /** Takes a hub's own word, over a direct link. */
   public void heard(Peer peer, PeerMessage.Room room) {
     heard.put((long) peer.hub(), room.bytes());
+    heardAtMillis.put(peer.hub(), turn.millis());
   }
 
   /** Whether the disks have room for a run from its own unit. */
   boolean admits(Run run) {
     long ownRoom = replica.roomBytes();
-    if (ownRoom == Long.MAX_VALUE || run.records().isEmpty()) {
+    if (isUnlimited() || run.records().isEmpty()) {
       return true;
     }
     long bytes = LogBytes.of(run, run.start());
     long taken = logBytes.takenBy(run.unit());
     long recordBytes = bytes / run.records().size();
-    long room =
-        roomFor(taken, hub -> Math.min(taken, recordBytes * lackedAt(hub, run)));
+    long room = roomFor(taken, hub -> Math.min(taken, recordBytes * lackedAt(hub, run)));
     return Math.min(ownRoom, room) - bytes >= mustLeave(run.unit(), taken + bytes)
         || ledger.hasWritten(run.head().entry());
   }
 
   /** Whose records hubs turn away, or are about to. */
   public SyncStatus.Refusing refusing() {
-    if (replica.roomBytes() == Long.MAX_VALUE) {
+    if (isUnlimited()) {
       return SyncStatus.Refusing.NOBODY;
     }
     long least = roomFor(logBytes.total(), _ -> 0);
@@ -118,27 +125,29 @@ public final class SharedRoom {
 
   /** Tells the peers of a change in this hub's room. */
   public void tell() {
-    long room = intake.writable() ? Math.max(1, replica.roomBytes()) : 0;
+    long room = Math.max(0, replica.roomBytes());
     for (Peer peer : peers.all()) {
       Told last = told.get(peer.hub());
-      if (room != Long.MAX_VALUE
-          && peer.direct()
-          && peer.greeted()
-          && (last == null
-              || last.session() != peer.session()
-              || Math.abs(room - last.bytes()) > last.bytes() / STEPS)) {
+      boolean news =
+          last == null
+              ? room != Long.MAX_VALUE
+              : last.session() != peer.session()
+                  || Math.abs(room - last.bytes()) > last.bytes() / STEPS;
+      if (news && peer.direct() && peer.greeted()) {
         told.put(peer.hub(), new Told(peer.session(), room));
         peers.send(peer, new PeerMessage.Room(room));
       }
     }
   }
 
-  /** Keeps the counts across a restart, closely enough that restarts gain a unit next to nothing. */
+  /**
+   * Keeps the counts across a restart, closely enough that restarts gain a unit next to nothing.
+   */
   public void save() {
     long noteBytes = 16L * (logBytes.byUnit().size() + heard.size());
     long dueBytes =
         Math.max(STEPS * noteBytes, Math.min(roomFor(0, _ -> 0) / STEPS, MAX_UNNOTED_BYTES));
-    if (intake.writable() && logBytes.total() - notedTotal > dueBytes) {
+    if (!isUnlimited() && intake.writable() && logBytes.total() - notedTotal > dueBytes) {
       Encoder out = new Encoder().u8(VERSION);
       writeAmounts(logBytes.byUnit(), out);
       writeAmounts(heard, out);
@@ -147,10 +156,18 @@ public final class SharedRoom {
     }
   }
 
-  /** Whether enough hubs are in reach, and take writes, to save a record. */
-  public boolean canSave() {
+  /** Whether other hubs are full, and too few are left to save a record. */
+  public boolean haveFilledTogether() {
+    return !canSave() && peers.all().stream().anyMatch(peer -> peer.reachable() && isFull(peer));
+  }
+
+  private boolean canSave() {
     long working = peers.all().stream().filter(peer -> peer.reachable() && !isFull(peer)).count();
     return working + (intake.writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
+  }
+
+  private boolean isUnlimited() {
+    return heard.isEmpty() && replica.roomBytes() == Long.MAX_VALUE;
   }
 
   private long mustLeave(long unit, long takenBytes) {
@@ -169,8 +186,7 @@ public final class SharedRoom {
     LongStream.Builder rooms = LongStream.builder();
     for (Peer peer : peers.all()) {
       if (quorum.contains(peer.hub()) && (peer.reachable() || !canSave) && !isFull(peer)) {
-        long room = heard.getOrDefault((long) peer.hub(), Long.MAX_VALUE);
-        rooms.add(room - owedBytesAt.applyAsLong(peer.hub()));
+        rooms.add(roomAt(peer) - owedBytesAt.applyAsLong(peer.hub()));
       }
     }
     if (intake.writable()) {
@@ -182,14 +198,25 @@ public final class SharedRoom {
         : RoomRule.roomOf(all, quorum, Math.max(takenBytes, logBytes.total() / ALIKE_PART));
   }
 
+  private long roomAt(Peer peer) {
+    boolean outdated =
+        peer.direct()
+            && turn.millis() - peer.routedAtMillis() > RETELL_MILLIS
+            && heardAtMillis.getOrDefault(peer.hub(), Long.MIN_VALUE) < peer.routedAtMillis();
+    return outdated ? Long.MAX_VALUE : heard.getOrDefault((long) peer.hub(), Long.MAX_VALUE);
+  }
+
   private boolean isFull(Peer peer) {
-    return heard.getOrDefault((long) peer.hub(), Long.MAX_VALUE) == 0;
+    ReceivedInventory newest = witnesses.of(peer.hub()).newest();
+    return newest != null && !newest.echo().writable();
   }
 
   /** How many of the records before a run that hub has yet to store. */
   private long lackedAt(int hub, Run run) {
     ReceivedInventory newest = witnesses.of(hub).newest();
-    return newest == null ? 0 : Math.max(0, run.start() - newest.sizeAt(UnitId.ordinal(run.unit())));
+    return newest == null
+        ? 0
+        : Math.max(0, run.start() - newest.sizeAt(UnitId.ordinal(run.unit())));
   }
 
   private static void writeAmounts(Map<Long, Long> amounts, Encoder out) {

@@ -73,7 +73,11 @@ final class UnitMemory {
             .toList();
     for (int i = 0; excessBytes > 0; i++) {
       excessBytes -= fullestFirst.get(i).heldBytes();
-      fullestFirst.get(i).turnAway(HubMessage.Refused.Cause.BUSY, "this hub has too many records waiting; use another hub");
+      fullestFirst
+          .get(i)
+          .turnAway(
+              HubMessage.Refused.Cause.BUSY,
+              "this hub has too many records waiting; use another hub");
     }
   }
 

@@ -36,7 +36,6 @@ public record SyncStatus(
     public static final Refusing NOBODY = new Refusing(false, List.of());
   }
 
-
   boolean reaches(int hub) {
     return peers.stream().anyMatch(peer -> peer.hub() == hub && peer.reach() != Reach.NONE);
   }

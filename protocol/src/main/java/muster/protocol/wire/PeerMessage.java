@@ -261,8 +261,6 @@ public sealed interface PeerMessage extends Message {
 
   /**
    * How much more the sender's disk can take of units' records. It is sent again when that changes.
-   *
-   * @param bytes at least 1, or 0 while the disk refuses writes
    */
   record Room(long bytes) implements PeerMessage {
     @Override
