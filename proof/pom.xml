@@ -16,11 +16,12 @@
       <artifactId>bcprov-jdk18on</artifactId>
       <version>1.87</version>
     </dependency>
-    <!-- Its Unicode tables define which keys look alike. A new version needs new DoubtRules. -->
+    <!-- The tables of folds.txt are made from this version, and tested against it. -->
     <dependency>
       <groupId>com.ibm.icu</groupId>
       <artifactId>icu4j</artifactId>
       <version>79.1</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

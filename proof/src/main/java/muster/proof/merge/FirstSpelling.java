@@ -8,21 +8,22 @@ final class FirstSpelling {
   private FirstSpelling() {}
 
   static String fold(String text) {
-    if (isAscii(text)) {
-      return plain(text).toLowerCase(Locale.ROOT);
-    }
-    String visible = plain(text);
-    String lower = nfkc(visible).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT);
-    return plain(nfkc(lower));
-  }
-
-  private static boolean isAscii(String text) {
-    for (int i = 0; i < text.length(); i++) {
-      if (text.charAt(i) > 0x7f) {
-        return false;
+    StringBuilder folded = new StringBuilder();
+    StringBuilder known = new StringBuilder();
+    for (int c : plain(text).codePoints().toArray()) {
+      if (FoldTable.UNKNOWN_TO_FIRST.has(c)) {
+        folded.append(caseless(known.toString())).appendCodePoint(c);
+        known.setLength(0);
+      } else {
+        known.appendCodePoint(c);
       }
     }
-    return true;
+    return plain(folded.append(caseless(known.toString())).toString());
+  }
+
+  /** Unicode never changes the normal forms or case pairs of a character once it has that. */
+  private static String caseless(String known) {
+    return nfkc(nfkc(known).toUpperCase(Locale.ROOT).toLowerCase(Locale.ROOT));
   }
 
   private static String nfkc(String text) {
@@ -32,18 +33,7 @@ final class FirstSpelling {
   /** Drops what cannot be seen, and leaves one kind of dash and of apostrophe. */
   private static String plain(String text) {
     StringBuilder kept = new StringBuilder(text.length());
-    for (int i = 0, c; i < text.length(); i += Character.charCount(c)) {
-      c = text.codePointAt(i);
-      switch (Character.getType(c)) {
-        case Character.CONTROL,
-            Character.FORMAT,
-            Character.SPACE_SEPARATOR,
-            Character.LINE_SEPARATOR,
-            Character.PARAGRAPH_SEPARATOR -> {}
-        case Character.DASH_PUNCTUATION -> kept.append('-');
-        default -> kept.appendCodePoint(c == '‘' || c == '’' || c == 'ʼ' ? '\'' : c);
-      }
-    }
+    text.codePoints().forEach(c -> FoldTable.PLAIN_FOR_FIRST.map(c).forEach(kept::appendCodePoint));
     return kept.toString();
   }
 }

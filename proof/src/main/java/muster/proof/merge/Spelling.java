@@ -1,19 +1,9 @@
 package muster.proof.merge;
 
-import com.ibm.icu.lang.UCharacter;
-import com.ibm.icu.lang.UProperty;
-import com.ibm.icu.lang.UScript;
-import com.ibm.icu.text.Normalizer2;
-import com.ibm.icu.text.SpoofChecker;
-import com.ibm.icu.text.UnicodeSet;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Locale;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BinaryOperator;
-import java.util.function.IntUnaryOperator;
+import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Says which texts a person would take for the same: those that differ only in Unicode form,
@@ -23,119 +13,60 @@ import java.util.stream.Collectors;
  * omicron. Keys such as {@code B1} and {@code BL} could otherwise not both be used.
  */
 public final class Spelling {
-  private static final int DROPPED = -1;
+  private static final Pattern DOTTED_I = Pattern.compile("i\\x{307}+");
+
+  private static final int FIRST_SYLLABLE = 0xac00;
+  private static final int LAST_SYLLABLE = 0xd7a3;
+  private static final int VOWELS = 21;
+  private static final int FINALS = 28;
 
   private Spelling() {}
 
   /** The one spelling that look-alike texts share. It is part of the definition of an answer. */
   public static String fold(String text) {
-    return text.chars().allMatch(c -> c < 0x80)
-        ? map(text, Spelling::plainAscii).toLowerCase(Locale.ROOT)
-        : Unicode.fold(text);
+    return text.chars().allMatch(c -> c < 0x80) ? foldAscii(text) : foldByTables(text);
   }
 
-  private static int plainAscii(int c) {
-    return c <= ' ' || c == 0x7f ? DROPPED : c == '`' ? '\'' : c;
+  /** What the tables give, without loading them. */
+  private static String foldAscii(String text) {
+    StringBuilder folded = new StringBuilder(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c > ' ' && c != 0x7f) {
+        folded.append(c == '`' ? '\'' : Character.toLowerCase(c));
+      }
+    }
+    return folded.toString();
   }
 
-  private static String map(String text, IntUnaryOperator change) {
-    StringBuilder changed = new StringBuilder(text.length());
-    text.codePoints().map(change).filter(c -> c != DROPPED).forEach(changed::appendCodePoint);
-    return changed.toString();
+  private static String foldByTables(String text) {
+    List<Integer> letters = new ArrayList<>();
+    text.codePoints().forEach(c -> decompose(c, letters));
+    for (int from = 0, to = 0; to <= letters.size(); to++) {
+      if (to == letters.size() || classOf(letters.get(to)) == 0) {
+        letters.subList(from, to).sort(Comparator.comparingInt(Spelling::classOf));
+        from = to + 1;
+      }
+    }
+    StringBuilder folded = new StringBuilder(letters.size());
+    letters.forEach(c -> FoldTable.COMMON.map(c).forEach(folded::appendCodePoint));
+    return DOTTED_I.matcher(folded).replaceAll("i");
   }
 
-  /** Apart, so that its tables are loaded only for text that needs them. */
-  private static final class Unicode {
-    private static final SpoofChecker CONFUSABLES = new SpoofChecker.Builder().build();
-    private static final Pattern DOTTED_I = Pattern.compile("i\\x{307}+");
-
-    /** The yeh and kaf of a Persian keyboard, and those of an Arabic one. */
-    private static final Map<Integer, Integer> SAME_LETTER = Map.of(0x6cc, 0x64a, 0x6a9, 0x643);
-
-    /** By script, the letters that pass for a character of another, and that character. */
-    private static final Map<Integer, Map<Integer, Integer>> PASSING = new ConcurrentHashMap<>();
-
-    static String fold(String text) {
-      // Marks come first, as NFKC would take an acute accent apart.
-      String folded = Normalizer2.getNFKCCasefoldInstance().normalize(map(text, Unicode::plain));
-      String letters = Normalizer2.getNFDInstance().normalize(map(folded, Unicode::plain));
-      return DOTTED_I.matcher(map(letters, Unicode::common)).replaceAll("i");
+  private static void decompose(int c, List<Integer> letters) {
+    if (c < FIRST_SYLLABLE || c > LAST_SYLLABLE) {
+      letters.addAll(FoldTable.LETTERS.map(c));
+      return;
     }
-
-    /** Drops what cannot be seen, and leaves one kind of dash, of apostrophe and of digit. */
-    private static int plain(int c) {
-      if (c < 0x80) {
-        return plainAscii(c);
-      }
-      int type = UCharacter.getType(c);
-      if (type == UCharacter.CONTROL || type == UCharacter.FORMAT || UCharacter.isSpaceChar(c)) {
-        return DROPPED;
-      }
-      if (UCharacter.hasBinaryProperty(c, UProperty.DASH)) {
-        return '-';
-      }
-      if (UCharacter.isDigit(c)) {
-        return '0' + UCharacter.digit(c);
-      }
-      return skeleton(c) == '\'' ? '\'' : c;
+    int syllable = c - FIRST_SYLLABLE;
+    letters.add(0x1100 + syllable / FINALS / VOWELS);
+    letters.add(0x1161 + syllable / FINALS % VOWELS);
+    if (syllable % FINALS != 0) {
+      letters.add(0x11a7 + syllable % FINALS);
     }
+  }
 
-    private static int common(int c) {
-      int small = smallOf(c);
-      int script = UScript.getScript(small);
-      int prototype = prototype(small);
-      if (script == UScript.COMMON || script == UScript.INHERITED) {
-        return prototype;
-      }
-      return UScript.getScript(prototype) == script
-          ? SAME_LETTER.getOrDefault(small, small)
-          : PASSING.computeIfAbsent(script, Unicode::passing).getOrDefault(small, small);
-    }
-
-    /** Of the letters of a script that have one prototype, only the first takes it. */
-    private static Map<Integer, Integer> passing(int script) {
-      Comparator<Integer> precedence =
-          Comparator.comparing((Integer c) -> !SpoofChecker.RECOMMENDED.contains(c))
-              .thenComparing(c -> prototype(c) != ofCapital(c))
-              .thenComparing(Comparator.naturalOrder());
-      Map<Integer, Integer> letters =
-          new UnicodeSet()
-              .applyIntPropertyValue(UProperty.SCRIPT, script)
-              .codePointStream()
-              .filter(c -> c == smallOf(c) && UScript.getScript(prototype(c)) != script)
-              .filter(
-                  c -> Normalizer2.getNFKCCasefoldInstance().isNormalized(Character.toString(c)))
-              .boxed()
-              .collect(
-                  Collectors.toMap(Unicode::prototype, c -> c, BinaryOperator.minBy(precedence)));
-      return letters.values().stream().collect(Collectors.toMap(c -> c, Unicode::prototype));
-    }
-
-    private static int smallOf(int c) {
-      return UCharacter.foldCase(UCharacter.toUpperCase(c), true);
-    }
-
-    private static int ofCapital(int small) {
-      return UCharacter.foldCase(skeleton(UCharacter.toUpperCase(small)), true);
-    }
-
-    /**
-     * A letter and its capital must come out alike, though each has a skeleton of its own. The
-     * capital's is taken, unless only the small letter passes for a Latin one.
-     */
-    private static int prototype(int small) {
-      int ofCapital = ofCapital(small);
-      int ofSmall = UCharacter.foldCase(skeleton(small), true);
-      return ofCapital >= 0x80 && ofSmall >= 'a' && ofSmall <= 'z' ? ofSmall : ofCapital;
-    }
-
-    /** The skeleton {@code l} stands for 1 and I too, so it does not say which one is meant. */
-    private static int skeleton(int c) {
-      if (c < 0x80) {
-        return c;
-      }
-      int[] skeleton = CONFUSABLES.getSkeleton(Character.toString(c)).codePoints().toArray();
-      return skeleton.length == 1 && skeleton[0] != 'l' ? skeleton[0] : c;
-    }
+  private static int classOf(int c) {
+    return FoldTable.CLASSES.has(c) ? FoldTable.CLASSES.map(c).getFirst() : 0;
   }
 }
