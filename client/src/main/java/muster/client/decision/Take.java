@@ -9,7 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +64,7 @@ public record Take(Item item, BigInteger amount) {
 
   /** Whether this is such a decision, or one of its subtractions. */
   static boolean isPartOfOne(FieldRecord record) {
-    return record.details().role() == Role.TAKE
+    return record.details().role() == RecordRole.TAKE
         || (record.hasSpelledId() && record.requestId().startsWith(ID_PREFIX));
   }
 
@@ -84,7 +84,7 @@ public record Take(Item item, BigInteger amount) {
         List.of(),
         value,
         new byte[0],
-        Details.NONE.withRole(Role.TAKE));
+        Details.NONE.withRole(RecordRole.TAKE));
   }
 
   private static String hex(String text) {

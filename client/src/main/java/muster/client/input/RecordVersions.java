@@ -3,7 +3,7 @@ package muster.client.input;
 import java.util.regex.Pattern;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 
@@ -27,7 +27,7 @@ public final class RecordVersions {
     if (id.isEmpty() || !SPELLED.matcher(id).matches()) {
       return record;
     }
-    if (record.details().role() == Role.PLAIN && OF_A_DECISION.matcher(id).matches()) {
+    if (record.details().role() == RecordRole.PLAIN && OF_A_DECISION.matcher(id).matches()) {
       throw new RefusedException(
           "The id " + id + " is one that `decide` uses.", "Nothing was written. Give another id.");
     }
@@ -47,7 +47,8 @@ public final class RecordVersions {
     if (!record.fitsVersion1()) {
       throw needsRelease(record.op() == Op.COUNT ? "A count" : "A name, a sheet or a cancellation");
     }
-    if (record.details().role() == Role.PLAIN && SPELLED.matcher(record.requestId()).matches()) {
+    if (record.details().role() == RecordRole.PLAIN
+        && SPELLED.matcher(record.requestId()).matches()) {
       throw needsRelease("An id such as " + record.requestId());
     }
     return record.withVersion(1);

@@ -9,7 +9,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -56,7 +56,7 @@ class RecordVersionsTest {
 
   @Test
   void aTakeIsWrittenInEitherVersionAndANameOnlyInTheSecond() {
-    FieldRecord take = delivery("take:1").with(Details.NONE.withRole(Role.TAKE));
+    FieldRecord take = delivery("take:1").with(Details.NONE.withRole(RecordRole.TAKE));
     FieldRecord named = delivery("").with(Details.NONE.withName("WB-881"));
 
     assertThat(RecordVersions.fitting(take, BEFORE)).isEqualTo(delivery("take:1"));

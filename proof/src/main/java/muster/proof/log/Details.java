@@ -17,11 +17,11 @@ public record Details(
     String name,
     @Nullable SheetRow row,
     @Nullable RecordId origin,
-    Role role,
+    RecordRole role,
     @Nullable SheetVersion sheet,
     @Nullable Count count) {
   public static final int MAX_NAME_BYTES = 256;
-  public static final Details NONE = new Details("", null, null, Role.PLAIN, null, null);
+  public static final Details NONE = new Details("", null, null, RecordRole.PLAIN, null, null);
 
   private static final int END = 0;
   private static final int NAME = 1;
@@ -47,7 +47,7 @@ public record Details(
     return new Details(name, row, other, role, sheet, count);
   }
 
-  public Details withRole(Role other) {
+  public Details withRole(RecordRole other) {
     return new Details(name, row, origin, other, sheet, count);
   }
 
@@ -69,7 +69,7 @@ public record Details(
             case NAME -> details.withName(in.text(MAX_NAME_BYTES));
             case ROW -> details.withRow(SheetRow.read(in));
             case ORIGIN -> details.withOrigin(RecordId.read(in));
-            case ROLE -> details.withRole(Role.read(in));
+            case ROLE -> details.withRole(RecordRole.read(in));
             case SHEET -> details.withSheet(SheetVersion.read(in));
             case COUNT -> details.withCount(Count.read(in));
             default -> throw new MalformedException("unknown field " + tag + " in a record");
@@ -89,7 +89,7 @@ public record Details(
     if (origin != null) {
       origin.write(out.u8(ORIGIN));
     }
-    if (role != Role.PLAIN) {
+    if (role != RecordRole.PLAIN) {
       out.u8(ROLE).u8(role.code());
     }
     if (sheet != null) {
@@ -114,7 +114,7 @@ public record Details(
           case PLAIN -> true;
           case TAKE, CANCEL -> op == Op.ADD;
           case FIRST_VERSION ->
-              origin != null && equals(NONE.withOrigin(origin).withRole(Role.FIRST_VERSION));
+              origin != null && equals(NONE.withOrigin(origin).withRole(RecordRole.FIRST_VERSION));
         },
         "a record's role does not fit its other fields");
   }

@@ -156,7 +156,7 @@ public final class FieldRecord {
 
   /** Whether its request id can show that an import, a correction or a take wrote it. */
   public boolean hasSpelledId() {
-    return version() == 1 || details.role() == Role.FIRST_VERSION;
+    return version() == 1 || details.role() == RecordRole.FIRST_VERSION;
   }
 
   /** The same record in version 2, with other details. */
@@ -181,7 +181,7 @@ public final class FieldRecord {
   }
 
   public boolean fitsVersion1() {
-    return details.equals(Details.NONE) || details.equals(Details.NONE.withRole(Role.TAKE));
+    return details.equals(Details.NONE) || details.equals(Details.NONE.withRole(RecordRole.TAKE));
   }
 
   /** A copy of this record, which has the id {@code original}. It counts only in its place. */
@@ -190,7 +190,7 @@ public final class FieldRecord {
       return this;
     }
     Details copied = details.withOrigin(original);
-    return with(version() == 1 ? copied.withRole(Role.FIRST_VERSION) : copied);
+    return with(version() == 1 ? copied.withRole(RecordRole.FIRST_VERSION) : copied);
   }
 
   public String kind() {

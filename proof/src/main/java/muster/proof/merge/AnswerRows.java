@@ -11,7 +11,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
 
 /** Fills one page of an answer, a series at a time. */
@@ -113,7 +113,7 @@ final class AnswerRows {
               HeldRecord one = Objects.requireNonNull(records.find(id));
               return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
             },
-            one -> SumDoubtFinder.isTake(one) || one.details().role() == Role.CANCEL);
+            one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL);
     list(sum, Stream.ofNullable(found));
   }
 

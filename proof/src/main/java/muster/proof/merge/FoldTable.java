@@ -65,7 +65,8 @@ public final class FoldTable {
   }
 
   private static List<String> readLines() {
-    try (InputStream in = Objects.requireNonNull(FoldTable.class.getResourceAsStream("folds.txt"))) {
+    try (InputStream in =
+        Objects.requireNonNull(FoldTable.class.getResourceAsStream("folds.txt"))) {
       return new String(in.readAllBytes(), US_ASCII).lines().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -11,7 +11,7 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 
 /**
  * One record as an answer lists it, with what the merge made of it.
@@ -99,7 +99,7 @@ public record Report(
 
   /** As {@link FieldRecord#hasSpelledId}. */
   public boolean hasSpelledId() {
-    return version == 1 || details.role() == Role.FIRST_VERSION;
+    return version == 1 || details.role() == RecordRole.FIRST_VERSION;
   }
 
   /** What it shares with its copies. */

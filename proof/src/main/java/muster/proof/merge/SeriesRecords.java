@@ -5,7 +5,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
 import muster.proof.scratch.ScratchTable;
 
@@ -84,7 +84,8 @@ final class SeriesRecords {
   boolean removes(HeldRecord superseder) {
     return superseder.record().op() == Op.ADD
         && superseder.series().equals(series)
-        && (!superseder.details().name().isEmpty() || superseder.details().role() == Role.CANCEL);
+        && (!superseder.details().name().isEmpty()
+            || superseder.details().role() == RecordRole.CANCEL);
   }
 
   /** Each branch's last counted record, in id order. */

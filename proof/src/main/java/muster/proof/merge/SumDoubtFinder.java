@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.scratch.ScratchTable;
 
 /** The causes of doubt that only a sum can have, and that name a record. */
@@ -44,7 +44,7 @@ final class SumDoubtFinder {
 
   static boolean isTake(HeldRecord record) {
     BatchName batch = record.batch();
-    return record.details().role() == Role.TAKE
+    return record.details().role() == RecordRole.TAKE
         || record.oldTakeId() != null
         || (batch != null && batch.role() == BatchName.Role.TAKE);
   }
@@ -137,7 +137,7 @@ final class SumDoubtFinder {
         .added()
         .filter(one ->
             one.amount().signum() == 0
-                ? one.details().role() == Role.CANCEL && corrects.test(one)
+                ? one.details().role() == RecordRole.CANCEL && corrects.test(one)
                 : corrects.test(one)
                     || (lostRow && one.details().row() != null)
                     || (one.record().timeMillis() <= countedMillis && !checked.has(one)))

@@ -29,7 +29,7 @@ class SecondVersionTest {
     List<OldImport> old = List.of(new OldImport(3, "a".repeat(16)));
     for (FieldRecord record :
         List.of(
-            record(Op.ADD, row.withOrigin(ID).withRole(Role.TAKE)),
+            record(Op.ADD, row.withOrigin(ID).withRole(RecordRole.TAKE)),
             record(Op.COUNT, row.withCount(new Count(logs, List.of("WB-2"), List.of(ID), logs))),
             record(
                 Op.SHEET,

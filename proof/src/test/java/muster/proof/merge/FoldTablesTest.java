@@ -35,8 +35,15 @@ class FoldTablesTest {
     assumeTrue(Runtime.version().feature() == 25, "another JDK has another Unicode");
     String tables =
         HEADING
-            + table("letters", c -> c >= 0xac00 && c <= 0xd7a3 ? null : changed(c, IcuFolds.letters(text(c))))
-            + table("classes", c -> UCharacter.getCombiningClass(c) == 0 ? null : List.of(UCharacter.getCombiningClass(c)))
+            + table(
+                "letters",
+                c -> c >= 0xac00 && c <= 0xd7a3 ? null : changed(c, IcuFolds.letters(text(c))))
+            + table(
+                "classes",
+                c ->
+                    UCharacter.getCombiningClass(c) == 0
+                        ? null
+                        : List.of(UCharacter.getCombiningClass(c)))
             + table("common", c -> isLetter(c) ? changed(c, text(IcuFolds.common(c))) : null)
             + table("plain-in-0.2", c -> changed(c, plainOfJava(text(c))))
             + table("unknown-in-0.2", c -> Character.isDefined(c) ? null : List.of());
@@ -62,7 +69,8 @@ class FoldTablesTest {
     List<String> all = characters().mapToObj(FoldTablesTest::text).toList();
     int[] marks = characters().filter(c -> UCharacter.getCombiningClass(c) != 0).toArray();
     int[] changing = characters().filter(c -> c < 0x3400 && !isLetter(c)).toArray();
-    int[] common = "aIi \u00ad\u0307\u0301\u0345\u03a3\u03b1\u0378\u1100\u1161\u11a8\uac00".chars().toArray();
+    int[] common =
+        "aIi \u00ad\u0307\u0301\u0345\u03a3\u03b1\u0378\u1100\u1161\u11a8\uac00".chars().toArray();
     List<int[]> pools = List.of(marks, changing, common);
     Random random = new Random(1);
     Stream<String> mixtures =
@@ -89,7 +97,8 @@ class FoldTablesTest {
       }
       boolean rising = to.size() == 1 && List.of(to.getFirst() + 1).equals(target.apply(first + 1));
       while (last < Character.MAX_CODE_POINT
-          && (rising ? List.of(to.getFirst() + last + 1 - first) : to).equals(target.apply(last + 1))) {
+          && (rising ? List.of(to.getFirst() + last + 1 - first) : to)
+              .equals(target.apply(last + 1))) {
         last++;
       }
       out.append(Integer.toHexString(first));

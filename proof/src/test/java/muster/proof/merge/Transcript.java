@@ -20,7 +20,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.Role;
+import muster.proof.log.RecordRole;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import muster.proof.roster.Roster;
@@ -137,7 +137,7 @@ final class Transcript {
         fields.getOrDefault("name", ""),
         row.length == 2 ? new SheetRow(row[0], hash(row[1])) : null,
         null,
-        Role.valueOf(fields.getOrDefault("role", "plain").toUpperCase(Locale.ROOT)),
+        RecordRole.valueOf(fields.getOrDefault("role", "plain").toUpperCase(Locale.ROOT)),
         op != Op.SHEET
             ? null
             : new SheetVersion(

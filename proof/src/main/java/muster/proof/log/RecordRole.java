@@ -4,7 +4,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 
 /** Why a record was written, where the merge needs to know. The order is that of their codes. */
-public enum Role {
+public enum RecordRole {
   PLAIN,
   /** An {@code add} with which a decision takes stock. */
   TAKE,
@@ -13,7 +13,7 @@ public enum Role {
   /** A copy of a version 1 record, whose request id means what it did there. */
   FIRST_VERSION;
 
-  static Role read(Decoder in) {
+  static RecordRole read(Decoder in) {
     int code = in.u8();
     MalformedException.require(code < values().length, "unknown role of a record");
     return values()[code];
