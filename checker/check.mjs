@@ -1,5 +1,5 @@
 // "Checking a proof file" in docs/formats.md, with one function for each step.
-import { Invalid, ascends, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
+import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
 import { verifies } from './ed25519.mjs';
 import { MAX_NOTICES, proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
@@ -19,7 +19,7 @@ export function check(data, cluster, challenge = null, pin = null) {
   }
 }
 
-function judge({ proof, reads }, cluster, challenge, pin) {
+function judge({ proof, reads, confirmations }, cluster, challenge, pin) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
   demand(ascends(proof.entries, entryOrder), 'the entries are out of order');
   const logs = logsOf(proof.entries);
@@ -31,7 +31,8 @@ function judge({ proof, reads }, cluster, challenge, pin) {
   const hub = checkAttestations(context, reads, shown, challenge);
   const labels = reads.map(({ label }) => label);
   const status = ['provisional', 'historical', 'complete'].find((label) => labels.includes(label));
-  const retired = context.signers.some((branch) => branch.hasRetired(hub.key));
+  const confirmers = checkConfirmations(context, reads, confirmations, shown.root, hub);
+  const retired = [hub, ...confirmers].some(({ key }) => context.signers.some((branch) => branch.hasRetired(key)));
   if (pin) checkPin(context, pin, status, retired);
   const called = new Set(calls.map(({ unit }) => unit));
   const lacked = [...context.roster.units].filter(([id, { cutOff }]) => cutOff && called.has(id));
@@ -39,6 +40,7 @@ function judge({ proof, reads }, cluster, challenge, pin) {
     valid: true,
     status,
     hub: hub.name,
+    confirmed_by: confirmers.map(({ name }) => name),
     signer_retired: retired,
     roster_pinned: pin !== null,
     lacked_cut_offs: lacked.map(([, { name }]) => name),
@@ -198,6 +200,26 @@ function checkAttestations({ cluster, hash, roster, signers }, reads, shown, cha
     demand(!challenge || shown.afterChallenge, 'it is labeled complete, but not after the challenge');
   }
   return hub;
+}
+
+/** Returns the hubs that confirm. */
+function checkConfirmations({ cluster, roster }, reads, confirmations, root, attester) {
+  if (confirmations.length === 0) return [];
+  demand(ascends(confirmations, (a, b) => a.hub - b.hub), 'the confirmations do not ascend by hub');
+  const asked = reads.filter(({ query }) => query.length > 0);
+  const digest = sha256(root, list(asked.map(({ query }) => bytes(query))), list(asked.map(({ answerHash }) => answerHash)));
+  const { inService, liars } = roster.epoch;
+  const confirmers = confirmations.map(({ hub: id, signature }) => {
+    demand(inService.includes(id), 'a hub that confirms is not in service');
+    const hub = roster.hubs[id];
+    demand(!hub.key.equals(attester.key), 'a hub confirms its own answer');
+    const encoded = join(varint(id), digest);
+    demand(signedAs('confirmation', cluster, hub.key, { encoded, signature }), 'a confirmation is not of these answers');
+    return hub;
+  });
+  const attesterServes = inService.some((id) => roster.hubs[id].key.equals(attester.key));
+  demand(confirmers.length + Number(attesterServes) > liars, 'there are too few confirmations');
+  return confirmers;
 }
 
 function checkPin({ folded }, pin, status, retired) {

@@ -58,8 +58,13 @@ export class Reader {
   signature = () => this.raw(64);
   bytes = (max = Infinity) => this.raw(this.upTo(max));
   optional = (read) => (this.bool() ? read(this) : null);
-  version = () => demand(this.u8() === 1, 'unknown version');
   end = () => demand(this.#at === this.#data.length, 'bytes are left over');
+
+  version(newest = 1) {
+    const value = this.u8();
+    demand(value >= 1 && value <= newest, 'unknown version');
+    return value;
+  }
 
   bool() {
     const value = this.u8();

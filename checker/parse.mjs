@@ -152,14 +152,16 @@ function read(r) {
 /** A proof file, with its proof still as bytes. */
 export function envelope(r) {
   demand(r.raw(8).toString('latin1') === 'MUSTERPF', 'this is not a proof file');
-  r.version();
+  const confirmed = r.version(2) === 2;
   const proofBytes = r.bytes(64 * MIB);
   const reads = r.list(65536, read);
   demand(reads.length > 0, 'there is no attestation');
-  return { proofBytes, reads };
+  const confirmations = confirmed ? r.list(MAX_HUBS, () => ({ hub: hubId(r), signature: r.signature() })) : [];
+  demand(!confirmed || confirmations.length > 0, 'the confirmations are missing');
+  return { proofBytes, reads, confirmations };
 }
 
 export function proofFile(r) {
-  const { proofBytes, reads } = envelope(r);
-  return { proof: { ...parse(proofBytes, proof), hash: sha256(proofBytes) }, reads };
+  const { proofBytes, ...rest } = envelope(r);
+  return { proof: { ...parse(proofBytes, proof), hash: sha256(proofBytes) }, ...rest };
 }

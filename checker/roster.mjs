@@ -112,7 +112,7 @@ export class Roster {
     add.forEach((node) => this.#keys.add(hex(node.key)));
     const witnesses = inService.length - crashes - liars;
     const [number, since] = [this.epochs.length, this.leaves.length];
-    this.epochs.push({ number, since, inService, witnesses, forced });
+    this.epochs.push({ number, since, inService, witnesses, liars, forced });
   }
 
   enrolUnits(units) {

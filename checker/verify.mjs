@@ -26,8 +26,11 @@ function describe(verdict, unanswered) {
   const asOf = new Date(verdict.as_of_ms).toJSON();
   return [
     `Valid, and labeled ${verdict.status} by hub ${JSON.stringify(verdict.hub)}.`,
+    verdict.confirmed_by.length > 0
+      ? `Its answers are confirmed by ${verdict.confirmed_by.map((name) => JSON.stringify(name)).join(', ')}.`
+      : "Any answer in it is one hub's word.",
     unanswered && 'COULD NOT CHECK that it is current: it does not answer your challenge.',
-    verdict.signer_retired && 'That hub IS RETIRED, and its key can sign any answer.',
+    verdict.signer_retired && 'A hub that signed IS RETIRED, and its key can sign any answer.',
     !verdict.roster_pinned && 'No roster is pinned: if the hubs have changed since, retired keys could have made this proof.',
     `State root: ${verdict.root}`,
     verdict.current ? `Current as of ${asOf}, by the witnesses' clocks.` : 'Not shown to be current.',

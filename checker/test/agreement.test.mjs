@@ -47,7 +47,7 @@ async function assertBothSay(expected, data, trust) {
   assert.equal(our.valid, their.valid);
   if (!our.valid) return assert.match(our.reason, expected);
   assert.equal(our.status, expected);
-  for (const field of ['status', 'root', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
+  for (const field of ['status', 'root', 'confirmed_by', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
   assert.equal(our.as_of_ms, their.as_of ? Date.parse(their.as_of) : null);
 }
 
@@ -97,13 +97,14 @@ function flipped(data, index) {
 test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const cluster = `${folder}/cluster`;
   const trust = `${cluster}/trust.json`;
-  const shape = ['--hubs', '3', '--units', '2', '--crashes', '1', '--liars', '0'];
+  const shape = ['--hubs', '3', '--units', '2', '--crashes', '0', '--liars', '1'];
   await muster('init', cluster, ...shape, '--base-port', `${await freePorts(15_900)}`);
   const [complete, historical, challenged] = await muster('up', cluster)
     .then(() => proofsOfRealHubs(cluster))
     .finally(() => muster('down', cluster));
 
   const id = Buffer.from(JSON.parse(readFileSync(trust)).cluster, 'hex');
+  assert.equal(check(complete, id).confirmed_by.length, 1);
   assert.equal(check(challenged, id, CHALLENGE).after_challenge, true);
   assert.match(check(complete, id, CHALLENGE).reason, /not after the challenge/);
   const unanswered = await run(process.execPath, VERIFY, save(historical), '--trust', trust, '--challenge', hex(CHALLENGE));
@@ -117,7 +118,8 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
     ['challenged', 'complete', challenged],
     ['cut short', /ends early/, complete.subarray(0, -1)],
     ['a byte too many', /left over/, join(complete, [0])],
-    ['an altered answer', /answer/, flipped(complete, complete.length - 5)],
+    ['an altered answer', /answer is not/, flipped(complete, complete.length - 71)],
+    ['an altered confirmation', /confirmation/, flipped(complete, complete.length - 5)],
     ['an altered proof', /./, flipped(complete, complete.length >> 1)],
   ].map(([name, expected, data]) => t.test(name, () => assertBothSay(expected, data, trust))));
 });

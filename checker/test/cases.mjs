@@ -1,8 +1,8 @@
 // Made-up proofs. Each case alters a good one, and gives the verdict that docs/formats.md demands:
 // a label, or a pattern for the reason why it is invalid.
-import { list, sha256, tag } from '../codec.mjs';
+import { i64, join, list, sha256, tag } from '../codec.mjs';
 import { leaf } from '../trees.mjs';
-import { GENESIS, ZERO, changeHubs, enrol, entryOf, inventoryOf, leavesOf, resolveFork, revoke, setMaxAge } from './forge.mjs';
+import { GENESIS, ZERO, changeHubs, enrol, entryOf, inventoryOf, leavesOf, resolveFork, revoke, setMaxAge, unitId } from './forge.mjs';
 
 const log = (text) => [...text].map((letter) => leaf(letter));
 const ROSTER = [GENESIS, enrol('u0'), enrol('u1'), enrol('u2')];
@@ -41,6 +41,11 @@ const ADD_HUB = changeHubs({ add: ['h4'], crashes: 2 });
 const RETIRE_H3 = changeHubs({ add: ['h4'], retire: [3] });
 const pinned = (...changes) => (p) => (p.pin = entryOf('authority', leavesOf([...ROSTER, ...changes])));
 const signedByRetired = both(grow(RETIRE_H3), settle(1), read({ hub: 3 }));
+
+/** The records of u2 from a position on, of which there are none. */
+const listing = (from) => ({ query: join([1, 2], i64(unitId('u2')), [from, 1, 0, 0]), answer: Buffer.from([1, 0, 0]) });
+const confirmedBy = (...hubs) => both(read(listing(0)), (p) => (p.confirmations = hubs.map((hub) => (hub.hub ? hub : { hub }))));
+const TWO_LIARS = both(grow(changeHubs({ add: ['h4', 'h5'], retire: [3], crashes: 0, liars: 2 })), settle(1));
 
 /** The abandoned branch has the lowest root, and a cut-off that both checkers must report alike. */
 function secondFork(value) {
@@ -123,6 +128,21 @@ export const CASES = [
   ['a pin on an abandoned branch', 'complete', both(grow(setMaxAge(8), resolveFork([...ROSTER, ADD_HUB])), cutBranchAt(5), fork(ADD_HUB), pinned(ADD_HUB))],
   ['a retired signer', 'complete', signedByRetired],
   ['a retired signer, with a pin', /retired/, both(signedByRetired, pinned(RETIRE_H3))],
+
+  ['a confirmation', 'complete', confirmedBy(2)],
+  ['a version 2 file with none', /missing/, confirmedBy()],
+  ['a confirmation by the hub itself', /its own/, confirmedBy(0)],
+  ['a confirmation signed by another hub', /not of these/, confirmedBy({ hub: 2, signer: 'h0' })],
+  ['a confirmation at another frontier', /not of these/, confirmedBy({ hub: 2, root: ZERO })],
+  ['a confirmation of another query', /not of these/, confirmedBy({ hub: 2, of: [listing(1)] })],
+  ['a confirmation of only one of two reads', /not of these/, both(confirmedBy({ hub: 2, of: [listing(0)] }), (p) => p.reads.push(listing(1)))],
+  ['two confirmations where two may lie', 'complete', both(TWO_LIARS, confirmedBy(1, 5))],
+  ['one where two may lie', /too few/, both(TWO_LIARS, confirmedBy(1))],
+  ['one twice', /ascend/, both(TWO_LIARS, confirmedBy(1, 1))],
+  ["one and a retired hub's", /not in service/, both(TWO_LIARS, confirmedBy(1, 3))],
+  ["two, of a retired hub's answer", /too few/, both(TWO_LIARS, confirmedBy(1, 2), read({ hub: 3 }))],
+  ['three, of the same', 'complete', both(TWO_LIARS, confirmedBy(1, 2, 4), read({ hub: 3 }))],
+  ['a confirmation by a hub that was retired since, with a pin', /retired/, both(rosterAhead(RETIRE_H3), pinned(RETIRE_H3), confirmedBy(3), read({ label: 2 }))],
 
   ['an anchor', 'complete', anchored],
   ['an anchor with other parts', /nonce/, both(anchored, (p) => p.anchor.parts.reverse())],

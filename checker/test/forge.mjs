@@ -36,8 +36,8 @@ const unit = (name, keyName) => join(bytes(name), bytes('r'), publicKey(keyName)
 /** Four hubs with f = 1 and b = 0, so R = 3. */
 export const GENESIS = change(0, publicKey('authority'), ZERO, varint(30_000), list(['h0', 'h1', 'h2', 'h3'].map(hub)), [1, 0]);
 export const enrol = (name, keyName = name) => change(1, list([unit(name, keyName)]));
-export const changeHubs = ({ add = [], retire = [], crashes = 1, forced = false }) =>
-  change(2, list(add.map(hub)), list(retire.map(varint)), [crashes, 0, Number(forced)]);
+export const changeHubs = ({ add = [], retire = [], crashes = 1, liars = 0, forced = false }) =>
+  change(2, list(add.map(hub)), list(retire.map(varint)), [crashes, liars, Number(forced)]);
 export const setMaxAge = (millis) => change(5, varint(millis));
 export const revoke = (cutOff) => change(6, entryBytes(cutOff));
 export const resolveFork = (records, value = 'null') =>
@@ -137,15 +137,20 @@ function proofOf({ entries, witnesses, anchor }) {
 }
 
 /** `logs` lists `{name, log}`; the roster's branches are named `authority`, and have `records`. */
-export function forge({ logs, witnesses, anchor, reads }) {
+export function forge({ logs, witnesses, anchor, reads, confirmations }) {
   const entries = logs.map((each) => ({ ...each, ...entryOf(each.name, each.log) })).sort(entryOrder);
   const proof = proofOf({ entries, witnesses, anchor });
-  const readBytes = ({ hub: id = 0, signer = `h${id}`, label = 0, ageMillis = 5, ...odd }) => join(
+  const readBytes = ({ hub: id = 0, signer = `h${id}`, label = 0, ageMillis = 5, query = '', ...odd }) => join(
     signed('attestation', signer, join(
       [id], odd.proofHash ?? sha256(proof), odd.root ?? stateRoot(entries),
-      [label], i64(ageMillis), i64(1_000_010), bytes(''), ZERO,
+      [label], i64(ageMillis), i64(1_000_010), bytes(query), query ? sha256(odd.answer) : ZERO,
     )),
     bytes(odd.answer ?? ''),
   );
-  return join('MUSTERPF', [1], bytes(proof), list(reads.map(readBytes)));
+  const confirmationBytes = ({ hub: id, signer = `h${id}`, root = stateRoot(entries), of = reads }) => {
+    const digest = sha256(root, list(of.map(({ query }) => bytes(query))), list(of.map(({ answer }) => sha256(answer))));
+    return join(varint(id), signature('confirmation', signer, join(varint(id), digest)));
+  };
+  const confirmed = confirmations ? list(confirmations.map(confirmationBytes)) : [];
+  return join('MUSTERPF', [confirmations ? 2 : 1], bytes(proof), list(reads.map(readBytes)), confirmed);
 }
