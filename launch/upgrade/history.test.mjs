@@ -168,8 +168,8 @@ test('a cluster with a history, one node at a time', async (t) => {
   await t.test('old commands read and check a new hub, but not its decisions', () => {
     site.run(OLD, `query ${hubs[1]} --kind=supply --fresh=60s -o new.proof`);
     site.run(OLD, `verify new.proof ${TRUST} --audit=${hubs[1]} --full`);
-    site.run(NEW, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s -o new.proof`);
-    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, / version 3/);
+    site.run(NEW, `query ${hubs[1]} --kind=decision --key=TRUCK-4 --fresh=60s --one-hub -o new.proof`);
+    assert.match(site.run(OLD, `verify new.proof ${TRUST}`, { exits: [1] }).text, / version 4/);
 
     // 0.1 asks for no doubts. 0.2 does, and must not go ahead on doubts that it cannot read.
     const [exit, verdict] = FROM === '0.1.0' ? [3, /^GO/] : [1, /^NO-GO/];

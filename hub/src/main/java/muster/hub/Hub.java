@@ -1,5 +1,6 @@
 package muster.hub;
 
+import muster.hub.read.PauseWatch;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -125,6 +126,7 @@ public final class Hub implements AutoCloseable {
             new ReadService(
                 node.key(),
                 parts.clock(),
+                own(PauseWatch.ofThisMachine(parts.clock())),
                 index,
                 nonce -> loop.post(new Event.Challenge(nonce)),
                 loop::confirm,

@@ -1,5 +1,8 @@
 package muster.client.read;
 
+import muster.proof.codec.Decoder;
+import java.util.stream.Stream;
+import muster.proof.file.Attestation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -41,7 +44,18 @@ public final class HubClient {
   private static final String NOT_A_HUB =
       "The reply is not from a Muster hub. Check the url in api.json.";
 
+  /**
+   * A hub whose clock falls so far behind the reader's may have been paused, and takes its evidence
+   * for younger than it is. A fresh read depends on no clock, so it is asked for one of those.
+   */
+  private static final long MAX_NEW_LAG_MILLIS = 10_000;
+
+  private static final Duration LAG_WAIT = Duration.ofSeconds(5);
+
   private final HubConnection connection;
+
+  /** How far behind the hub's clock was when it last proved itself current. */
+  private volatile long knownLagMillis;
 
   /** {@code timeout} bounds connecting and each silence, beyond any wait that a read asks for. */
   public HubClient(ApiAccess access, Duration timeout) throws IOException {
@@ -248,6 +262,44 @@ public final class HubClient {
   }
 
   private Reading read(String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      throws IOException {
+    long askedMillis = System.currentTimeMillis();
+    Reading reading = readAtAnyRelease(path, parameters, options);
+    boolean named = options.proof() != null || parameters.get("cursor") != null;
+    if (named || !reading.complete() || reading.evidence() == null) {
+      return reading;
+    }
+    long lagMillis = askedMillis - hubMillis(reading.evidence(), askedMillis);
+    if (options.fresh() != null) {
+      knownLagMillis = Math.max(0, lagMillis);
+    } else if (lagMillis - knownLagMillis > MAX_NEW_LAG_MILLIS) {
+      return unlessPaused(read(path, parameters, options.withFresh(LAG_WAIT)), lagMillis);
+    } else {
+      knownLagMillis = Math.clamp(lagMillis, 0, knownLagMillis);
+    }
+    return reading;
+  }
+
+  private static long hubMillis(Evidence evidence, long otherwise) {
+    try {
+      return Decoder.whole(evidence.attestation(), Attestation::read).timeMillis();
+    } catch (MalformedException _) {
+      // That is for a checker to report.
+      return otherwise;
+    }
+  }
+
+  private static Reading unlessPaused(Reading fresh, long lagMillis) {
+    String why =
+        "This hub's clock is %s behind this machine's, so it may have been paused, and only a fresh proof will do."
+            .formatted(Words.duration(lagMillis));
+    return fresh.complete()
+        ? fresh
+        : fresh.withReasons(Stream.concat(fresh.reasons().stream(), Stream.of(why)).toList());
+  }
+
+  private Reading readAtAnyRelease(
+      String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     try {
       return readOnce(path, parameters, options);

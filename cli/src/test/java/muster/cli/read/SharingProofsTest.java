@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.hub.read.PauseWatch;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -70,6 +71,7 @@ class SharingProofsTest {
 
   private volatile Moment now = between;
   private volatile DiskTrouble trouble = DiskTrouble.NONE;
+  private volatile long pausedMillis;
   private QueryIndex index;
   private ReadService reads;
 
@@ -98,6 +100,7 @@ class SharingProofsTest {
         new ReadService(
             folder.key(),
             () -> now,
+            new PauseWatch(() -> now, () -> now.monotonicNanos(), List.of(() -> now.millis() + pausedMillis)),
             index,
             _ -> {},
             _ -> new CompletableFuture<>(),
@@ -221,6 +224,17 @@ class SharingProofsTest {
           .anyMatch(reason -> reason.matches("1 more hub needed; linked, but .*: h1, h2\\. .*"));
       assertThat(check(aged)).isInstanceOf(Verdict.Valid.class);
     }
+  }
+
+  @Test
+  void soDoesAPauseThatOnlyTheHardwareClockSaw() throws Exception {
+    long ageMillis = read(ReadOptions.RECENT).ageMillis();
+    pausedMillis = 5_000;
+    assertThat(read(ReadOptions.RECENT).ageMillis()).isEqualTo(ageMillis + 5_000);
+
+    pausedMillis = 31_000;
+    assertThat(read(ReadOptions.RECENT).provisional()).isTrue();
+    assertThat(reads.status(false).status()).isEqualTo(Reading.PROVISIONAL);
   }
 
   @Test

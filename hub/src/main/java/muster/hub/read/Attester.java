@@ -22,15 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** Labels an answer and signs for it. */
 final class Attester {
   private final SigningKey key;
+  private final PauseWatch pauses;
 
-  Attester(SigningKey key) {
+  Attester(SigningKey key, PauseWatch pauses) {
     this.key = key;
+    this.pauses = pauses;
   }
 
   /** {@code page} is null for a proof alone. */
   Reading attest(
       Basis basis, @Nullable Answered page, boolean includeProof, Published state, Moment now) {
-    Labelling label = Labelling.of(basis, state, now);
+    Labelling label = Labelling.of(basis, state, now, pauses);
     Proof proof = basis.proof().claim().proof();
     HubView view = state.view();
     Names names = new Names(view.roster());

@@ -24,8 +24,9 @@ record Labelling(
     List<String> advice,
     boolean withdrawn) {
 
-  static Labelling of(Basis basis, Published state, Moment now) {
+  static Labelling of(Basis basis, Published state, Moment byHubClock, PauseWatch pauses) {
     Claim claim = basis.proof().claim();
+    Moment now = pauses.corrected(byHubClock, claim.asOf());
     HubView view = state.view();
     boolean withdrawn = view.damaged() || !view.enrolled() || basis.proof().era() != state.era();
     Long ageMillis = withdrawn || claim.asOf() == null ? null : now.millisSince(claim.asOf());

@@ -41,6 +41,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final LongAdder reads = new LongAdder();
   private final Supplier<Moment> clock;
   private final Moment started;
+  private final PauseWatch pauses;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
   private final ProofService desk;
@@ -62,12 +63,14 @@ public final class ReadService implements Reads, AutoCloseable {
   public ReadService(
       SigningKey key,
       Supplier<Moment> clock,
+      PauseWatch pauses,
       QueryIndex index,
       Consumer<Hash> challenges,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
     this.clock = clock;
     this.started = clock.get();
+    this.pauses = pauses;
     this.index = index;
     this.gauges = gauges;
     this.desk = new ProofService(clock, index::expectQuery);
@@ -75,7 +78,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, challenges);
     this.confirming = new Confirming(index, confirmations);
-    this.attester = new Attester(key);
+    this.attester = new Attester(key, pauses);
     this.overview = new Overview(this, picker, answerer, index, clock);
   }
 
@@ -159,7 +162,7 @@ public final class ReadService implements Reads, AutoCloseable {
     HubGauges measured = gauges.get();
     return new StatusReport(state.view(), now)
         .with(
-            Labelling.of(basis, state, now),
+            Labelling.of(basis, state, now, pauses),
             measured,
             index.backlogRecords(),
             counters(measured, state.view(), now),

@@ -133,6 +133,7 @@ final class Judge {
     }
     if (complete) {
       checkWitnesses(hub, view, Objects.requireNonNull(claim.asOf()));
+      checkLean(hub, view, Objects.requireNonNull(claim.asOf()));
     }
     boolean answered = checkAnswer(hub, frontier, claim.roster());
     proved.add(frontier);
@@ -144,6 +145,19 @@ final class Judge {
       world.marks.reach("a historical read");
     }
     return complete && answered;
+  }
+
+  /** A proof that is made to be confirmed must be as sound as any other. */
+  private void checkLean(SimHub hub, HubView view, Moment since) {
+    Claim lean = Prover.proveLean(view, hub.now(), since, since, null);
+    if (lean != null && lean.completeAt(hub.now(), Long.MAX_VALUE, view)) {
+      world.marks.reach("a lean proof");
+      checkProof(hub, lean, Label.COMPLETE);
+      Set<Entry> included = included(lean.proof().frontier());
+      if (!suspended) {
+        checkCurrent(hub, lean, included);
+      }
+    }
   }
 
   /** Reads every record back from a hub that has caught up, and finds every saved one there. */

@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.protocol.confirm.Gathered;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +48,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub: the real node, store and index, on a simulated machine. */
 final class SimHub extends Machine {
+  private static final long QUERY_MICROS = 1_000;
+
   /** A disk, and whether it still has the first-start marker. */
   record Copy(MemoryDisk disk, boolean firstStart) {}
 
@@ -60,6 +63,7 @@ final class SimHub extends Machine {
   final Liar liar;
   final SimLinks links;
   private final SigningKey key;
+  private final Map<Long, Gathered> gathered = new HashMap<>();
   private final Run enrolment;
 
   /** Every prefix of a unit's log that this hub has ever had on disk, synced. */
@@ -308,8 +312,21 @@ final class SimHub extends Machine {
       case Effect.WakeAt(long nanos) ->
           wakeAt(nanos, () -> handle(new Event.Tick(links.linkState())));
       case Effect.Log(boolean _, String text) -> world.log(this, text);
-      case Effect.Ingested _, Effect.Confirm _, Effect.ConfirmationsGathered _ -> {}
+      case Effect.Confirm job -> recheck(job);
+      case Effect.ConfirmationsGathered done -> gathered.put(done.ticket(), done.gathered());
+      case Effect.Ingested _ -> {}
     }
+  }
+
+  private void recheck(Effect.Confirm job) {
+    boolean _ =
+        job.work().step((query, at, roster) -> Objects.requireNonNull(answer(query, at, roster)));
+    later(QUERY_MICROS, () -> handle(new Event.Rechecked(job.hub(), QUERY_MICROS)));
+  }
+
+  /** What came of the {@link Event.ConfirmationsWanted} of that ticket; null until it has ended. */
+  @Nullable Gathered gathered(long ticket) {
+    return gathered.get(ticket);
   }
 
   private PeerMessage.Pulled answer(Program live, PeerMessage.Pull pull) {
