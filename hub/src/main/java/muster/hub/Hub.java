@@ -1,6 +1,5 @@
 package muster.hub;
 
-import muster.hub.read.PauseWatch;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.security.SecureRandom;
@@ -22,6 +21,7 @@ import muster.hub.net.Port;
 import muster.hub.net.Threads;
 import muster.hub.net.Traffic;
 import muster.hub.read.HubGauges;
+import muster.hub.read.PauseWatch;
 import muster.hub.read.ReadService;
 import muster.hub.sample.ColumnFiles;
 import muster.hub.sample.SampledReads;

@@ -1,8 +1,5 @@
 package muster.client.read;
 
-import muster.proof.codec.Decoder;
-import java.util.stream.Stream;
-import muster.proof.file.Attestation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -18,12 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;

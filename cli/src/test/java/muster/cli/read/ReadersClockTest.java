@@ -1,18 +1,20 @@
 package muster.cli.read;
 
-import muster.hub.Hub;
-import muster.protocol.Moment;
-import muster.client.read.ReadOptions;
-import org.junit.jupiter.api.io.TempDir;
-import muster.hub.HubParts;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
-import muster.client.read.Reading;
-import muster.hub.api.ApiListener;
 import muster.client.read.HubClient;
-import org.junit.jupiter.api.Test;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
-import static org.assertj.core.api.Assertions.assertThat;
+import muster.hub.HubParts;
+import muster.hub.api.ApiListener;
+import muster.protocol.Moment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A hub whose clock is an hour behind the reader's, as it would be after a pause. */
 class ReadersClockTest {
   @TempDir Path temp;
@@ -24,7 +26,8 @@ class ReadersClockTest {
       HubFolder folder = HubFolder.open(cluster.folder.hub(0));
       HubParts parts =
           HubParts.real(folder)
-              .withClock(() -> new Moment(System.nanoTime(), System.currentTimeMillis() - 3_600_000));
+              .withClock(
+                  () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 3_600_000));
       try (Hub _ = Hub.start(folder, new HubOptions(false, null, ApiListener.loopback(0)), parts)) {
         HubClient earlier = cluster.client(0);
         RunningCluster.eventually(() -> earlier.prove(ReadOptions.RECENT), Reading::complete);

@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import muster.hub.read.PauseWatch;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.net.PeerVersion;
 import muster.hub.read.HubGauges;
+import muster.hub.read.PauseWatch;
 import muster.hub.read.ReadService;
 import muster.hub.store.DiskTrouble;
 import muster.io.folder.NodeFolder;
@@ -100,7 +100,8 @@ class SharingProofsTest {
         new ReadService(
             folder.key(),
             () -> now,
-            new PauseWatch(() -> now, () -> now.monotonicNanos(), List.of(() -> now.millis() + pausedMillis)),
+            new PauseWatch(
+                () -> now, () -> now.monotonicNanos(), List.of(() -> now.millis() + pausedMillis)),
             index,
             _ -> {},
             _ -> new CompletableFuture<>(),

@@ -1,19 +1,20 @@
 package muster.hub.read;
 
-import java.util.List;
-import java.nio.file.Files;
-import java.util.function.LongSupplier;
-import muster.protocol.Moment;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.Deque;
 import java.io.IOException;
-import java.util.function.Supplier;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.protocol.Moment;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Notices time that the hub's own clocks have missed, as both may while a virtual machine is
  * paused. It compares them with the machine's other clocks, of which one may have run on.
@@ -120,7 +121,8 @@ public final class PauseWatch implements AutoCloseable {
       }
     }
     long endNanos = runningNanos.getAsLong();
-    restsUntilNanos = endNanos + Math.min(REST_FOR_EACH_LOOK * (endNanos - startNanos), MAX_REST_NANOS);
+    restsUntilNanos =
+        endNanos + Math.min(REST_FOR_EACH_LOOK * (endNanos - startNanos), MAX_REST_NANOS);
     if (missedMillis >= LEAST_PAUSE_MILLIS) {
       note(missedMillis);
     }

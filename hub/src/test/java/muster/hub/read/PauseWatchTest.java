@@ -1,13 +1,15 @@
 package muster.hub.read;
 
-import muster.protocol.Moment;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import muster.protocol.Moment;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** The hardware clock is a file, as it is on Linux. */
 class PauseWatchTest {
   @TempDir Path temp;
@@ -16,7 +18,9 @@ class PauseWatchTest {
   @Test
   void aPauseAgesOnlyWhatCameBeforeItAndACoarseOrUnreadableClockNothing() throws IOException {
     Path hardware = Files.writeString(temp.resolve("since_epoch"), "1000\n");
-    var watch = new PauseWatch(this::now, () -> now().monotonicNanos(), List.of(PauseWatch.secondsIn(hardware)));
+    var watch =
+        new PauseWatch(
+            this::now, () -> now().monotonicNanos(), List.of(PauseWatch.secondsIn(hardware)));
     Moment before = now();
 
     for (String reading : List.of("1002\n", "", "1003.25 77.5\n", "900\n")) {

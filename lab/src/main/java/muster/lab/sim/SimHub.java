@@ -1,6 +1,5 @@
 package muster.lab.sim;
 
-import muster.protocol.confirm.Gathered;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,6 +27,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.protocol.confirm.Gathered;
 import muster.protocol.hub.HubNode;
 import muster.protocol.intake.Ledger;
 import muster.protocol.inventory.Witnesses;

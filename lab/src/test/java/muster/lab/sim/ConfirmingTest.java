@@ -1,31 +1,33 @@
 package muster.lab.sim;
 
-import muster.protocol.node.Event;
-import muster.proof.merge.Page;
-import java.util.stream.IntStream;
-import muster.lab.lie.Lies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
-import muster.proof.file.Answers;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import muster.lab.lie.Lies;
 import muster.lab.scenario.LieMode;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
+import muster.proof.file.Confirmation;
+import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.protocol.Moment;
+import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.Wanted;
+import muster.protocol.node.Event;
+import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.SyncStatus;
-import muster.proof.log.Entry;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import muster.proof.log.Frontier;
-import muster.proof.codec.Bytes;
-import muster.protocol.confirm.Wanted;
-import muster.protocol.Moment;
-import java.util.Set;
-import muster.protocol.prove.Claim;
-import java.util.stream.LongStream;
-import muster.proof.merge.Keys;
-import muster.protocol.confirm.Gathered;
-import muster.proof.merge.Query;
-import java.util.Collections;
-import muster.proof.file.Confirmation;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Hubs ask each other for confirmations, in virtual time. One hub may be down, and one may lie. */
 class ConfirmingTest {
   private static final Query TOTAL = new Query.Values(Keys.one("kind", "key"), Page.FIRST);
@@ -40,19 +42,24 @@ class ConfirmingTest {
     stage.awaitSaved(stage.unit(1));
     stage.run(3_000);
     long tripMillis =
-        stage.view(0).sync().peers().stream().mapToLong(SyncStatus.Peer::roundTripMillis).max().orElseThrow();
+        stage.view(0).sync().peers().stream()
+            .mapToLong(SyncStatus.Peer::roundTripMillis)
+            .max()
+            .orElseThrow();
 
     long startMillis = stage.world.agenda.millis();
     int first = confirm(0, held(0)).confirmations().getFirst().hub();
     stage.world.network.cut(stage.hub(first), stage.hub(0));
     assertThat(confirm(0, held(0)).confirmations()).hasSize(1);
 
-    assertThat(stage.world.agenda.millis() - startMillis).isLessThanOrEqualTo(2 * (tripMillis + 30));
+    assertThat(stage.world.agenda.millis() - startMillis)
+        .isLessThanOrEqualTo(2 * (tripMillis + 30));
   }
 
   @Test
   void aHubWhoseOnlyNeighbourLiesIsConfirmedThroughIt() {
-    IntStream.range(2, 6).forEach(hub -> stage.world.network.separate(stage.hub(0), stage.hub(hub)));
+    IntStream.range(2, 6)
+        .forEach(hub -> stage.world.network.separate(stage.hub(0), stage.hub(hub)));
     stage.hub(1).liar.tell(new Lies(Set.of(LieMode.WRONG_ANSWER), Set.of()));
     stage.run(30_000);
 
@@ -122,13 +129,15 @@ class ConfirmingTest {
     stage.isolate(stage.unit(0), 0, 1, 2);
     Hash answer = answer(1, held(1));
     // Each is a second's work. A peer has two in hand for each asker, and earns one in four.
-    List<Long> flood = LongStream.range(0, 40).mapToObj(_ -> seek(1, held(1), 1_000, answer)).toList();
+    List<Long> flood =
+        LongStream.range(0, 40).mapToObj(_ -> seek(1, held(1), 1_000, answer)).toList();
     stage.run(1_000);
 
     long startMillis = stage.world.agenda.millis();
     assertThat(confirm(0, held(0)).confirmations()).hasSize(1);
     assertThat(stage.world.agenda.millis() - startMillis).isLessThan(500);
-    long confirmed = flood.stream().filter(one -> !outcome(1, one).confirmations().isEmpty()).count();
+    long confirmed =
+        flood.stream().filter(one -> !outcome(1, one).confirmations().isEmpty()).count();
     assertThat(confirmed).isLessThanOrEqualTo(2 * (2 + WAIT_MILLIS / 4_000));
   }
 
@@ -145,10 +154,13 @@ class ConfirmingTest {
     Moment asked = stage.hub(0).now();
     stage.run(2_900);
 
-    Claim lean = Objects.requireNonNull(Prover.proveLean(stage.view(0), stage.hub(0).now(), asked, asked, null));
+    Claim lean =
+        Objects.requireNonNull(
+            Prover.proveLean(stage.view(0), stage.hub(0).now(), asked, asked, null));
 
     assertThat(stage.held(0, stage.unit(0))).isOne();
-    assertThat(lean.proof().frontier().entriesOf(stage.unit(0).id)).containsExactly(Entry.empty(stage.unit(0).id));
+    assertThat(lean.proof().frontier().entriesOf(stage.unit(0).id))
+        .containsExactly(Entry.empty(stage.unit(0).id));
     assertThat(confirm(0, lean.proof().frontier()).confirmations()).hasSize(1);
   }
 
@@ -157,7 +169,8 @@ class ConfirmingTest {
   }
 
   private Hash answer(int hub, Frontier frontier) {
-    return Objects.requireNonNull(stage.hub(hub).answer(TOTAL, frontier, stage.view(hub).roster())).hash();
+    return Objects.requireNonNull(stage.hub(hub).answer(TOTAL, frontier, stage.view(hub).roster()))
+        .hash();
   }
 
   private Gathered confirm(int hub, Frontier frontier) {
@@ -166,14 +179,18 @@ class ConfirmingTest {
 
   private long seek(int hub, Frontier frontier, int queries, Hash answer) {
     var answers =
-        new Answers(Collections.nCopies(queries, Bytes.of(TOTAL.encode())), Collections.nCopies(queries, answer));
+        new Answers(
+            Collections.nCopies(queries, Bytes.of(TOTAL.encode())),
+            Collections.nCopies(queries, answer));
     Wanted wanted = new Wanted(stage.view(hub).roster(), frontier, answers, 1, WAIT_MILLIS);
     stage.hub(hub).handle(new Event.ConfirmationsWanted(++tickets, wanted));
     return tickets;
   }
 
   private Gathered outcome(int hub, long ticket) {
-    for (long waited = 0; waited <= WAIT_MILLIS + 100 && stage.hub(hub).gathered(ticket) == null; waited++) {
+    for (long waited = 0;
+        waited <= WAIT_MILLIS + 100 && stage.hub(hub).gathered(ticket) == null;
+        waited++) {
       stage.run(1);
     }
     return Objects.requireNonNull(stage.hub(hub).gathered(ticket));
