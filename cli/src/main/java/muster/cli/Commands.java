@@ -27,7 +27,7 @@ public final class Commands {
     commands.add("flush", muster.cli.write.FlushCommand.class);
     commands.add("backup", muster.cli.write.BackupCommand.class);
     commands.add("carry", muster.cli.write.CarryCommand.class);
-    commands.add("import", muster.cli.table.ImportCommand.class);
+    commands.add("import", muster.cli.write.ImportCommand.class);
     commands.add("unit", muster.cli.write.UnitCommand.class);
 
     // Reading and checking.

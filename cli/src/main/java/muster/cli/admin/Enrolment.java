@@ -12,7 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import muster.cli.CommandFailure;
 import muster.cli.cluster.InitCommand;
-import muster.cli.table.CsvLines;
+import muster.client.table.CsvLines;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.proof.codec.MalformedException;

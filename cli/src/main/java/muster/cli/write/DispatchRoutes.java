@@ -97,7 +97,7 @@ final class DispatchRoutes {
   }
 
   /** Read each time, since a hub writes a new address when it restarts. */
-  private HubClient openHub() throws IOException {
+  HubClient openHub() throws IOException {
     if (hub == null) {
       throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
     }

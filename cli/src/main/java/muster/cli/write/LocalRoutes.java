@@ -95,6 +95,8 @@ final class LocalRoutes {
           "POST",
           DispatchRoutes.RESOLVE,
           "POST",
+          ImportRoute.PATH,
+          "POST",
           LOG,
           "GET",
           SETTLE,
@@ -203,6 +205,9 @@ final class LocalRoutes {
     } else if (target.path().equals(APPEND)) {
       InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
       append(app, parameters(target, "wait", "expect"));
+    } else if (target.path().equals(ImportRoute.PATH)) {
+      InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
+      importFile(app, target.parameters());
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));
     } else if (target.path().equals(OPENAPI)) {
@@ -254,6 +259,16 @@ final class LocalRoutes {
       app.send(new DefaultHttpContent(Unpooled.copiedBuffer(chunk, UTF_8)));
     }
     app.send(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  private void importFile(LocalConnection app, Map<String, List<String>> parameters)
+      throws IOException {
+    Duration wait =
+        waitOf(Map.of("wait", parameters.getOrDefault("wait", List.of("30s")).getLast()), "");
+    DispatchRoutes.JsonReply reply =
+        new ImportRoute(handle.unit(), dispatch)
+            .answer(app.body(), parameters, (from, to) -> sent(app, from, to, wait));
+    app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
 
   private void dispatch(LocalConnection app, String path, Map<String, String> parameters)

@@ -12,6 +12,7 @@ import muster.client.outbox.KeptRecords;
 import muster.client.read.KeyDoubt;
 import muster.client.unit.UnitFolder;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NearMisses {
   private static final int REMEMBERED = 10_000;
-  private static final int MAX_WARNINGS = 10;
+  static final int MAX_WARNINGS = 10;
   private static final Pattern ODD_SPACE =
       Pattern.compile("^ | $|  |[\\p{Z}\\p{Cc}\\uFEFF\\u200B&&[^ ]]");
 
@@ -56,8 +57,11 @@ public final class NearMisses {
   }
 
   private @Nullable String check(FieldRecord record) {
-    String kind = record.kind();
-    String key = record.key();
+    return record.op() == Op.SHEET ? null : check(record.kind(), record.key());
+  }
+
+  /** The warning for one key, or null. */
+  @Nullable String check(String kind, String key) {
     String name = kind + ":" + key;
     String other = spellings.putIfAbsent(Spelling.fold(kind) + " " + Spelling.fold(key), name);
     if (spellings.size() > REMEMBERED) {

@@ -89,8 +89,14 @@ class DispatchApiTest {
       JsonNode operation = path.getValue().path(method.toLowerCase(Locale.ROOT));
       String query = operation.toString().contains("/fresh") ? "?fresh=60s" : "";
 
+      JsonNode example = operation.findPath("example");
+      query += path.getKey().equals(ImportRoute.PATH) ? "?kind=road&op=set&key=road" : "";
+
       Response response =
-          send(method, path.getKey() + query, operation.findPath("example").toString());
+          send(
+              method,
+              path.getKey() + query,
+              example.isTextual() ? example.asText() : example.toString());
 
       assertThat(response.status()).as("%s", response).isEqualTo(200);
       JsonNode named = operation.at("/responses/200").findPath("$ref");

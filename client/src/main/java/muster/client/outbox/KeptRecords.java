@@ -2,11 +2,14 @@ package muster.client.outbox;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records that an outbox still has, even while another process has it open. */
 public final class KeptRecords {
@@ -74,6 +77,25 @@ public final class KeptRecords {
           // By the program that has the outbox open.
         }
       }
+    }
+  }
+
+  /** The id of a record, or null if it is not kept. It hashes the records before it in its file. */
+  public static @Nullable RecordId idAt(Disk disk, long unit, long position) throws IOException {
+    long start =
+        Segment.filledStarts(disk).stream().filter(one -> one <= position).reduce(-1L, Math::max);
+    if (start < 0) {
+      return null;
+    }
+    try (Segment segment = Segment.open(disk, start)) {
+      Segment.Place first = segment.first(unit);
+      List<Hash> leaves = new ArrayList<>();
+      visit(segment, start, position + 1, (record, _) -> leaves.add(record.leafHash()));
+      return first == null || start + leaves.size() <= position
+          ? null
+          : new RecordId(unit, position, first.log().appendAll(leaves).root());
+    } catch (NoSuchFileException deletedMeanwhile) {
+      return null;
     }
   }
 

@@ -90,6 +90,12 @@ public final class Unit implements Closeable {
     }
   }
 
+  /** Its folder, with the newest roster that it has checked. */
+  public UnitFolder folder() {
+    return new UnitFolder(
+        folder.path(), folder.key(), folder.self(), roster(), folder.rosterSeal(), folder.disk());
+  }
+
   public long id() {
     return folder.self().id();
   }

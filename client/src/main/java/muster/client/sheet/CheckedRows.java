@@ -1,0 +1,361 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import muster.client.input.InputTooLargeException;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.client.sheet.Totals.Label;
+import muster.client.table.Table;
+import muster.client.table.Table.Row;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All the rows of a file, once none is bad or unclear. They are read in the order of their keys.
+ */
+final class CheckedRows implements Closeable {
+  private static final int MAX_PROBLEMS = 10;
+  private static final int PREVIEW_ROWS = 3;
+  private static final int SOME_ROWS = 16;
+  static final int SAMPLE_MARKS = 256;
+
+  /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
+  private static final int LABELLED = 1;
+
+  private final ImportRequest request;
+  private final Op op;
+  private final TableFile file;
+  private final RowMapping mapping;
+  private final long untimedMillis;
+  private final SortedRows sorted;
+  private final Totals totals = new Totals();
+  private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
+  private final List<String> problems = new ArrayList<>();
+  private final TreeSet<Long> namedTotals = new TreeSet<>();
+  private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
+  private final Lowest someRows = new Lowest(SOME_ROWS);
+  private final Lowest sample = new Lowest(SAMPLE_MARKS);
+  private final LongSummaryStatistics times = new LongSummaryStatistics();
+  private Set<Label> leftOut = Set.of();
+  private String rowNoun = "";
+  private long rowsRead;
+  private BigInteger sum = BigInteger.ZERO;
+  private Hash rowHashes = Hash.ZERO;
+
+  CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
+    if (request.op == null || !Op.OF_VALUES.contains(request.op) || request.key.isEmpty()) {
+      throw new ImportRefusedException(
+          "A file needs --op and --key.", "The op is set, add or log.");
+    }
+    this.request = request;
+    this.op = request.op;
+    this.file = file;
+    this.mapping = new RowMapping(request, nowMillis);
+    this.untimedMillis = Math.min(file.savedMillis(), nowMillis);
+    this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
+  }
+
+  /**
+   * Reads the file, and stops at the tenth bad row.
+   *
+   * @param counted told how many rows have been read
+   */
+  void read(LongConsumer counted) throws IOException {
+    try (Table table = file.open(request)) {
+      rowNoun = table.rowNoun();
+      for (Row row; problems.size() < MAX_PROBLEMS && (row = table.next()) != null; ) {
+        InputTooLargeException.check(0, row.number());
+        try {
+          take(row);
+        } catch (MalformedException e) {
+          problems.add(rowNoun + " " + row.number() + ": " + e.getMessage());
+        }
+        counted.accept(++rowsRead);
+      }
+    } catch (MalformedException e) {
+      problems.add(String.valueOf(e.getMessage()));
+    } catch (CharacterCodingException e) {
+      throw new ImportRefusedException(
+          file.path() + " is not " + request.encoding + " text.",
+          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
+    }
+    requireNoProblem();
+    judgeTotals();
+    requireNoProblem();
+    summarise();
+    requireNoProblem();
+  }
+
+  /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
+  void forEach(String seed, Consumer<TableRow> action) {
+    long[] ordinal = {0};
+    forEachWithLast((row, last) -> {
+      boolean again = last != null && TableRow.BY_KEY.compare(row, last) == 0;
+      ordinal[0] = again ? ordinal[0] + 1 : 0;
+      if (!request.nameBy.isEmpty()) {
+        if (!again) {
+          action.accept(row);
+        }
+      } else if (op == Op.SET || seed.isEmpty()) {
+        action.accept(row);
+      } else {
+        Encoder name =
+            new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal[0]);
+        action.accept(
+            row.named(
+                Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(name).toArray(), 15))));
+      }
+    });
+  }
+
+  /** The same, with no names but those from a column. */
+  void forEach(Consumer<TableRow> action) {
+    forEach("", action);
+  }
+
+  void forEachKey(Consumer<String> action) {
+    forEachWithLast((row, last) -> {
+      if (last == null || !last.key().equals(row.key())) {
+        action.accept(row.key());
+      }
+    });
+  }
+
+  Description description() {
+    Fingerprint print = Fingerprint.NONE;
+    for (Map.Entry<Label, Fingerprint> labelled : prints.entrySet()) {
+      print = leftOut.contains(labelled.getKey()) ? print : print.with(labelled.getValue());
+    }
+    return new Description(
+        op,
+        TableFile.nameOf(file.path()),
+        Description.digestOf(file.path()),
+        file.savedMillis(),
+        print.content(),
+        print.cells().w0(),
+        someRows.hashes(),
+        request.time != null,
+        !request.nameBy.isEmpty(),
+        times.getMin(),
+        times.getMax(),
+        times.getCount(),
+        times.getCount(),
+        "");
+  }
+
+  /** The same for the same records, whatever their order and the file's other columns. */
+  Hash version() {
+    return Hash.of(new Encoder().u8(op.code()).hash(rowHashes));
+  }
+
+  /** See {@link SheetVersion#sample}. */
+  List<Integer> sample() {
+    return sample.hashes().stream().map(Long::intValue).toList();
+  }
+
+  String path() {
+    return file.path();
+  }
+
+  /** How a message names a row. */
+  String at(TableRow row) {
+    return rowNoun + " " + row.number();
+  }
+
+  long timeOf(TableRow row) {
+    return request.time == null ? untimedMillis : row.timeMillis();
+  }
+
+  long skipped() {
+    return rowsRead - times.getCount();
+  }
+
+  List<Long> skippedTotals() {
+    return namedTotals.isEmpty() ? totals.numbers(leftOut) : List.copyOf(namedTotals);
+  }
+
+  @Nullable BigInteger total() {
+    return request.hasAmounts() ? sum : null;
+  }
+
+  List<FieldRecord> preview() {
+    return firstRows.values().stream()
+        .map(row -> row.record(request.kind, op, timeOf(row), ""))
+        .toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    sorted.close();
+  }
+
+  private boolean looksForTotals() {
+    return request.hasAmounts() && request.totals != Treatment.KEEP && request.totalsAt.isEmpty();
+  }
+
+  private void take(Row row) {
+    if (request.totalsAt.contains(row.number())) {
+      namedTotals.add(row.number());
+      return;
+    }
+    if (mapping.isSkipped(row)) {
+      return;
+    }
+    String value = mapping.value(row);
+    List<String> keyParts = mapping.keyParts(row);
+    Label label = looksForTotals() ? Totals.labelOf(row, mapping.keyAndTime(row)) : Label.NONE;
+    if (looksForTotals()) {
+      totals.add(row, label, keyParts, new BigInteger(value));
+    }
+    if (label == Label.TOTAL) {
+      return;
+    }
+    String key = mapping.key(row);
+    long millis = mapping.timeMillis(row);
+    String name = Details.NONE.withName(mapping.name(row)).name();
+    FieldRecord record =
+        new TableRow(key, value, millis, name, 0, 0, 0).record(request.kind, op, millis, "");
+    Fingerprint print = Fingerprint.of(record, row.json());
+    prints.merge(label, print, Fingerprint::with);
+    int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
+    sorted.add(new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag));
+  }
+
+  private void judgeTotals() {
+    try {
+      leftOut =
+          looksForTotals()
+              ? totals.leftOut(request.totals == Treatment.SKIP, request.total)
+              : leftOut;
+    } catch (MalformedException e) {
+      problems.add(rowNoun + " " + e.getMessage());
+    }
+    request.totalsAt.stream()
+        .filter(number -> !namedTotals.contains(number))
+        .min(Long::compare)
+        .ifPresent(number ->
+            problems.add(
+                "--totals-at names %s %d, where no row starts".formatted(rowNoun, number)));
+  }
+
+  private void summarise() {
+    forEachWithLast((row, last) -> {
+      String clash = last == null || !last.key().equals(row.key()) ? null : clashOf(last, row);
+      if (clash != null && problems.size() < MAX_PROBLEMS) {
+        problems.add(clash);
+      }
+      if (last == null || row.name().isEmpty() || TableRow.BY_KEY.compare(row, last) != 0) {
+        count(row);
+      }
+    });
+    if (times.getCount() == 0) {
+      problems.add("it has no rows to import");
+    } else if (request.total != null && !request.total.equals(sum)) {
+      problems.add(
+          "its rows add up to %s, and --total says %s; correct the file, or name its totals with --totals-at"
+              .formatted(sum, request.total));
+    }
+  }
+
+  private void count(TableRow row) {
+    times.accept(timeOf(row));
+    someRows.add(row.cells());
+    Encoder fact = new Encoder().text(row.key()).text(row.value());
+    // Sheets of one template share their zeros.
+    if (op == Op.ADD && !row.value().equals("0")) {
+      sample.add(Hash.of(fact).w0());
+    }
+    rowHashes = Fingerprint.sum(rowHashes, Hash.of(fact.i64(row.timeMillis()).text(row.name())));
+    sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
+    if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
+      firstRows.put(row.number(), row);
+      if (firstRows.size() > PREVIEW_ROWS) {
+        firstRows.pollLastEntry();
+      }
+    }
+  }
+
+  /** Why two rows of one key cannot both be taken, or null. */
+  private @Nullable String clashOf(TableRow one, TableRow other) {
+    if ((one.tag() | LABELLED) != (other.tag() | LABELLED)) {
+      return clash(
+          one,
+          other,
+          "rows with different cells all make the key \"" + one.key() + "\", as does",
+          "; take the / out of those cells");
+    }
+    if (!one.name().isEmpty() && one.name().equals(other.name()) && one.cells() != other.cells()) {
+      return clash(
+          one,
+          other,
+          "the name \"" + one.name() + "\" is repeated from",
+          " with the same key; add a column to --name-by");
+    }
+    boolean timed = request.time != null;
+    if (op == Op.SET
+        && one.timeMillis() == other.timeMillis()
+        && !(timed && one.value().equals(other.value()))) {
+      return clash(
+          one,
+          other,
+          "the key \"" + one.key() + "\" is repeated from",
+          (timed ? " with the same time" : ", and with no --time neither is the later")
+              + "; add a column to --key, or use --op log");
+    }
+    return null;
+  }
+
+  private String clash(TableRow one, TableRow other, String trouble, String rest) {
+    return "%1$s %2$d: %3$s %1$s %4$d%5$s"
+        .formatted(
+            rowNoun,
+            Math.max(one.number(), other.number()),
+            trouble,
+            Math.min(one.number(), other.number()),
+            rest);
+  }
+
+  private void forEachWithLast(BiConsumer<TableRow, @Nullable TableRow> action) {
+    boolean skipsAsides = leftOut.contains(Label.ASIDE);
+    TableRow last = null;
+    for (TableRow row : sorted) {
+      if (!skipsAsides || (row.tag() & LABELLED) == 0) {
+        action.accept(row, last);
+        last = row;
+      }
+    }
+  }
+
+  private void requireNoProblem() {
+    if (!problems.isEmpty()) {
+      throw new ImportRefusedException(
+          problems.stream()
+              .map(problem -> file.path() + ": " + problem.replace("\n", "\\n") + ".")
+              .collect(Collectors.joining("\n")),
+          "");
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import muster.client.read.ApiJson;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is remembered of an import, to tell whether a later file is the same, a version of it or
+ * new. It is the blob of its sheet record, in JSON. What is not known is "" or 0.
+ *
+ * @param op that of its rows, or null for an undo
+ * @param file the name of its file
+ * @param path a digest of where that was
+ * @param content {@link Fingerprint#content}
+ * @param cells the start of {@link Fingerprint#cells}
+ * @param someRows the same of a few single rows
+ * @param timed whether its times came from a column
+ * @param byName whether its rows took their names from a column
+ * @param written how many records its parts have
+ * @param seed what the names of its other rows are made from, which outlasts a change of the
+ *     sheet's name
+ */
+record Description(
+    @Nullable Op op,
+    String file,
+    String path,
+    long savedMillis,
+    String content,
+    long cells,
+    List<Long> someRows,
+    boolean timed,
+    boolean byName,
+    long firstMillis,
+    long lastMillis,
+    long rows,
+    long written,
+    String seed) {
+  static final Description UNDO = ofRows(null, "", false, 0, 0, 0);
+
+  Description {
+    Stream.of(file, path, content, someRows, seed).forEach(Objects::requireNonNull);
+    someRows = List.copyOf(someRows);
+  }
+
+  /** Of an import whose file is not known. */
+  static Description ofRows(
+      @Nullable Op op,
+      String content,
+      boolean timed,
+      long firstMillis,
+      long lastMillis,
+      long rows) {
+    return new Description(
+        op,
+        "",
+        "",
+        0,
+        content,
+        0,
+        List.of(),
+        timed,
+        false,
+        firstMillis,
+        lastMillis,
+        rows,
+        rows,
+        "");
+  }
+
+  /** Any program may have written the record. */
+  static Description of(FieldRecord sheet) {
+    try {
+      return Objects.requireNonNullElse(
+          ApiJson.MAPPER.readValue(sheet.blob(), Description.class), UNDO);
+    } catch (IOException _) {
+      return UNDO;
+    }
+  }
+
+  static String digestOf(String path) {
+    return Fingerprint.digits(new Encoder().text(path));
+  }
+
+  Description writtenAs(long records, String nameSeed) {
+    return new Description(
+        op,
+        file,
+        path,
+        savedMillis,
+        content,
+        cells,
+        someRows,
+        timed,
+        byName,
+        firstMillis,
+        lastMillis,
+        rows,
+        records,
+        nameSeed);
+  }
+
+  /** Whether it says how things stand as its file is saved, so that the same rows can be news. */
+  boolean reportsAsSaved() {
+    return op == Op.SET && !timed;
+  }
+
+  /** Whether the other is of this one's file, which has not been saved since. */
+  boolean hasSavingOf(Description other) {
+    return file.equals(other.file) && other.savedMillis <= savedMillis;
+  }
+}

@@ -1,0 +1,89 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import muster.client.read.Evidence;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.log.Op;
+import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
+
+/** Reads what is saved at a hub. Reading a unit's log takes a token that may read every kind. */
+public final class HubRecords implements SavedRecords {
+  private final HubClient hub;
+  private final Roster roster;
+  private ReadOptions options = ReadOptions.RECENT.withFresh(Duration.ofSeconds(30));
+
+  /** The roster is that of the unit that imports. */
+  public HubRecords(HubClient hub, Roster roster) {
+    this.hub = hub;
+    this.roster = roster;
+  }
+
+  @Override
+  public void visitLog(long unit, Consumer<Report> visitor) throws IOException {
+    // The unit may not have heard that it was renamed.
+    String name =
+        Stream.concat(hub.roster().stream().map(signed -> signed.roster()), Stream.of(roster))
+            .map(one -> one.unit(unit))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElseThrow()
+            .name();
+    visit(Question.ofUnit(name + "@" + UnitId.ordinal(unit), 0), visitor);
+  }
+
+  @Override
+  public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
+      throws IOException {
+    visit(
+        Question.historyOf(kind, sheet),
+        report -> {
+          if (report.series().op() == Op.SHEET
+              && report.status().stands()
+              && !report.superseded()) {
+            visitor.accept(report);
+          }
+        });
+  }
+
+  private void visit(Question subject, Consumer<Report> visitor) throws IOException {
+    if (!hub.status().cluster().equals(roster.cluster().hex())) {
+      throw new ImportRefusedException("That hub belongs to another cluster.", "");
+    }
+    Question question = subject.withLimit(Page.MAX_LIMIT).withBlobs().canonicalOnly();
+    Reading page = hub.query(question, options);
+    if (!page.complete()) {
+      throw new IOException(
+          "The read at %s was PROVISIONAL, so it may lack some imports. Nothing was written. Try again, or ask another hub."
+              .formatted(page.hub()));
+    }
+    options = options.after(page);
+    while (true) {
+      Evidence evidence = page.evidence();
+      if (evidence == null) {
+        throw new IOException(String.join(" ", page.reasons()) + " Nothing was written.");
+      }
+      for (Result result : Answer.decode(evidence.attested().answer().toArray()).results()) {
+        if (result instanceof Report report) {
+          visitor.accept(report);
+        }
+      }
+      String cursor = page.cursor();
+      if (cursor == null) {
+        return;
+      }
+      page = hub.query(question.withCursor(cursor), ReadOptions.RECENT);
+    }
+  }
+}

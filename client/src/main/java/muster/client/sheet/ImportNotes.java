@@ -1,0 +1,200 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import muster.client.outbox.DiskRefusedException;
+import muster.client.outbox.KeptRecords;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.OtherCopies;
+import muster.client.read.ApiJson;
+import muster.client.unit.UnitFolder;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unit's notes on the imports in its log. They spare it reading the whole outbox for each import,
+ * and outlast the records that the outbox trims. The log is the truth: notes that do not fit it are
+ * made again.
+ */
+final class ImportNotes {
+  private static final String FILE_NAME = "import-notes";
+
+  /**
+   * The file has a hash of this, and then this in JSON.
+   *
+   * @param size how much of the log the notes cover
+   * @param root the log's root there, in hexadecimal
+   * @param appending whether an import was about to be appended after that
+   * @param unread whether some of the log was lost before it was noted
+   * @param othersRead the end of what other copies of the unit wrote, when a hub last showed it
+   */
+  private record Stored(
+      long size,
+      String root,
+      boolean appending,
+      boolean unread,
+      long othersRead,
+      List<KnownImport> imports) {}
+
+  private final UnitFolder unit;
+  private KnownImports known = new KnownImports(List.of());
+  private Entry covered;
+  private boolean unread;
+  private long othersRead;
+
+  private ImportNotes(UnitFolder unit) {
+    this.unit = unit;
+    covered = Entry.empty(unit.self().id());
+  }
+
+  /** Tells whether an entry is off the unit's log. */
+  interface Placing {
+    Lineage place(Entry entry) throws IOException;
+  }
+
+  /** Reads the notes, and brings them up to the end of the log. */
+  static ImportNotes read(UnitFolder unit, Entry end, Placing log) throws IOException {
+    ImportNotes notes = new ImportNotes(unit);
+    boolean exists = unit.disk().list().contains(FILE_NAME);
+    Stored stored = exists ? parse(unit.disk().readAll(FILE_NAME)) : null;
+    boolean mayHaveImported = exists;
+    if (stored != null && stored.size <= end.size()) {
+      Entry covered = new Entry(end.unit(), stored.size, Hash.fromHex(stored.root));
+      if (log.place(covered) != Lineage.OFF_LOG) {
+        notes.covered = covered;
+        notes.known = new KnownImports(stored.imports);
+        notes.unread = stored.unread;
+        notes.othersRead = stored.othersRead;
+        mayHaveImported = stored.appending;
+      }
+    }
+    notes.catchUp(end, mayHaveImported);
+    return notes;
+  }
+
+  /** A copy, which a hub's answer may add to. */
+  KnownImports known() {
+    return new KnownImports(known.all());
+  }
+
+  /** Whether the unit may have made imports that it does not know of. */
+  boolean mayLackImports() throws IOException {
+    return unread || OtherCopies.end(unit.disk()) > othersRead;
+  }
+
+  /** Adds the imports of every branch of the unit's log, and of the earlier holders of its name. */
+  void readAt(SavedRecords hub) throws IOException {
+    long othersEnd = OtherCopies.end(unit.disk());
+    OldImportScan old = new OldImportScan(unit.path());
+    List<Report> versions = new ArrayList<>();
+    OwnRecords.visitSaved(
+        unit,
+        hub,
+        report -> {
+          if (report.series().op() == Op.SHEET) {
+            versions.add(report);
+          } else {
+            old.add(report.toRecord(), 0);
+          }
+        });
+    List<KnownImport> kept = known.all();
+    old.addSeen(known);
+    versions.forEach(
+        report -> known.addVersion(report.toRecord(), report.id(), 0, report.superseded()));
+    // What is still on its way to the hub may replace some of those.
+    for (KnownImport version : kept) {
+      if (version.encoded() != null) {
+        known.addVersion(
+            version.record(), RecordId.parse(version.identity()), version.end(), false);
+      }
+    }
+    unread = false;
+    othersRead = othersEnd;
+  }
+
+  /** Notes an import in version 1 records, which do not say what file they are from. */
+  void addOld(KnownImport old) {
+    known.addOld(old);
+  }
+
+  /**
+   * Notes the records up to the end.
+   *
+   * @param mayHaveImported whether those that are no longer kept may include an import
+   */
+  void catchUp(Entry end, boolean mayHaveImported) throws IOException {
+    OldImportScan old = new OldImportScan(unit.path());
+    boolean first = covered.size() == 0;
+    othersRead = first ? Math.max(othersRead, old.checkedSize()) : othersRead;
+    SortedMap<Long, FieldRecord> versions = new TreeMap<>();
+    LongSummaryStatistics positions = new LongSummaryStatistics();
+    KeptRecords.visit(
+        unit.disk(),
+        covered.size(),
+        end.size(),
+        (record, position) -> {
+          positions.accept(position);
+          old.add(record, position + 1);
+          if (record.op() == Op.SHEET) {
+            versions.put(position, record);
+          }
+        });
+    long keptFrom = Math.min(positions.getMin(), end.size());
+    boolean hasHole = positions.getCount() < end.size() - keptFrom && othersRead < keptFrom + 1;
+    unread |= hasHole || (mayHaveImported && keptFrom > covered.size());
+    if (first) {
+      old.addTrimmed(known, keptFrom);
+    }
+    old.addSeen(known);
+    for (Map.Entry<Long, FieldRecord> version : versions.entrySet()) {
+      RecordId id = KeptRecords.idAt(unit.disk(), end.unit(), version.getKey());
+      if (id == null) {
+        unread = true;
+      } else {
+        known.addVersion(version.getValue(), id, id.position() + 1, false);
+      }
+    }
+    covered = end;
+  }
+
+  void store(boolean appending) throws DiskRefusedException {
+    try {
+      byte[] json =
+          ApiJson.MAPPER.writeValueAsBytes(
+              new Stored(
+                  covered.size(),
+                  covered.root().hex(),
+                  appending,
+                  unread,
+                  othersRead,
+                  known.all()));
+      unit.disk().replace(FILE_NAME, new Encoder().hash(Hash.of(json)).raw(json).toByteArray());
+    } catch (IOException e) {
+      throw new DiskRefusedException(unit.path().toString(), e);
+    }
+  }
+
+  private static @Nullable Stored parse(byte[] file) {
+    try {
+      Decoder in = new Decoder(file);
+      Hash hash = Hash.read(in);
+      byte[] json = in.raw(in.remaining());
+      return Hash.of(json).equals(hash) ? ApiJson.MAPPER.readValue(json, Stored.class) : null;
+    } catch (IOException | MalformedException damaged) {
+      return null;
+    }
+  }
+}

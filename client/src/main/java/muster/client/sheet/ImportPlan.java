@@ -1,0 +1,35 @@
+package muster.client.sheet;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an import or an undo comes to. */
+sealed interface ImportPlan {
+  /**
+   * It has been done before.
+   *
+   * @param successor what has taken its place since
+   */
+  record Repeat(KnownImport same, @Nullable KnownImport successor) implements ImportPlan {}
+
+  /**
+   * The rows become the version of a sheet that counts.
+   *
+   * @param occasion tells this import from another of the same rows, or is empty
+   * @param replaced the import whose place it takes, which may be of another sheet or old
+   * @param rivals imports that must not have the same rows, since both would count
+   */
+  record Write(
+      String sheet,
+      String occasion,
+      boolean unnamed,
+      @Nullable KnownImport replaced,
+      List<KnownImport> rivals)
+      implements ImportPlan {}
+
+  /**
+   * The rows count already, as another import, so all that is left is to take back the one that
+   * they replace.
+   */
+  record TakeBack(KnownImport replaced, KnownImport same) implements ImportPlan {}
+}

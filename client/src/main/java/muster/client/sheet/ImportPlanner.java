@@ -1,0 +1,279 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
+import muster.client.outbox.KeptRecords;
+import muster.client.sheet.ImportPlan.Repeat;
+import muster.client.sheet.ImportPlan.TakeBack;
+import muster.client.sheet.ImportPlan.Write;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
+final class ImportPlanner {
+  /** Starts the name of a sheet that the user did not name. */
+  static final String MADE_NAME = "import-";
+
+  private final ImportRequest request;
+  private final Description about;
+  private final Hash version;
+  private final KnownImports known;
+  private final OwnRecords own;
+  private final List<KnownImport> standing;
+
+  ImportPlanner(ImportRequest request, CheckedRows rows, KnownImports known, OwnRecords own) {
+    this.request = request;
+    this.about = rows.description();
+    this.version = rows.version();
+    this.known = known;
+    this.own = own;
+    this.standing = known.standing();
+  }
+
+  /** The import that {@code --replaces} names. */
+  static KnownImport named(KnownImports known, String id) {
+    KnownImport found = known.withId(id);
+    if (found == null) {
+      throw new ImportRefusedException(
+          "This unit knows of no import " + id + ".",
+          "If it was made before a restore or a carry, give --hub."
+              + KnownImports.listing(known.standing()));
+    }
+    return found;
+  }
+
+  static void requireLatest(KnownImports known, KnownImport target) {
+    KnownImport latest = known.latestOf(target);
+    if (latest == null || !latest.id().equals(target.id())) {
+      throw new ImportRefusedException(
+          "Import "
+              + target.id()
+              + " has been "
+              + (latest == null || latest.undoes() ? "taken back." : "replaced."),
+          latest == null
+              ? "Leave out --replaces, or give it the import that has its place:"
+                  + KnownImports.listing(known.standing())
+              : "To replace what has its place, give --replaces " + latest.id() + ".");
+    }
+  }
+
+  ImportPlan plan() throws IOException {
+    KnownImport target = request.replaces == null ? null : named(known, request.replaces);
+    KnownImport latest = target == null ? null : known.latestOf(target);
+    if (target != null) {
+      boolean inPlace =
+          latest != null
+              && hasTheseRows(latest)
+              && (request.sheet == null || request.sheet.equals(latest.sheet()));
+      if (latest != null && inPlace && !hasRival(latest) && !isNewsBeside(latest)) {
+        return new Repeat(latest, null);
+      }
+      requireLatest(known, target);
+    }
+    if (request.sheet != null) {
+      return versionOf(request.sheet, latest);
+    }
+    return latest == null ? plain() : inPlaceOf(latest);
+  }
+
+  private ImportPlan versionOf(String sheet, @Nullable KnownImport target) throws IOException {
+    List<KnownImport> heads = known.headsOf(request.kind, sheet);
+    KnownImport current = heads.isEmpty() ? null : heads.getLast();
+    if (current == null || current.undoes()) {
+      return firstVersionOf(sheet, target);
+    }
+    if (target == null && !request.newVersion) {
+      if (heads.stream().allMatch(this::hasVersion) && !isNewsBeside(current)) {
+        return new Repeat(current, null);
+      }
+      boolean earlier =
+          heads.stream().noneMatch(this::hasVersion)
+              && current.content().follows().contains(version);
+      if (earlier
+          && !(about.reportsAsSaved() && about.savedMillis() > current.about().savedMillis())) {
+        throw new ImportRefusedException(
+            "These rows are an earlier version of the sheet %s, which import %s replaced."
+                .formatted(sheet, current.id()),
+            "If they should count again, give --new-version.");
+      }
+    }
+    return new Write(sheet, "", false, target == null ? current : target, List.of());
+  }
+
+  /** The same file, imported before with no name, takes this name. */
+  private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) {
+    KnownImport replaced = target;
+    for (KnownImport twin : request.separate ? List.<KnownImport>of() : standing) {
+      if (hasContent(twin) && !twin.equals(replaced)) {
+        if (replaced == null && !twin.hasGivenName()) {
+          replaced = twin;
+        } else if (about.op() != Op.SET && !about.byName()) {
+          throw new ImportRefusedException(
+              "Import " + twin.text() + " has the same rows. Both would count.",
+              "To give it this name, give --replaces %s. If the rows are new, give --separate."
+                  .formatted(twin.id()));
+        }
+      }
+    }
+    List<KnownImport> unnamed =
+        rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
+    return new Write(sheet, "", false, replaced, request.separate ? List.of() : unnamed);
+  }
+
+  private ImportPlan inPlaceOf(KnownImport target) throws IOException {
+    for (KnownImport twin : standing) {
+      if (hasContent(twin) && !twin.equals(target) && !isNewBeside(List.of(twin))) {
+        return target.undoes() ? new Repeat(twin, null) : new TakeBack(target, twin);
+      }
+    }
+    String occasion = target.id();
+    boolean sameSheet = !target.old() && target.kind().equals(request.kind);
+    return new Write(
+        sameSheet ? target.sheet() : madeName(occasion),
+        occasion,
+        isUnnamed() && (target.undoes() ? !target.hasGivenName() : target.unnamed()),
+        target,
+        rivalsOf(target));
+  }
+
+  private ImportPlan plain() throws IOException {
+    List<KnownImport> same = known.all().stream().filter(this::hasContent).toList();
+    if (!same.isEmpty() && !isNewBeside(same)) {
+      List<KnownImport> found =
+          narrowed(
+              same,
+              earlier ->
+                  earlier.about().hasSavingOf(about)
+                      && (request.separate || about.reportsAsSaved()));
+      return repeat(narrowed(found, standing::contains).getLast());
+    }
+    String occasion =
+        about.reportsAsSaved() && (request.separate || !same.isEmpty())
+            ? about.savedMillis() + " " + about.file()
+            : request.separate ? about.file() : "";
+    return new Write(madeName(occasion), occasion, isUnnamed(), null, rivalsOf(null));
+  }
+
+  /** Whether the file is a new import, though these have the same rows. */
+  private boolean isNewBeside(List<KnownImport> same) throws IOException {
+    if (same.stream().anyMatch(earlier -> earlier.about().hasSavingOf(about))) {
+      return false;
+    }
+    if (about.reportsAsSaved()) {
+      KnownImport last = same.getLast();
+      long lastSaved =
+          last.about().file().isEmpty()
+              ? last.about().lastMillis() + 1
+              : last.about().savedMillis();
+      boolean namesake = last.about().file().equals(about.file());
+      return request.separate
+          || (about.savedMillis() >= lastSaved
+              && (!namesake || !standing.contains(last) || isNewsBeside(last)));
+    }
+    for (KnownImport earlier : request.separate ? same : List.<KnownImport>of()) {
+      // A retry may have fetched its file again, with a new time.
+      if (earlier.about().file().isEmpty() || earlier.about().file().equals(about.file())) {
+        throw new ImportRefusedException(
+            "Import " + earlier.text() + " has these rows, and may be of this very file.",
+            "If they are new, give %s. If not, leave out --separate."
+                .formatted(
+                    earlier.about().file().isEmpty()
+                        ? "--sheet and a name too"
+                        : "the file another name"));
+      }
+    }
+    return request.separate;
+  }
+
+  /** Whether a later saving of a standing import's rows says more: the unit has reported since. */
+  private boolean isNewsBeside(KnownImport same) throws IOException {
+    if (!about.reportsAsSaved() || about.savedMillis() <= same.about().savedMillis()) {
+      return false;
+    }
+    LongSummaryStatistics quiet = new LongSummaryStatistics();
+    KeptRecords.visit(
+        own.unit().disk(),
+        same.end(),
+        own.end().size(),
+        (record, position) -> {
+          boolean bears =
+              record.kind().equals(request.kind)
+                  && record.op() == Op.SET
+                  && record.timeMillis() < about.savedMillis();
+          if (!bears && (record.supersedes().isEmpty() || record.op() == Op.SHEET)) {
+            quiet.accept(position);
+          }
+        });
+    return request.separate || same.end() == 0 || quiet.getCount() < own.end().size() - same.end();
+  }
+
+  /** A file that was replaced comes back only in place of another, never by being run again. */
+  private ImportPlan repeat(KnownImport same) {
+    KnownImport latest = known.latestOf(same);
+    if (latest == null || latest.undoes()) {
+      throw new ImportRefusedException(
+          "These rows were import " + same.id() + ", which was taken back.",
+          "To have them count again, give "
+              + (latest == null ? "--sheet and a name." : "--replaces " + latest.id() + "."));
+    }
+    return new Repeat(same, latest.id().equals(same.id()) ? null : latest);
+  }
+
+  /** Under --separate, only an earlier release's other reading of this very file is a rival. */
+  private List<KnownImport> rivalsOf(@Nullable KnownImport replaced) {
+    return standing.stream()
+        .filter(rival -> rival.kind().equals(request.kind) && rival.about().op() == about.op())
+        .filter(rival -> about.op() != Op.SET || (request.separate && about.timed()))
+        .filter(rival ->
+            !hasContent(rival)
+                && !rival.equals(replaced)
+                && !(rival.about().byName() && about.byName()))
+        .filter(rival ->
+            !request.separate
+                || (rival.old() && List.of("", about.file()).contains(rival.about().file())))
+        .toList();
+  }
+
+  private boolean hasRival(KnownImport head) {
+    return !head.old()
+        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(this::hasVersion);
+  }
+
+  private boolean isUnnamed() {
+    return !request.separate && !about.byName();
+  }
+
+  /** It is the same after a restore or a carry, and differs at another unit. */
+  private String madeName(String occasion) {
+    long firstHolder = OwnRecords.holdersOf(own.unit()).getFirst();
+    return MADE_NAME
+        + Fingerprint.digits(
+            new Encoder()
+                .i64(firstHolder)
+                .text(about.content())
+                .bool(about.byName())
+                .text(occasion));
+  }
+
+  private boolean hasTheseRows(KnownImport other) {
+    return other.kind().equals(request.kind)
+        && (other.old() ? hasContent(other) : hasVersion(other));
+  }
+
+  private boolean hasContent(KnownImport other) {
+    return other.about().content().equals(about.content());
+  }
+
+  private boolean hasVersion(KnownImport other) {
+    return other.version().equals(version.hex());
+  }
+
+  /** Those that pass the test, or all if none does. */
+  static List<KnownImport> narrowed(List<KnownImport> imports, Predicate<KnownImport> test) {
+    return imports.stream().anyMatch(test) ? imports.stream().filter(test).toList() : imports;
+  }
+}

@@ -1,0 +1,206 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.nio.charset.Charset;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import muster.client.table.Numerals;
+import muster.client.table.Table;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to import a table. Each method is the option of {@code muster import} with the same name, and
+ * returns this request. Null leaves an option out.
+ */
+public final class ImportRequest {
+  /** What to do with rows that the importer would otherwise ask about. */
+  public enum Treatment {
+    SKIP,
+    KEEP
+  }
+
+  final String kind;
+  @Nullable Op op;
+  List<String> key = List.of();
+  @Nullable String value;
+  @Nullable String time;
+  List<String> nameBy = List.of();
+  @Nullable String dateFormat;
+  @Nullable ZoneId zone;
+  @Nullable Character thousands;
+  boolean skipBlank;
+  @Nullable Treatment totals;
+  Set<Long> totalsAt = Set.of();
+  @Nullable BigInteger total;
+  @Nullable Treatment older;
+  Charset encoding = UTF_8;
+  long header;
+  boolean multiline;
+  @Nullable String sheet;
+  boolean newVersion;
+  @Nullable String replaces;
+  boolean separate;
+  boolean dryRun;
+
+  public ImportRequest(String kind) {
+    this.kind = kind;
+  }
+
+  public ImportRequest op(@Nullable Op ofRows) {
+    op = ofRows;
+    return this;
+  }
+
+  public ImportRequest key(String... columns) {
+    key = List.of(columns);
+    return this;
+  }
+
+  public ImportRequest value(@Nullable String column) {
+    value = column;
+    return this;
+  }
+
+  public ImportRequest time(@Nullable String column) {
+    time = column;
+    return this;
+  }
+
+  public ImportRequest nameBy(String... columns) {
+    nameBy = List.of(columns);
+    return this;
+  }
+
+  public ImportRequest dateFormat(@Nullable String pattern) {
+    dateFormat = pattern;
+    return this;
+  }
+
+  public ImportRequest zone(@Nullable ZoneId ofTimes) {
+    zone = ofTimes;
+    return this;
+  }
+
+  public ImportRequest thousands(@Nullable Character mark) {
+    thousands = mark;
+    return this;
+  }
+
+  public ImportRequest skipBlank(boolean skip) {
+    skipBlank = skip;
+    return this;
+  }
+
+  public ImportRequest totals(@Nullable Treatment treatment) {
+    totals = treatment;
+    return this;
+  }
+
+  public ImportRequest totalsAt(Set<Long> lines) {
+    totalsAt = Set.copyOf(lines);
+    return this;
+  }
+
+  public ImportRequest total(@Nullable BigInteger sum) {
+    total = sum;
+    return this;
+  }
+
+  public ImportRequest older(@Nullable Treatment treatment) {
+    older = treatment;
+    return this;
+  }
+
+  public ImportRequest encoding(Charset ofFile) {
+    encoding = ofFile;
+    return this;
+  }
+
+  /** With 0, the header is looked for. */
+  public ImportRequest header(long line) {
+    header = line;
+    return this;
+  }
+
+  public ImportRequest multiline(boolean noStrayQuotes) {
+    multiline = noStrayQuotes;
+    return this;
+  }
+
+  public ImportRequest sheet(@Nullable String name) {
+    sheet = name == null ? null : Table.tidy(name);
+    return this;
+  }
+
+  public ImportRequest newVersion(boolean isNew) {
+    newVersion = isNew;
+    return this;
+  }
+
+  public ImportRequest replaces(@Nullable String importId) {
+    replaces = importId;
+    return this;
+  }
+
+  public ImportRequest separate(boolean allNew) {
+    separate = allNew;
+    return this;
+  }
+
+  public ImportRequest dryRun(boolean writeNothing) {
+    dryRun = writeNothing;
+    return this;
+  }
+
+  /** Refuses options that are empty, do not go together or would be ignored. */
+  void check(boolean undo) {
+    if (kind.isEmpty() || "".equals(sheet) || columns().contains("")) {
+      throw new ImportRefusedException(
+          "An option is empty.", "Name a kind, and each column or sheet.");
+    }
+    if (undo && (separate || newVersion)) {
+      throw new ImportRefusedException("--undo does not go with --separate or --new-version.", "");
+    }
+    if (totals != null && !totalsAt.isEmpty()) {
+      throw new ImportRefusedException(
+          "--totals does not go with --totals-at.", "Give one of them.");
+    }
+    if (thousands != null && Numerals.MARKS.indexOf(thousands) < 0) {
+      throw new ImportRefusedException(
+          "--thousands cannot be " + thousands + ".",
+          "Give a comma, a point, a space or an apostrophe.");
+    }
+    requireUse("--date-format", dateFormat != null, "--time", time != null);
+    requireUse("--zone", zone != null, "--time", time != null);
+    requireUse("--skip-blank", skipBlank, "--value", value != null);
+    requireUse("--totals", totals != null, "--op add", hasAmounts());
+    requireUse("--totals-at", !totalsAt.isEmpty(), "--op add", hasAmounts());
+    requireUse("--total", total != null, "--op add", hasAmounts());
+    requireUse("--older", older != null, "--op set", op == Op.SET);
+    requireUse("--name-by", !nameBy.isEmpty(), "--op add or log", op == Op.ADD || op == Op.LOG);
+    requireUse("--new-version", newVersion, "--sheet", sheet != null);
+  }
+
+  boolean hasAmounts() {
+    return op == Op.ADD;
+  }
+
+  /** Every column that is named, with those of the key first. */
+  List<String> columns() {
+    return Stream.of(key.stream(), Stream.of(value, time).filter(Objects::nonNull), nameBy.stream())
+        .<String>flatMap(names -> names)
+        .toList();
+  }
+
+  static void requireUse(String option, boolean given, String needed, boolean present) {
+    if (given && !present) {
+      throw new ImportRefusedException(option + " does nothing without " + needed + ".", "");
+    }
+  }
+}

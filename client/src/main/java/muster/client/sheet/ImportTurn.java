@@ -1,0 +1,256 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import muster.client.input.RecordVersions;
+import muster.client.outbox.DiskRefusedException;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.Outbox;
+import muster.client.outbox.Outbox.Span;
+import muster.client.sheet.ImportPlan.Repeat;
+import muster.client.sheet.ImportPlan.TakeBack;
+import muster.client.sheet.ImportPlan.Write;
+import muster.client.unit.UnitFolder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
+
+/** One import or undo, while no other runs at its unit: from what the unit knows, to one append. */
+final class ImportTurn {
+  private final ImportRequest request;
+  private final ImportingUnit unit;
+  private final OwnRecords own;
+  private final ImportNotes notes;
+  private final KnownImports known;
+  private final SheetWriter writer;
+  private final long nowMillis;
+  private final boolean hasSheets;
+  private final boolean hasHub;
+
+  ImportTurn(
+      ImportRequest request,
+      ImportingUnit unit,
+      @Nullable SavedRecords hub,
+      long nowMillis,
+      RandomGenerator random)
+      throws IOException {
+    this.request = request;
+    this.unit = unit;
+    this.nowMillis = nowMillis;
+    hasHub = hub != null;
+    // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
+    Entry end = request.dryRun ? peek(unit.folder()) : unit.end();
+    UnitFolder folder = unit.folder();
+    hasSheets = folder.roster().allows(ReleaseLevel.V0_4);
+    if (!hasSheets && (request.sheet != null || !request.nameBy.isEmpty())) {
+      throw RecordVersions.needsRelease(request.sheet != null ? "--sheet" : "--name-by");
+    }
+    notes = ImportNotes.read(folder, end, request.dryRun ? _ -> Lineage.NOT_KEPT : unit::place);
+    boolean needsLog =
+        request.sheet == null
+            || request.replaces != null
+            || notes.mayLackImports()
+            || OwnRecords.holdersOf(folder).size() > 1;
+    if (hub != null && needsLog) {
+      notes.readAt(hub);
+    }
+    own = new OwnRecords(folder, end, needsLog ? hub : null);
+    known = notes.known();
+    KnownImport target = request.replaces == null ? null : known.withId(request.replaces);
+    if (hub != null && request.sheet != null) {
+      readVersions(hub, request.kind, request.sheet);
+    } else if (hub != null && target != null && !target.old()) {
+      readVersions(hub, target.kind(), target.sheet());
+    }
+    writer = new SheetWriter(known, folder, nowMillis, random);
+  }
+
+  Imported add(CheckedRows rows) throws IOException {
+    return switch (new ImportPlanner(request, rows, known, own).plan()) {
+      case Repeat(KnownImport same, KnownImport successor) -> {
+        if (successor == null && hasSheets && same.replacedBy() == null && own.lackRowsOf(same)) {
+          String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
+          yield write(new Write(sheet, "", same.unnamed(), same, List.of()), rows);
+        }
+        if (!request.dryRun) {
+          store();
+        }
+        long to = Math.min(same.end(), own.end().size());
+        long from = Math.max(0, to - (same.old() ? same.about().rows() : 1));
+        yield imported(same.id(), rows, 0, null, successor, false, from, to);
+      }
+      case TakeBack(KnownImport replaced, KnownImport same) -> {
+        Imported undone = takeBack(replaced);
+        yield imported(same.id(), rows, 0, replaced, null, true, undone.from(), undone.to());
+      }
+      case Write plan -> write(plan, rows);
+    };
+  }
+
+  Imported undo(@Nullable UndoneFile file) throws IOException {
+    if (request.replaces != null) {
+      KnownImport target = ImportPlanner.named(known, request.replaces);
+      ImportPlanner.requireLatest(known, target);
+      if (target.undoes()) {
+        throw new ImportRefusedException(
+            target.id() + " is an undo, so there is nothing to undo.",
+            "Import the file in its place.");
+      }
+      return takeBack(target);
+    }
+    if (request.sheet == null) {
+      return takeBack(Objects.requireNonNull(file).findIn(known, request));
+    }
+    List<KnownImport> heads = known.headsOf(request.kind, request.sheet);
+    KnownImport current = heads.isEmpty() || heads.getLast().undoes() ? null : heads.getLast();
+    if (heads.isEmpty() && hasHub) {
+      throw new ImportRefusedException(
+          "There is no sheet %s of kind %s, so there is nothing to undo."
+              .formatted(request.sheet, request.kind),
+          "Check both names.");
+    }
+    Hash shown = file == null || file.rows() == null ? null : file.rows().version();
+    return undone(writer.undo(request.kind, request.sheet, current, shown), current);
+  }
+
+  private Imported write(Write plan, CheckedRows rows) throws IOException {
+    if (request.sheet == null && request.nameBy.isEmpty()) {
+      requireAllImportsKnown();
+    }
+    new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
+    KnownImport replaced =
+        plan.replaced() == null || plan.replaced().undoes() ? null : plan.replaced();
+    try (PendingRows pending = new PendingRows(own.unit().path(), request.op);
+        OldImportWriter old = new OldImportWriter(own, nowMillis)) {
+      pending.select(request, plan, rows, known, own);
+      String id;
+      Span span;
+      if (hasSheets) {
+        id = KnownImport.idOf(request.kind, plan.sheet(), rows.version());
+        span = append(writer.version(request.kind, plan, rows, pending), null);
+      } else {
+        if (replaced != null) {
+          old.takeBack(
+              replaced,
+              request.op == Op.SET && replaced.kind().equals(request.kind) ? pending : null);
+        }
+        id = OldImportWriter.idOf(rows.description().content(), plan.occasion());
+        span =
+            append(
+                old.rows(request.kind, id, rows, pending),
+                to -> KnownImport.old(id, request.kind, rows.description(), to));
+      }
+      return imported(id, rows, pending.skipped(), replaced, null, true, span.from(), span.to());
+    }
+  }
+
+  private Imported takeBack(KnownImport target) throws IOException {
+    requireAllImportsKnown();
+    if (hasSheets) {
+      return undone(writer.undo(target), target);
+    }
+    try (OldImportWriter old = new OldImportWriter(own, nowMillis)) {
+      old.takeBack(target, null);
+      String id = OldImportWriter.idOf(OldImportScan.UNDO_CONTENT, target.id());
+      return undone(id, target, append(old.undo(id), null));
+    }
+  }
+
+  private Imported undone(FieldRecord undo, @Nullable KnownImport target) throws IOException {
+    String id =
+        KnownImport.idOf(
+            undo.kind(), undo.key(), Objects.requireNonNull(undo.details().sheet()).version());
+    return undone(id, target, append(List.of(undo).iterator(), null));
+  }
+
+  private static Imported undone(String id, @Nullable KnownImport target, Span span) {
+    return new Imported(
+        id,
+        target == null ? 0 : target.about().rows(),
+        0,
+        List.of(),
+        null,
+        target == null ? null : target.id(),
+        null,
+        true,
+        span.from(),
+        span.to(),
+        List.of());
+  }
+
+  private static Imported imported(
+      String id,
+      CheckedRows rows,
+      long older,
+      @Nullable KnownImport replaced,
+      @Nullable KnownImport successor,
+      boolean changed,
+      long from,
+      long to) {
+    return new Imported(
+        id,
+        rows.description().rows() - older,
+        rows.skipped() + older,
+        rows.skippedTotals(),
+        rows.total(),
+        replaced == null ? null : replaced.id(),
+        successor == null ? null : successor.id(),
+        changed,
+        from,
+        to,
+        rows.preview());
+  }
+
+  private Span append(Iterator<FieldRecord> records, @Nullable LongFunction<KnownImport> old)
+      throws IOException {
+    if (request.dryRun) {
+      return new Span(Peaks.EMPTY, 0);
+    }
+    notes.store(true);
+    Span span = unit.append(records);
+    try {
+      if (old != null) {
+        notes.addOld(old.apply(span.to()));
+      }
+      notes.catchUp(unit.end(), true);
+      notes.store(false);
+    } catch (IOException _) {
+      // The records are queued. As after a kill, the next import makes these notes from the log.
+    }
+    return span;
+  }
+
+  private void requireAllImportsKnown() throws IOException {
+    if (notes.mayLackImports()) {
+      throw new ImportRefusedException(
+          "This unit was restored or copied, and cannot tell what its other copy imported.",
+          "Give --hub once, so that it reads its log there. An import with --sheet needs no hub.");
+    }
+  }
+
+  private void store() {
+    try {
+      notes.store(false);
+    } catch (DiskRefusedException _) {
+      // They are made again.
+    }
+  }
+
+  private void readVersions(SavedRecords hub, String kind, String sheet) throws IOException {
+    hub.visitVersions(
+        kind, sheet, report -> known.addVersion(report.toRecord(), report.id(), 0, false));
+  }
+
+  private static Entry peek(UnitFolder folder) throws IOException {
+    Outbox.Sizes sizes = Outbox.peek(folder.disk(), folder.self().id());
+    return new Entry(folder.self().id(), sizes.queued(), sizes.root());
+  }
+}

@@ -1,0 +1,125 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import muster.client.outbox.DiskRefusedException;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
+import muster.io.disk.FolderLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Imports tables at a unit, and takes imports back. Each call queues all of its records or none,
+ * and one that throws {@link ImportRefusedException} has written nothing. Imports at one unit take
+ * turns, also between programs.
+ */
+public final class Importer {
+  private static final Duration LOCK_POLL = Duration.ofMillis(50);
+
+  private final ImportingUnit unit;
+  private final @Nullable SavedRecords hub;
+  private final InstantSource clock;
+  private final RandomGenerator random;
+  private final Listener listener;
+
+  /** Follows the reading of a file. */
+  public interface Listener {
+    /** How many rows have been read so far. */
+    default void counted(long rows) {}
+
+    /** Each key of a file that has no bad row, once. */
+    default void key(String kind, String key) {}
+  }
+
+  /** With no hub, it knows only what this unit has imported. */
+  public Importer(ImportingUnit unit, @Nullable SavedRecords hub) {
+    this(unit, hub, InstantSource.system(), new SecureRandom(), new Listener() {});
+  }
+
+  /** No two imports may draw the same numbers from {@code random}. */
+  public Importer(
+      ImportingUnit unit,
+      @Nullable SavedRecords hub,
+      InstantSource clock,
+      RandomGenerator random,
+      Listener listener) {
+    this.unit = unit;
+    this.hub = hub;
+    this.clock = clock;
+    this.random = random;
+    this.listener = listener;
+  }
+
+  /** Imports a file, and returns once its records are queued. */
+  public Imported run(ImportRequest request, TableFile file) throws IOException {
+    request.check(false);
+    try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
+      rows.read(listener::counted);
+      rows.forEachKey(key -> listener.key(request.kind, key));
+      return inTurn(request, turn -> turn.add(rows));
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  /**
+   * Takes back the sheet that the request names, the import that it {@linkplain
+   * ImportRequest#replaces replaces}, or else the unit's last import of the file.
+   */
+  public Imported undo(ImportRequest request, @Nullable TableFile file) throws IOException {
+    request.check(true);
+    if (file == null && request.sheet == null && request.replaces == null) {
+      throw new ImportRefusedException(
+          "--undo needs to know what to take back.", "Give the file, --sheet or --replaces.");
+    }
+    if (file == null
+        || request.replaces != null
+        || (request.sheet != null && request.key.isEmpty())) {
+      return inTurn(request, turn -> turn.undo(null));
+    }
+    try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
+      UndoneFile undone = UndoneFile.read(rows, file, listener::counted);
+      return inTurn(request, turn -> turn.undo(undone));
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  private interface Step {
+    Imported take(ImportTurn turn) throws IOException;
+  }
+
+  private Imported inTurn(ImportRequest request, Step step) throws IOException {
+    try (FolderLock _ =
+        request.dryRun ? null : lock(unit.folder().path().resolve(OldImportScan.FOLDER))) {
+      return step.take(new ImportTurn(request, unit, hub, clock.millis(), random));
+    } catch (UncheckedIOException e) {
+      throw Objects.requireNonNull(e.getCause());
+    }
+  }
+
+  private static FolderLock lock(Path folder) throws IOException {
+    try {
+      Disk _ = FolderDisk.at(folder);
+      while (true) {
+        FolderLock lock = FolderLock.tryTake(folder);
+        if (lock != null) {
+          return lock;
+        }
+        Thread.sleep(LOCK_POLL);
+      }
+    } catch (IOException e) {
+      throw new DiskRefusedException(folder.toString(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for another import.");
+    }
+  }
+}

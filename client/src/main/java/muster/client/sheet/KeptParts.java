@@ -1,0 +1,127 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the parts of a sheet's last version whose rows are all in the new one. Those are listed
+ * again, and not written again, so a ledger that has grown costs only its new rows.
+ */
+final class KeptParts implements Closeable {
+  private final SortedRows earlier;
+  private final SortedRows fresh;
+  private final List<Hash> parts;
+  private final long[] partRows;
+  private final BitSet lost = new BitSet();
+
+  /** With no {@code last} version, none is kept. */
+  KeptParts(Path scratch, @Nullable KnownImport last) {
+    earlier = new SortedRows(scratch, TableRow.BY_KEY);
+    fresh = new SortedRows(scratch, TableRow.BY_KEY);
+    parts = last == null ? List.of() : last.content().parts();
+    partRows = new long[parts.size()];
+  }
+
+  /** Whether any part of that version could serve for these rows. */
+  static boolean mayServe(KnownImport last, Description about) {
+    Description its = last.about();
+    // The rows of a report take the time of each saving.
+    return last.end() > 0
+        && its.op() == about.op()
+        && its.timed() == about.timed()
+        && !about.reportsAsSaved()
+        && last.content().parts().size() + SheetWriter.MAX_NEW_PARTS <= SheetVersion.MAX_ITEMS;
+  }
+
+  /** Compares the last version's rows in the outbox with the new ones. */
+  void compare(KnownImport last, OwnRecords own, CheckedRows rows, String seed) throws IOException {
+    Map<Hash, Integer> indexes = new HashMap<>();
+    parts.forEach(part -> indexes.put(part, indexes.size()));
+    own.visitKept((record, _) -> {
+      SheetRow row = record.details().row();
+      Integer part = row == null ? null : indexes.get(row.part());
+      if (part != null) {
+        partRows[part]++;
+        earlier.add(TableRow.of(record, last.about().timed() ? record.timeMillis() : 0, part));
+      }
+    });
+    rows.forEach(seed, fresh::add);
+    boolean isSet = last.about().op() == Op.SET;
+    String[] keyOfNewRow = {null};
+    join((row, same) -> {
+      if (row == null) {
+        lost.set(Objects.requireNonNull(same).tag());
+      } else if (same == null) {
+        keyOfNewRow[0] = row.key();
+      } else if (isSet && row.key().equals(keyOfNewRow[0])) {
+        lost.set(same.tag());
+      }
+    });
+    // A unit's last report of a key is its word, so none may be written after a later one.
+    if (LongStream.of(partRows).sum() != last.about().written() || (isSet && !lost.isEmpty())) {
+      lost.set(0, parts.size());
+    }
+  }
+
+  List<Hash> parts() {
+    return kept().mapToObj(parts::get).toList();
+  }
+
+  long rows() {
+    return kept().mapToLong(part -> partRows[part]).sum();
+  }
+
+  /** Gives the new rows that the kept parts lack, in the order of their keys. */
+  void forEachMissing(Consumer<TableRow> action) {
+    join((row, same) -> {
+      if (row != null && (same == null || lost.get(same.tag()))) {
+        action.accept(row);
+      }
+    });
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (earlier) {
+      fresh.close();
+    }
+  }
+
+  private IntStream kept() {
+    return IntStream.range(0, parts.size()).filter(part -> !lost.get(part));
+  }
+
+  /** Gives each new row with the earlier one that is the same. One of the two may be null. */
+  private void join(BiConsumer<@Nullable TableRow, @Nullable TableRow> action) {
+    Iterator<TableRow> olds = earlier.iterator();
+    TableRow old = olds.hasNext() ? olds.next() : null;
+    for (TableRow row : fresh) {
+      while (old != null && TableRow.BY_KEY.compare(old, row) < 0) {
+        action.accept(null, old);
+        old = olds.hasNext() ? olds.next() : null;
+      }
+      boolean same = old != null && TableRow.BY_KEY.compare(old, row) == 0;
+      action.accept(row, same ? old : null);
+      old = !same ? old : olds.hasNext() ? olds.next() : null;
+    }
+    for (; old != null; old = olds.hasNext() ? olds.next() : null) {
+      action.accept(null, old);
+    }
+  }
+}

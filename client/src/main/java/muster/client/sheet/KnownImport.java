@@ -1,0 +1,97 @@
+package muster.client.sheet;
+
+import java.util.Objects;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An import or an undo that a unit knows of: a version of a sheet, or an import in version 1
+ * records, which is called old.
+ *
+ * @param sheet empty if it is old
+ * @param version {@link SheetVersion#version} in hexadecimal, or empty if it is old
+ * @param identity of its sheet record, as text, or empty if it is old
+ * @param end the position after its records in this unit's log, or 0 if they are in another
+ * @param encoded its sheet record, until it is replaced
+ * @param replacedBy the id of what took its place, "" if that is not known, or null if nothing has
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record KnownImport(
+    String id,
+    String kind,
+    String sheet,
+    Description about,
+    String version,
+    String identity,
+    long timeMillis,
+    long end,
+    byte @Nullable [] encoded,
+    @Nullable String replacedBy) {
+  private static final int VERSION_DIGITS = 8;
+
+  static KnownImport of(FieldRecord record, RecordId id, long end) {
+    Hash version = Objects.requireNonNull(record.details().sheet()).version();
+    return new KnownImport(
+        idOf(record.kind(), record.key(), version),
+        record.kind(),
+        record.key(),
+        Description.of(record),
+        version.hex(),
+        Objects.requireNonNullElse(record.details().origin(), id).text(),
+        record.timeMillis(),
+        end,
+        record.toArray(),
+        null);
+  }
+
+  static KnownImport old(String id, String kind, Description about, long end) {
+    return new KnownImport(id, kind, "", about, "", "", 0, end, null, null);
+  }
+
+  static String idOf(String kind, String sheet, Hash version) {
+    return Fingerprint.digits(new Encoder().text(kind).text(sheet))
+        + version.hex().substring(0, VERSION_DIGITS);
+  }
+
+  boolean old() {
+    return sheet.isEmpty();
+  }
+
+  boolean undoes() {
+    return about.op() == null;
+  }
+
+  /** Its sheet record, which it has while it is neither old nor replaced. */
+  FieldRecord record() {
+    return FieldRecord.fromBytes(Objects.requireNonNull(encoded));
+  }
+
+  SheetVersion content() {
+    return Objects.requireNonNull(record().details().sheet());
+  }
+
+  /** Whether nobody has said how it relates to other imports. It must not have been replaced. */
+  boolean unnamed() {
+    return old() || content().unnamed();
+  }
+
+  /** Whether a user chose its sheet's name. */
+  boolean hasGivenName() {
+    return !old() && !sheet.startsWith(ImportPlanner.MADE_NAME);
+  }
+
+  KnownImport replaced(String successor) {
+    return new KnownImport(
+        id, kind, sheet, about, version, identity, timeMillis, end, null, successor);
+  }
+
+  /** How a message names it. */
+  String text() {
+    String which = hasGivenName() ? "the sheet " + sheet : about.file();
+    return id + (which.isEmpty() ? "" : " (" + which + ")");
+  }
+}

@@ -1,0 +1,139 @@
+package muster.client.sheet;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The imports that a unit knows of, oldest first, and which of them count as far as it can tell.
+ */
+final class KnownImports {
+  /** How many replaced versions of a sheet are remembered. */
+  static final int MAX_EARLIER = 256;
+
+  private static final int MAX_LISTED = 10;
+
+  private final List<KnownImport> all;
+
+  KnownImports(List<KnownImport> known) {
+    all = new ArrayList<>(known);
+  }
+
+  List<KnownImport> all() {
+    return List.copyOf(all);
+  }
+
+  /** The last with this id, since a sheet may come back to an earlier version. */
+  @Nullable KnownImport withId(String id) {
+    return all.reversed().stream()
+        .filter(known -> known.id().equals(id))
+        .min(Comparator.comparing(known -> known.replacedBy() != null))
+        .orElse(null);
+  }
+
+  List<KnownImport> versionsOf(String kind, String sheet) {
+    return all.stream()
+        .filter(known -> known.sheet().equals(sheet) && known.kind().equals(kind))
+        .toList();
+  }
+
+  /** The versions that nothing has replaced, newest last. Several are rivals. */
+  List<KnownImport> headsOf(String kind, String sheet) {
+    return versionsOf(kind, sheet).stream()
+        .filter(known -> known.replacedBy() == null)
+        .sorted(Comparator.comparingLong(KnownImport::timeMillis))
+        .toList();
+  }
+
+  /** The imports whose rows count. */
+  List<KnownImport> standing() {
+    Map<List<String>, KnownImport> newest = new LinkedHashMap<>();
+    for (KnownImport known : all) {
+      if (known.replacedBy() == null) {
+        newest.merge(
+            List.of(known.kind(), known.sheet(), known.old() ? known.id() : ""),
+            known,
+            (one, other) -> one.timeMillis() > other.timeMillis() ? one : other);
+      }
+    }
+    return newest.values().stream().filter(known -> !known.undoes()).toList();
+  }
+
+  /** The import or undo that now has this one's place, which may be itself. Null if not known. */
+  @Nullable KnownImport latestOf(KnownImport known) {
+    KnownImport at = known;
+    for (int steps = 0; at != null && steps <= all.size(); steps++) {
+      List<KnownImport> heads = at.old() ? List.of() : headsOf(at.kind(), at.sheet());
+      if (!heads.isEmpty()) {
+        return heads.getLast();
+      }
+      if (at.replacedBy() == null) {
+        return at;
+      }
+      at = withId(at.replacedBy());
+    }
+    return null;
+  }
+
+  /** Takes a sheet record, in any order. */
+  void addVersion(FieldRecord record, RecordId id, long end, boolean superseded) {
+    KnownImport added = KnownImport.of(record, id, end);
+    SheetVersion content = added.content();
+    Set<String> ended = new HashSet<>();
+    record.supersedes().forEach(other -> ended.add(other.text()));
+    content.replaces().forEach(old -> ended.add(old.name()));
+    Set<String> followed = content.follows().stream().map(Hash::hex).collect(Collectors.toSet());
+    if (all.stream().noneMatch(known -> known.identity().equals(added.identity()))) {
+      all.add(added);
+    }
+    all.replaceAll(known -> {
+      boolean follows =
+          known.sheet().equals(added.sheet())
+              && known.kind().equals(added.kind())
+              && known.timeMillis() < added.timeMillis()
+              && followed.contains(known.version());
+      if (follows || ended.contains(known.old() ? known.id() : known.identity())) {
+        return known.replaced(added.id());
+      }
+      return superseded && known.replacedBy() == null && known.identity().equals(added.identity())
+          ? known.replaced("")
+          : known;
+    });
+    List<KnownImport> versions = versionsOf(added.kind(), added.sheet());
+    if (versions.size() > MAX_EARLIER && versions.getFirst().replacedBy() != null) {
+      all.remove(versions.getFirst());
+    }
+  }
+
+  void addOld(KnownImport old) {
+    if (withId(old.id()) == null) {
+      all.add(old);
+    }
+  }
+
+  void replaceOld(String id, String successor) {
+    all.replaceAll(known ->
+        known.old() && known.id().equals(id) && known.replacedBy() == null
+            ? known.replaced(successor)
+            : known);
+  }
+
+  /** A line for each of the newest few. */
+  static String listing(List<KnownImport> imports) {
+    return imports.reversed().stream()
+        .limit(MAX_LISTED)
+        .map(known ->
+            "\n  %s: %,d rows of %s".formatted(known.text(), known.about().rows(), known.kind()))
+        .collect(Collectors.joining());
+  }
+}

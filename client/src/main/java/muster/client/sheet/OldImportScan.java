@@ -1,0 +1,196 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+import muster.client.read.ApiJson;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the imports in version 1 records: in a log, and in the notes that 0.1 to 0.3 kept. */
+final class OldImportScan {
+  static final String FOLDER = "imports";
+
+  /** Starts the blob of a record that takes a row back. The id of what replaces it follows. */
+  static final String SUCCESSOR = "for import ";
+
+  /** Starts the id of every undo. */
+  static final String UNDO_CONTENT = Fingerprint.NONE.content();
+
+  /** The fields of {@code imports/ID.json} that still matter. Some came after 0.1. */
+  private record OldNote(
+      String file,
+      String kind,
+      Op op,
+      boolean timed,
+      @Nullable String cells,
+      @Nullable List<Long> someRows,
+      long fileMillis,
+      long rows,
+      long to,
+      @Nullable String replacedBy) {}
+
+  private static final class Seen {
+    final LongSummaryStatistics times = new LongSummaryStatistics();
+    final FieldRecord first;
+    long rows;
+    long end;
+
+    Seen(FieldRecord first) {
+      this.first = first;
+    }
+  }
+
+  private final Path folder;
+  private final Map<String, Seen> seen = new LinkedHashMap<>();
+  private final Map<String, String> successors = new LinkedHashMap<>();
+
+  OldImportScan(Path unitFolder) {
+    folder = unitFolder.resolve(FOLDER);
+  }
+
+  /** Takes any record, with the position after it if it is in this unit's log. */
+  void add(FieldRecord record, long end) {
+    OldRowId id = OldRowId.of(record);
+    if (id != null && id.undoes()) {
+      String blob = new String(record.blob(), UTF_8);
+      successors.put(
+          id.importId(), blob.startsWith(SUCCESSOR) ? blob.substring(SUCCESSOR.length()) : "");
+    } else if (id != null) {
+      Seen rows = seen.computeIfAbsent(id.importId(), _ -> new Seen(record));
+      rows.times.accept(record.timeMillis());
+      rows.rows = Math.max(rows.rows, id.index() + 1);
+      rows.end = end;
+    }
+  }
+
+  /** Adds the imports that have notes, and whose records lie before those that are kept. */
+  void addTrimmed(KnownImports known, long keptFrom) throws IOException {
+    if (keptFrom == 0 || !Files.isDirectory(folder)) {
+      return;
+    }
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.json")) {
+      for (Path file : files) {
+        String id = file.getFileName().toString().replace(".json", "");
+        OldNote note = noteOf(id);
+        if (note != null && note.to > 0 && note.to <= keptFrom) {
+          known.addOld(described(id, note, copiedTimes(id), note.to));
+          if (note.replacedBy != null) {
+            known.replaceOld(id, note.replacedBy);
+          }
+        }
+      }
+    }
+  }
+
+  /** Adds those whose records it has been given. */
+  void addSeen(KnownImports known) throws IOException {
+    for (Map.Entry<String, Seen> entry : seen.entrySet()) {
+      String id = entry.getKey();
+      Seen rows = entry.getValue();
+      OldNote note = noteOf(id);
+      long first = rows.times.getMin();
+      long last = rows.times.getMax();
+      // The log does not show whether rows that all have one time took it from a column.
+      Description about =
+          Description.ofRows(rows.first.op(), contentOf(id), first != last, first, last, rows.rows);
+      known.addOld(
+          note == null || note.cells == null || note.cells.isEmpty()
+              ? KnownImport.old(id, rows.first.kind(), about, rows.end)
+              : described(id, note, rows.times, rows.end));
+    }
+    for (Map.Entry<String, String> entry : successors.entrySet()) {
+      OldNote note = noteOf(entry.getKey());
+      String successor =
+          entry.getValue().isEmpty() && note != null && note.replacedBy != null
+              ? note.replacedBy
+              : entry.getValue();
+      known.replaceOld(entry.getKey(), successor);
+      KnownImport undone = known.withId(entry.getKey());
+      if (undone != null && successor.startsWith(UNDO_CONTENT)) {
+        known.addOld(KnownImport.old(successor, undone.kind(), Description.UNDO, 0));
+      }
+    }
+  }
+
+  /** How much of what other copies of the unit wrote an earlier release has read at a hub. */
+  long checkedSize() {
+    try {
+      return Long.parseLong(Files.readString(folder.resolve("checked")).strip());
+    } catch (IOException | NumberFormatException _) {
+      return 0;
+    }
+  }
+
+  private KnownImport described(String id, OldNote note, LongSummaryStatistics times, long end)
+      throws IOException {
+    Path copy = folder.resolve(id + ".records");
+    // A note that was made from the log has no content, and only a remark for its file.
+    boolean hasFile = note.cells != null && !note.cells.isEmpty();
+    // 0.1 did not note its file's time, which was no later than that of the copy.
+    long savedMillis =
+        note.fileMillis == 0 && Files.exists(copy)
+            ? Files.getLastModifiedTime(copy).toMillis()
+            : note.fileMillis;
+    boolean hasTimes = times.getCount() > 0;
+    Description about =
+        new Description(
+            note.rows == 0 ? null : note.op,
+            hasFile ? TableFile.nameOf(note.file) : "",
+            hasFile ? Description.digestOf(note.file) : "",
+            savedMillis,
+            contentOf(id),
+            hasFile ? Hash.fromHex(Objects.requireNonNull(note.cells)).w0() : 0,
+            Objects.requireNonNullElse(note.someRows, List.of()),
+            note.timed && hasTimes,
+            false,
+            hasTimes ? times.getMin() : 0,
+            hasTimes ? times.getMax() : 0,
+            note.rows,
+            note.rows,
+            "");
+    return KnownImport.old(id, note.kind, about, end);
+  }
+
+  private @Nullable OldNote noteOf(String id) {
+    try {
+      return ApiJson.MAPPER.readValue(folder.resolve(id + ".json").toFile(), OldNote.class);
+    } catch (IOException absentOrDamaged) {
+      return null;
+    }
+  }
+
+  /**
+   * The times in {@code imports/ID.records}, which has each row after its length. None if it is
+   * damaged.
+   */
+  private LongSummaryStatistics copiedTimes(String id) {
+    LongSummaryStatistics times = new LongSummaryStatistics();
+    try (var in =
+        new DataInputStream(
+            new BufferedInputStream(Files.newInputStream(folder.resolve(id + ".records"))))) {
+      while (in.available() > 0) {
+        times.accept(FieldRecord.fromBytes(in.readNBytes(in.readInt())).timeMillis());
+      }
+      return times;
+    } catch (IOException | IllegalArgumentException absentOrDamaged) {
+      return new LongSummaryStatistics();
+    }
+  }
+
+  private static String contentOf(String id) {
+    return id.substring(0, Math.min(id.length(), UNDO_CONTENT.length()));
+  }
+}

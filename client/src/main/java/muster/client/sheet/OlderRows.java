@@ -1,0 +1,159 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops {@code set} rows that are older than a report of this unit. A unit's last record of a key
+ * is its word, so such a row would hide the later report, or make it old if they agree. Readers are
+ * told of any report that the outbox no longer has.
+ */
+final class OlderRows implements Closeable {
+  private final CheckedRows rows;
+  private final @Nullable Treatment treatment;
+  private final Consumer<TableRow> taken;
+
+  /**
+   * By key, and the latest first. Each has its position as its number, and its import as its tag.
+   */
+  private final SortedRows reports;
+
+  /** The unit's own records that it has superseded, counted from the first that was seen. */
+  private final BitSet superseded = new BitSet();
+
+  private long firstSeen = -1;
+  private List<KnownImport> imports = List.of();
+  private Iterator<TableRow> unread = Collections.emptyIterator();
+  private @Nullable TableRow report;
+
+  /** The last row, if it is older than the report. A later row of its key may yet come. */
+  private @Nullable TableRow older;
+
+  private long skipped;
+
+  /** It passes on the rows that are to be written. */
+  OlderRows(
+      Path scratch, CheckedRows rows, @Nullable Treatment treatment, Consumer<TableRow> taken) {
+    this.rows = rows;
+    this.treatment = treatment;
+    this.taken = taken;
+    reports =
+        new SortedRows(
+            scratch,
+            Comparator.comparing(TableRow::key).thenComparingLong(one -> -one.timeMillis()));
+  }
+
+  /**
+   * Reads the unit's reports. Of imported ones, only those of {@code standing} will still count.
+   */
+  void readReports(OwnRecords own, String kind, List<KnownImport> standing) throws IOException {
+    imports = standing;
+    RowOwners owners = new RowOwners(standing);
+    long firstMillis = rows.description().firstMillis();
+    long self = own.end().unit();
+    own.visitAll((record, unit, position, withdrawn) -> {
+      firstSeen = firstSeen < 0 && unit == self ? position : firstSeen;
+      for (RecordId id : record.supersedes()) {
+        if (unit == self
+            && id.unit() == self
+            && id.position() >= firstSeen
+            && id.position() < position) {
+          superseded.set(offsetOf(id.position()));
+        }
+      }
+      if (!withdrawn
+          && record.op() == Op.SET
+          && record.timeMillis() > firstMillis
+          && record.kind().equals(kind)) {
+        int owner = owners.indexOf(record);
+        if (owner >= 0 || !RowOwners.isRow(record)) {
+          reports.add(
+              new TableRow(
+                  record.key(),
+                  "",
+                  record.timeMillis(),
+                  unit == self ? "" : " of an earlier holder of this name",
+                  position,
+                  0,
+                  owner));
+        }
+      }
+    });
+    unread = reports.iterator();
+    report = nextReport();
+  }
+
+  /** Takes the rows in the order of their keys, and then of their times. */
+  void add(TableRow row) {
+    if (older != null && !older.key().equals(row.key())) {
+      finish();
+    }
+    while (report != null && report.key().compareTo(row.key()) < 0) {
+      report = nextReport();
+    }
+    boolean isOlder =
+        report != null && report.key().equals(row.key()) && report.timeMillis() > rows.timeOf(row);
+    older = isOlder && treatment == null ? row : null;
+    if (isOlder && treatment == Treatment.SKIP) {
+      skipped++;
+    } else {
+      taken.accept(row);
+    }
+  }
+
+  /** Once all rows are added: how many were left out. */
+  long finish() {
+    if (older != null && report != null) {
+      KnownImport owner = report.tag() < 0 ? null : imports.get(report.tag());
+      throw new ImportRefusedException(
+          "%s: %s would hide a later report of \"%s\", from %s, in %s.%s"
+              .formatted(
+                  rows.path(),
+                  rows.at(older),
+                  older.key(),
+                  Instant.ofEpochMilli(report.timeMillis()),
+                  owner == null
+                      ? "seq " + report.number() + report.name()
+                      : "import " + owner.text(),
+                  rows.description().timed()
+                      ? ""
+                      : " With no --time, a row is as old as its file."),
+          "Give --older skip to leave out such rows, or --older keep if they should win."
+              + (owner == null
+                  ? ""
+                  : " If this file corrects that import, give --replaces " + owner.id() + "."));
+    }
+    return skipped;
+  }
+
+  @Override
+  public void close() throws IOException {
+    reports.close();
+  }
+
+  private int offsetOf(long position) {
+    return Math.clamp(position - firstSeen, 0, Integer.MAX_VALUE - 1);
+  }
+
+  private @Nullable TableRow nextReport() {
+    while (unread.hasNext()) {
+      TableRow next = unread.next();
+      if (!next.name().isEmpty() || !superseded.get(offsetOf(next.number()))) {
+        return next;
+      }
+    }
+    return null;
+  }
+}

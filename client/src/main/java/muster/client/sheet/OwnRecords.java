@@ -1,0 +1,84 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import muster.client.outbox.KeptRecords;
+import muster.client.outbox.Outbox;
+import muster.client.unit.UnitFolder;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that a unit can see of its own: those that its outbox keeps, and with a hub the rest
+ * too, with those of earlier holders of its name.
+ */
+record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
+  /** Takes a record, with its place. Only a hub can show that it is superseded. */
+  interface Visitor {
+    void visit(FieldRecord record, long unit, long position, boolean superseded);
+  }
+
+  /** The ids of the unit's earlier holders, oldest first, and then its own. */
+  static List<Long> holdersOf(UnitFolder unit) {
+    List<Long> holders = new ArrayList<>(unit.roster().predecessors(unit.self().id()));
+    holders.add(unit.self().id());
+    return holders;
+  }
+
+  static void visitSaved(UnitFolder unit, SavedRecords hub, Consumer<Report> visitor)
+      throws IOException {
+    for (long holder : holdersOf(unit)) {
+      hub.visitLog(
+          holder,
+          report -> {
+            if (report.status() != Report.Status.EXCLUDED) {
+              visitor.accept(report);
+            }
+          });
+    }
+  }
+
+  /** Gives those of the outbox, in order. */
+  void visitKept(KeptRecords.Visitor visitor) throws IOException {
+    KeptRecords.visit(unit.disk(), 0, end.size(), visitor);
+  }
+
+  /** Gives all of them. Those that have just been saved may come twice. */
+  void visitAll(Visitor visitor) throws IOException {
+    long from = 0;
+    if (hub != null) {
+      from = Outbox.peek(unit.disk(), end.unit()).saved();
+      visitSaved(
+          unit,
+          hub,
+          report ->
+              visitor.visit(
+                  report.toRecord(),
+                  report.id().unit(),
+                  report.id().position(),
+                  report.superseded()));
+    }
+    KeptRecords.visit(
+        unit.disk(),
+        from,
+        end.size(),
+        (record, position) -> visitor.visit(record, end.unit(), position, false));
+  }
+
+  /**
+   * Whether a cut-off has taken some rows of an import that was carried. Only a hub can show it.
+   */
+  boolean lackRowsOf(KnownImport known) throws IOException {
+    if (hub == null || holdersOf(unit).size() == 1) {
+      return false;
+    }
+    RowOwners owner = new RowOwners(List.of(known));
+    long[] rows = {0};
+    visitAll((record, _, _, _) -> rows[0] += owner.indexOf(record) + 1);
+    return rows[0] < known.about().written();
+  }
+}

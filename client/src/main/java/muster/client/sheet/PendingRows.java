@@ -1,0 +1,140 @@
+package muster.client.sheet;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import muster.client.sheet.ImportPlan.Write;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a file that are to be appended, in the order in which to append them. */
+final class PendingRows implements Closeable {
+  private final SortedRows sorted;
+  private List<Hash> keptParts = List.of();
+  private String seed = "";
+  private long keptRows;
+  private long skipped;
+  private long count;
+
+  /** Makes the record of the row that has this place among them. */
+  interface Maker {
+    FieldRecord make(TableRow row, long index);
+  }
+
+  PendingRows(Path scratch, @Nullable Op op) {
+    // A unit's last record of a key is its word, so the latest must come last.
+    Comparator<TableRow> byTime =
+        Comparator.comparingLong(row -> op == Op.SET ? row.timeMillis() : 0);
+    sorted = new SortedRows(scratch, byTime.thenComparingLong(TableRow::number));
+  }
+
+  /** Takes all the rows but those that the sheet has already, and older ones that are skipped. */
+  void select(
+      ImportRequest request, Write plan, CheckedRows rows, KnownImports known, OwnRecords own)
+      throws IOException {
+    KnownImport replaced = plan.replaced();
+    List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
+    seed =
+        Stream.concat(
+                known.versionsOf(request.kind, plan.sheet()).reversed().stream(),
+                Stream.ofNullable(replaced))
+            .map(earlier -> earlier.about().seed())
+            .filter(earlier -> !earlier.isEmpty())
+            .findFirst()
+            .orElse(Fingerprint.digits(new Encoder().text(plan.sheet())));
+    KnownImport last =
+        heads.stream()
+            .filter(head -> KeptParts.mayServe(head, rows.description()))
+            .findAny()
+            .orElse(null);
+
+    Path scratch = own.unit().path();
+    Treatment older = request.older == null && request.separate ? Treatment.KEEP : request.older;
+    try (KeptParts kept = new KeptParts(scratch, last);
+        OlderRows filter = new OlderRows(scratch, rows, older, this::add)) {
+      if (request.op == Op.SET && older != Treatment.KEEP) {
+        filter.readReports(
+            own,
+            request.kind,
+            known.standing().stream()
+                .filter(other -> !other.equals(replaced) && !heads.contains(other))
+                .toList());
+      }
+      if (last == null) {
+        rows.forEach(seed, filter::add);
+      } else {
+        kept.compare(last, own, rows, seed);
+        kept.forEachMissing(filter::add);
+      }
+      skipped = filter.finish();
+      keptParts = kept.parts();
+      keptRows = kept.rows();
+    }
+  }
+
+  /** Their records, between some others. */
+  Iterator<FieldRecord> records(
+      Iterator<FieldRecord> first, Maker maker, Iterator<FieldRecord> last) {
+    Iterator<TableRow> rows = sorted.iterator();
+    return new Iterator<>() {
+      private long index;
+
+      @Override
+      public boolean hasNext() {
+        return first.hasNext() || rows.hasNext() || last.hasNext();
+      }
+
+      @Override
+      public FieldRecord next() {
+        return first.hasNext()
+            ? first.next()
+            : rows.hasNext() ? maker.make(rows.next(), index++) : last.next();
+      }
+    };
+  }
+
+  void forEachKey(Consumer<String> action) {
+    sorted.forEach(row -> action.accept(row.key()));
+  }
+
+  long count() {
+    return count;
+  }
+
+  /** How many were left out as older than a report. */
+  long skipped() {
+    return skipped;
+  }
+
+  List<Hash> keptParts() {
+    return keptParts;
+  }
+
+  long keptRows() {
+    return keptRows;
+  }
+
+  /** See {@link Description#seed}. */
+  String seed() {
+    return seed;
+  }
+
+  @Override
+  public void close() throws IOException {
+    sorted.close();
+  }
+
+  private void add(TableRow row) {
+    sorted.add(row);
+    count++;
+  }
+}

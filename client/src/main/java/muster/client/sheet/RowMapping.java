@@ -1,0 +1,175 @@
+package muster.client.sheet;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import muster.client.input.Times;
+import muster.client.table.Numerals;
+import muster.client.table.Table.Row;
+import muster.proof.codec.MalformedException;
+
+/** Makes the key, value, time and name of a row, as the options say. */
+final class RowMapping {
+  /** A later time is a misreading. It would also outrank every true report until then. */
+  private static final Duration MAX_AHEAD = Duration.ofDays(366);
+
+  private static final long YEAR_1900_MILLIS = Instant.parse("1900-01-01T00:00:00Z").toEpochMilli();
+
+  /** Since 1970, as maps have them. No date is written with 13 digits. */
+  private static final Pattern MILLIS = Pattern.compile("1[0-9]{12}");
+
+  private static final Pattern DAY_AND_MONTH =
+      Pattern.compile("[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9].*");
+
+  /** Offered in a refusal, if one of them reads the cell. */
+  private static final List<String> PATTERNS =
+      List.of(
+          "d MMM yyyy",
+          "d MMMM yyyy",
+          "d-MMM-yy",
+          "d-MMM-yyyy",
+          "MMM d, yyyy",
+          "MMMM d, yyyy",
+          "yyyy/M/d");
+
+  private final ImportRequest request;
+  private final long latestMillis;
+  private final Times times;
+  private final Numerals numerals;
+
+  RowMapping(ImportRequest request, long nowMillis) {
+    this.request = request;
+    latestMillis = nowMillis + MAX_AHEAD.toMillis();
+    numerals = new Numerals(request.thousands);
+    if (request.hasAmounts() && request.value == null) {
+      throw new ImportRefusedException(
+          "This --op needs a number from each row.", "Name its column with --value.");
+    }
+    ZoneId zone = Objects.requireNonNullElse(request.zone, ZoneOffset.UTC);
+    try {
+      times =
+          request.dateFormat == null ? Times.iso(zone) : Times.pattern(request.dateFormat, zone);
+    } catch (IllegalArgumentException e) {
+      throw new ImportRefusedException(
+          "--date-format is no pattern: " + e.getMessage() + ".",
+          "Write it like d/M/yy or 'M/d/yyyy H:mm'.");
+    }
+  }
+
+  /** Whether it has no value, and the user has said to leave such rows out. */
+  boolean isSkipped(Row row) {
+    String column = request.value;
+    if (column == null
+        || !((request.skipBlank && !row.has(column)) || row.text(column).isEmpty())) {
+      return false;
+    }
+    MalformedException.require(
+        request.skipBlank,
+        column + " is blank, and blank is not zero; fill it in, or give --skip-blank");
+    return true;
+  }
+
+  /** The cells of its key, and of its time if it has one. A total often leaves some blank. */
+  List<String> keyAndTime(Row row) {
+    List<String> cells = new ArrayList<>(keyParts(row));
+    if (request.time != null) {
+      cells.add(row.text(request.time));
+    }
+    return cells;
+  }
+
+  List<String> keyParts(Row row) {
+    return request.key.stream().map(row::text).toList();
+  }
+
+  String key(Row row) {
+    return joined(row, request.key, "the key");
+  }
+
+  String name(Row row) {
+    return joined(row, request.nameBy, "the name");
+  }
+
+  String value(Row row) {
+    if (request.value == null) {
+      return request.thousands == null ? row.json() : row.json(numerals);
+    }
+    return request.hasAmounts()
+        ? row.whole(request.value, numerals)
+        : row.json(request.value, numerals);
+  }
+
+  /** It is 0 if there is no time column. */
+  long timeMillis(Row row) {
+    String column = request.time;
+    if (column == null) {
+      return 0;
+    }
+    String text = row.text(column);
+    if (text.isEmpty()) {
+      throw blank(column);
+    }
+    long millis = parse(column, text);
+    if (millis < YEAR_1900_MILLIS || millis > latestMillis) {
+      throw new MalformedException(
+          "%s is \"%s\", read as %s, which is before 1900 or over a year ahead of this clock"
+              .formatted(column, text, Instant.ofEpochMilli(millis)));
+    }
+    return millis;
+  }
+
+  /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
+  private String joined(Row row, List<String> columns, String what) {
+    StringJoiner parts = new StringJoiner("/");
+    for (String column : columns) {
+      if (row.text(column).isEmpty()) {
+        throw blank(what + " (" + column + ")");
+      }
+      parts.add(row.text(column));
+    }
+    return parts.toString();
+  }
+
+  private MalformedException blank(String cell) {
+    return new MalformedException(
+        cell
+            + " is blank"
+            + (request.hasAmounts()
+                ? "; fill it in, or name all the totals with --totals-at"
+                : ""));
+  }
+
+  private long parse(String column, String text) {
+    try {
+      return request.dateFormat == null && MILLIS.matcher(text).matches()
+          ? Long.parseLong(text)
+          : times.millis(text);
+    } catch (Times.UnclearZoneException e) {
+      throw new MalformedException(column + ": " + e.getMessage());
+    } catch (MalformedException e) {
+      boolean ambiguous = request.dateFormat == null && DAY_AND_MONTH.matcher(text).matches();
+      throw new MalformedException(
+          "%s%s: %s; say how it is written, such as --date-format %s"
+              .formatted(
+                  column, ambiguous ? " is ambiguous" : "", e.getMessage(), patternFor(text)));
+    }
+  }
+
+  private static String patternFor(String text) {
+    for (String pattern : PATTERNS) {
+      try {
+        long _ = Times.pattern(pattern, ZoneOffset.UTC).millis(text);
+        return "'" + pattern + "'";
+      } catch (MalformedException _) {
+        // The next may read it.
+      }
+    }
+    return "d/M/yy or M/d/yyyy";
+  }
+}

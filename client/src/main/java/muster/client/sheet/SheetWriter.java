@@ -1,0 +1,171 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import muster.client.read.ApiJson;
+import muster.client.sheet.ImportPlan.Write;
+import muster.client.unit.UnitFolder;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.OldImport;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the records of a sheet's version: the rows that the log lacks, and then the sheet record
+ * that makes them count. Until that arrives, the earlier version counts whole.
+ */
+final class SheetWriter {
+  /** A change to one row has its part written again, so a large sheet has many. */
+  static final int MAX_NEW_PARTS = 128;
+
+  private static final int LEAST_PART_ROWS = 100;
+
+  /** The value of a sheet record, which is for people. */
+  private record Label(String file, long rows, @Nullable BigInteger total) {}
+
+  private final KnownImports known;
+  private final UnitFolder unit;
+  private final long nowMillis;
+  private final RandomGenerator random;
+
+  SheetWriter(KnownImports known, UnitFolder unit, long nowMillis, RandomGenerator random) {
+    this.known = known;
+    this.unit = unit;
+    this.nowMillis = nowMillis;
+    this.random = random;
+  }
+
+  /** The records of a new version, given the rows to write and the parts that have the others. */
+  Iterator<FieldRecord> version(String kind, Write plan, CheckedRows rows, PendingRows pending)
+      throws IOException {
+    long partRows = Math.max(LEAST_PART_ROWS, Math.ceilDiv(pending.count(), MAX_NEW_PARTS));
+    List<Hash> added =
+        Stream.generate(() -> Hash.random(random))
+            .limit(Math.ceilDiv(pending.count(), partRows))
+            .toList();
+    List<Hash> parts = Stream.concat(pending.keptParts().stream(), added.stream()).toList();
+    Description about =
+        rows.description().writtenAs(pending.keptRows() + pending.count(), pending.seed());
+    Set<Integer> sample = new LinkedHashSet<>(rows.sample());
+    known.headsOf(kind, plan.sheet()).forEach(head -> sample.addAll(head.content().sample()));
+    KnownImport replaced = plan.replaced();
+    boolean otherKind = replaced != null && replaced.old() && !replaced.kind().equals(kind);
+
+    List<FieldRecord> last = new ArrayList<>();
+    if (replaced != null && otherKind && !replaced.undoes()) {
+      last.add(undo(replaced));
+    }
+    SheetVersion content =
+        new SheetVersion(
+            rows.version(),
+            parts,
+            follows(kind, plan.sheet(), rows.version()),
+            otherKind ? List.of() : oldImports(replaced),
+            plan.unnamed(),
+            sample.stream().limit(CheckedRows.SAMPLE_MARKS).toList());
+    last.add(record(kind, plan.sheet(), content, replaced, about, rows.total()));
+
+    Op op = Objects.requireNonNull(about.op());
+    return pending.records(
+        Collections.emptyIterator(),
+        (row, index) ->
+            FieldRecord.of(
+                kind,
+                row.key(),
+                op,
+                rows.timeOf(row),
+                "",
+                List.of(),
+                row.value().getBytes(UTF_8),
+                new byte[0],
+                Details.NONE
+                    .withName(row.name())
+                    .withRow(new SheetRow(plan.sheet(), added.get((int) (index / partRows))))),
+        last.iterator());
+  }
+
+  /** The record that takes an import back. */
+  FieldRecord undo(KnownImport target) throws IOException {
+    String sheet = target.old() ? ImportPlanner.MADE_NAME + target.id() : target.sheet();
+    return undo(target.kind(), sheet, target, null);
+  }
+
+  /**
+   * The same for any version of a sheet, known or not. {@code seen} is one that the user has shown.
+   */
+  FieldRecord undo(String kind, String sheet, @Nullable KnownImport target, @Nullable Hash seen)
+      throws IOException {
+    Set<Hash> follows = new LinkedHashSet<>(seen == null ? List.of() : List.of(seen));
+    follows.addAll(follows(kind, sheet, Hash.ZERO));
+    Hash version = Hash.of(new Encoder().list(List.copyOf(follows), Hash::write));
+    SheetVersion content =
+        new SheetVersion(
+            version, List.of(), List.copyOf(follows), oldImports(target), false, List.of());
+    return record(kind, sheet, content, target, Description.UNDO, null);
+  }
+
+  private FieldRecord record(
+      String kind,
+      String sheet,
+      SheetVersion content,
+      @Nullable KnownImport replaced,
+      Description about,
+      @Nullable BigInteger total)
+      throws IOException {
+    List<KnownImport> ended = new ArrayList<>(known.headsOf(kind, sheet));
+    if (replaced != null && !replaced.old()) {
+      ended.addAll(known.headsOf(replaced.kind(), replaced.sheet()));
+    }
+    long millis =
+        ended.stream()
+            .mapToLong(head -> Math.min(head.timeMillis(), Long.MAX_VALUE - 1) + 1)
+            .reduce(nowMillis, Math::max);
+    return FieldRecord.of(
+        kind,
+        sheet,
+        Op.SHEET,
+        millis,
+        "",
+        ended.stream().map(head -> RecordId.parse(head.identity())).distinct().toList(),
+        ApiJson.MAPPER.writeValueAsBytes(new Label(about.file(), about.rows(), total)),
+        ApiJson.MAPPER.writeValueAsBytes(about),
+        Details.NONE.withSheet(content));
+  }
+
+  /** The earlier versions of a sheet, newest first. */
+  private List<Hash> follows(String kind, String sheet, Hash except) {
+    Set<Hash> versions = new LinkedHashSet<>();
+    for (KnownImport head : known.headsOf(kind, sheet).reversed()) {
+      versions.add(head.content().version());
+      versions.addAll(head.content().follows());
+    }
+    versions.remove(except);
+    return versions.stream().limit(KnownImports.MAX_EARLIER).toList();
+  }
+
+  /** A carry by an earlier release may have left an import's rows in several logs. */
+  private List<OldImport> oldImports(@Nullable KnownImport replaced) {
+    return replaced == null || !replaced.old() || replaced.undoes()
+        ? List.of()
+        : OwnRecords.holdersOf(unit).stream()
+            .map(holder -> new OldImport(holder, replaced.id()))
+            .toList();
+  }
+}

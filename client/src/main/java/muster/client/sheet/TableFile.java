@@ -1,0 +1,44 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import muster.client.input.InputTooLargeException;
+import muster.client.table.CsvTable;
+import muster.client.table.GeoJsonTable;
+import muster.client.table.Table;
+
+/**
+ * A file to import.
+ *
+ * @param content where to read it
+ * @param path what the user calls it, which differs from {@code content} for an upload. The file is
+ *     GeoJSON if this ends in {@code .geojson} or {@code .json}, and otherwise CSV.
+ * @param savedMillis when it was last saved, which is the time of rows that have none
+ */
+public record TableFile(Path content, String path, long savedMillis) {
+  public static TableFile of(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new ImportRefusedException(file + " is not a file.", "Check the path.");
+    }
+    return new TableFile(
+        file, file.toRealPath().toString(), Files.getLastModifiedTime(file).toMillis());
+  }
+
+  /** A file keeps its name when its folder is moved or copied. */
+  static String nameOf(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  Table open(ImportRequest request) throws IOException {
+    InputTooLargeException.check(Files.size(content), 0);
+    boolean geoJson = path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
+    ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson);
+    ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
+    return geoJson
+        ? new GeoJsonTable(content, request.encoding)
+        : new CsvTable(
+            content, request.encoding, request.columns(), request.header, request.multiline);
+  }
+}

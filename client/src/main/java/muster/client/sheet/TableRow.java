@@ -1,0 +1,61 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Comparator;
+import java.util.List;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+
+/**
+ * A row on its way from a file, or from the log, to be compared or written.
+ *
+ * @param value canonical JSON
+ * @param timeMillis 0 if the file has no times
+ * @param name what it counts once under, or ""
+ * @param number its line or feature
+ * @param cells a hash of all its cells
+ * @param tag what the step that sorts it needs to know of it
+ */
+record TableRow(
+    String key, String value, long timeMillis, String name, long number, long cells, int tag) {
+  /** Brings a key's rows together, and among those the rows with one name. */
+  static final Comparator<TableRow> BY_KEY =
+      Comparator.comparing(TableRow::key)
+          .thenComparing(TableRow::name)
+          .thenComparingLong(TableRow::timeMillis)
+          .thenComparing(TableRow::value);
+
+  static TableRow of(FieldRecord record, long timeMillis, int tag) {
+    return new TableRow(
+        record.key(), record.valueText(), timeMillis, record.details().name(), 0, 0, tag);
+  }
+
+  static TableRow read(Decoder in) {
+    int limit = 2 * FieldRecord.MAX_BYTES;
+    return new TableRow(
+        in.text(limit),
+        in.text(limit),
+        in.i64(),
+        in.text(limit),
+        in.varint(),
+        in.i64(),
+        (int) in.i64());
+  }
+
+  void write(Encoder out) {
+    out.text(key).text(value).i64(timeMillis).text(name).varint(number).i64(cells).i64(tag);
+  }
+
+  TableRow named(String other) {
+    return new TableRow(key, value, timeMillis, other, number, cells, tag);
+  }
+
+  /** Its record in version 1, with the given time and request id. */
+  FieldRecord record(String kind, Op op, long millis, String requestId) {
+    return FieldRecord.of(
+        kind, key, op, millis, requestId, List.of(), value.getBytes(UTF_8), new byte[0]);
+  }
+}

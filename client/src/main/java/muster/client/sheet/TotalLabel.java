@@ -1,0 +1,64 @@
+package muster.client.sheet;
+
+import java.util.regex.Pattern;
+import muster.client.table.Table.Row;
+import org.jspecify.annotations.Nullable;
+
+/** The words by which spreadsheets, in many languages, label a total. */
+final class TotalLabel {
+  private static final String WORDS =
+      "(?:grand |sub[- ]?|sous[- ])?(?:total(?:s|es?|i)?|totaux|totaal)|^sum$|(?:gesamt|zwischen)?summe"
+          + "|(?:ins)?gesamt|(?:gesamt|teil)?ergebnis|toplam|jumlah|(?:общий )?итого?|всего|[ув]сього|разом"
+          + "|(?:ال)?مجموع|(?:ال)?[إا]جمالي|जम्मा|कुल|মোট|[合总總総小集][计計]|汇总|총?합계|소계|요약";
+
+  private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE;
+
+  /** At the start or end of a cell, or of a part of a key. */
+  private static final Pattern LABEL =
+      Pattern.compile(
+          "(?:^|/)[(*]*(?:%1$s)(?![\\p{L}\\p{M}])|[ (_-](?:%1$s)[):*]*(?:$|/)".formatted(WORDS),
+          FLAGS);
+
+  /** Unlike a bare "total", these never describe a real row. */
+  private static final Pattern OUTRIGHT =
+      Pattern.compile("\\W*(?:(?:grand |sub[- ]?|sous[- ])total|zwischensumme)\\W*", FLAGS);
+
+  private static final Pattern MARKS = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
+
+  private TotalLabel() {}
+
+  static boolean isIn(String text) {
+    return LABEL.matcher(text).find();
+  }
+
+  /** The first cell that has a label, or "". */
+  static String cellIn(Row row) {
+    for (String cell : row.texts()) {
+      if (isIn(cell)) {
+        return cell;
+      }
+    }
+    return "";
+  }
+
+  static boolean isOutrightIn(Row row) {
+    return row.texts().stream().anyMatch(OUTRIGHT.asMatchPredicate());
+  }
+
+  /** Whether a label stands alone, or with a cell of the other row, as "North total" does. */
+  static boolean namesOnly(Row total, @Nullable Row other) {
+    return total.texts().stream()
+        .filter(TotalLabel::isIn)
+        .map(cell -> letters(LABEL.matcher(cell).replaceAll("")))
+        .anyMatch(rest ->
+            rest.isEmpty()
+                || (other != null
+                    && other.texts().stream()
+                        .map(TotalLabel::letters)
+                        .anyMatch(rest::equalsIgnoreCase)));
+  }
+
+  private static String letters(String text) {
+    return MARKS.matcher(text).replaceAll("");
+  }
+}

@@ -1,0 +1,79 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The file that a user gives to say which import to take back.
+ *
+ * @param rows null if it is refused, though an earlier release may have taken it
+ */
+record UndoneFile(
+    TableFile file, @Nullable CheckedRows rows, @Nullable ImportRefusedException refusal) {
+  static UndoneFile read(CheckedRows rows, TableFile file, LongConsumer counted)
+      throws IOException {
+    try {
+      rows.read(counted);
+      return new UndoneFile(file, rows, null);
+    } catch (ImportRefusedException refused) {
+      return new UndoneFile(file, null, refused);
+    }
+  }
+
+  /** The last import of this file, or the only one of its rows. It must stand. */
+  KnownImport findIn(KnownImports known, ImportRequest request) {
+    String path = Description.digestOf(file.path());
+    String content = rows == null ? null : rows.description().content();
+    List<KnownImport> found =
+        known.all().stream().filter(one -> one.about().content().equals(content)).toList();
+    if (found.isEmpty()) {
+      // The file is untouched, but was read under other rules.
+      found =
+          known.all().stream()
+              .filter(one ->
+                  one.old() && one.kind().equals(request.kind) && one.about().op() == request.op)
+              .filter(one ->
+                  one.about().path().equals(path)
+                      && file.savedMillis() <= one.about().savedMillis())
+              .toList();
+      if (found.size() > 1) {
+        throw unclear(found);
+      }
+    }
+    found =
+        ImportPlanner.narrowed(
+            found, one -> one.about().file().equals(TableFile.nameOf(file.path())));
+    found = ImportPlanner.narrowed(found, one -> one.about().path().equals(path));
+    List<KnownImport> standing = known.standing();
+    // An import whose file is not known may be of any.
+    long files =
+        found.stream()
+            .map(one -> one.about().path().isEmpty() ? one.id() : one.about().path())
+            .distinct()
+            .count();
+    if (files > 1 && found.stream().anyMatch(standing::contains)) {
+      throw unclear(found);
+    }
+    for (KnownImport one : standing) {
+      // Two branches may have imported it under one id.
+      if (!found.isEmpty() && one.id().equals(found.getLast().id())) {
+        return one;
+      }
+    }
+    throw refusal != null
+        ? refusal
+        : new ImportRefusedException(
+            "No import of these rows stands at this unit, so there is nothing to undo.",
+            "Give the file and the options that it was imported with, its --sheet, or its id with --replaces."
+                + " If it was made before a restore or a carry, give --hub."
+                + KnownImports.listing(standing));
+  }
+
+  private static ImportRefusedException unclear(List<KnownImport> found) {
+    return new ImportRefusedException(
+        "Several imports have these rows, and the unit cannot tell which is of this file.",
+        "Give its id with --replaces. The newest comes first:" + KnownImports.listing(found));
+  }
+}

@@ -1,0 +1,300 @@
+package muster.client.table;
+
+import static muster.client.table.CsvHeader.cellAt;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import muster.client.table.CsvLines.Line;
+import muster.client.table.Table.Row;
+import muster.io.json.CanonicalJson;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A CSV file. Its header is the row that has the columns which the user named. That settles the
+ * delimiter and skips any title. If several rows have them, the user must say which it is.
+ */
+public final class CsvTable implements Table {
+  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
+  private static final int MAX_ROWS_TO_HEADER = 30;
+  private static final int MAX_EARLIER_CELLS = 10_000;
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
+  private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
+  private static final Pattern SPLIT_NUMBER = Pattern.compile("-?[1-9][0-9]{0,2},[0-9]{3}");
+
+  private final CsvLines lines;
+  private final Header header;
+  private final Map<String, Integer> indexes;
+
+  /** The first column of the key. */
+  private final int keyIndex;
+
+  private final Set<Map.Entry<Integer, String>> earlierCells = new HashSet<>();
+
+  /** The first row under the latest header. */
+  private @Nullable Line firstRow;
+
+  /** A row that may be the header, and how many of the named columns it has. */
+  private record Header(char delimiter, CsvHeader columns, long lastLine, long found) {
+    boolean beats(@Nullable Header other) {
+      return other == null
+          || found > other.found
+          || (found == 0
+              && other.found == 0
+              && columns.names().size() > other.columns.names().size());
+    }
+  }
+
+  /**
+   * Finds the header.
+   *
+   * @param headerLine its line, or 0 to look for it
+   * @param multiline whether the user has said that no quote is a stray one
+   */
+  public CsvTable(
+      Path file, Charset encoding, List<String> wanted, long headerLine, boolean multiline)
+      throws IOException {
+    header = findHeader(file, encoding, wanted, headerLine);
+    List<String> names = header.columns.names();
+    MalformedException.require(
+        Set.copyOf(names).size() == names.size(), "two columns cannot be told apart; rename one");
+    indexes = new HashMap<>();
+    wanted.forEach(name -> indexes.put(name, header.columns.indexOf(name)));
+    keyIndex = header.columns.indexOf(wanted.getFirst());
+    lines = new CsvLines(file, encoding, header.delimiter, multiline);
+  }
+
+  @Override
+  public @Nullable Row next() throws IOException {
+    for (Line line = lines.next(); line != null; line = lines.next()) {
+      if (line.number() <= header.lastLine || header.columns.isHeader(line.cells())) {
+        firstRow = null;
+      } else {
+        firstRow = firstRow == null ? line : firstRow;
+        Row row = new CsvRow(line, problemOf(line.cells(), firstRow));
+        for (int i = 0; i < line.cells().size() && earlierCells.size() < MAX_EARLIER_CELLS; i++) {
+          earlierCells.add(Map.entry(i, line.cells().get(i)));
+        }
+        return row;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public String rowNoun() {
+    return "line";
+  }
+
+  @Override
+  public void close() throws IOException {
+    lines.close();
+  }
+
+  /** Why a row's cells may be under the wrong headings, or null. */
+  private @Nullable String problemOf(List<String> cells, Line first) {
+    List<String> headings = header.columns.headings();
+    if (header.columns.resembles(cells) || headsKeys(cells)) {
+      return "it is the header of another table; import each table by itself, or if it is a row, rename the columns";
+    }
+    List<String> longer = cells.size() > headings.size() ? cells : headings;
+    int shared = Math.min(cells.size(), headings.size());
+    if (!longer.subList(shared, longer.size()).stream().allMatch(String::isEmpty)) {
+      return "it has %d cells, and the header has %d".formatted(cells.size(), headings.size());
+    }
+    // A stray delimiter pushes a blank last cell past the header. That is not the cause if every
+    // row has such cells, or if the last column is a named one, which would not be left blank.
+    int width = Math.max(cells.size(), headings.size());
+    if (width != Math.max(first.cells().size(), headings.size())
+        && !indexes.containsValue(headings.size() - 1)) {
+      return "it has %d cells, line %d has %d and the header has %d; quote any cell with a \"%s\" in it"
+          .formatted(
+              cells.size(),
+              first.number(),
+              first.cells().size(),
+              headings.size(),
+              header.delimiter);
+    }
+    for (int index : indexes.values()) {
+      String joined = cellAt(cells, index) + header.delimiter + cellAt(cells, index + 1);
+      if ((width > headings.size() || cellAt(headings, index + 1).isEmpty())
+          && SPLIT_NUMBER.matcher(joined).matches()) {
+        return "%s may be one number in two cells; quote it, or give each column a heading"
+            .formatted(joined);
+      }
+    }
+    return null;
+  }
+
+  /** Whether a row's key is its column's heading, and no other cell shows it to be data. */
+  private boolean headsKeys(List<String> cells) {
+    String heading = cellAt(header.columns.headings(), keyIndex);
+    return !heading.isEmpty()
+        && heading.equalsIgnoreCase(cellAt(cells, keyIndex))
+        && IntStream.range(0, cells.size())
+            .noneMatch(i -> i != keyIndex && isData(i, cells.get(i)));
+  }
+
+  /** A number is data unless it may be a heading: a year, a date, or like its column's own. */
+  private boolean isData(int index, String cell) {
+    return NUMBER.matcher(cell).matches()
+        ? isAmount(cell) && !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
+        : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
+  }
+
+  private static Header findHeader(
+      Path file, Charset encoding, List<String> wanted, long headerLine) throws IOException {
+    Header best = null;
+    for (char delimiter : DELIMITERS) {
+      List<Line> top = top(file, encoding, delimiter, headerLine);
+      for (int i = 0;
+          i < top.size() && (headerLine == 0 || top.get(i).number() == headerLine);
+          i++) {
+        Line below = top.get(Math.min(i + 1, top.size() - 1));
+        CsvHeader columns = new CsvHeader(top.get(i).cells(), below.cells());
+        long lastLine = (columns.hasHashtags() ? below : top.get(i)).number();
+        Header header =
+            new Header(delimiter, columns, lastLine, wanted.stream().filter(columns::has).count());
+        if (header.found == wanted.size()) {
+          if (headerLine == 0) {
+            requireOnlyHeader(top, top.get(i), header, wanted);
+          }
+          return header;
+        }
+        best = header.beats(best) ? header : best;
+      }
+    }
+    if (best == null) {
+      throw new MalformedException(
+          headerLine == 0
+              ? "it has no header row"
+              : "--header names line %d, where no row starts".formatted(headerLine));
+    }
+    return best;
+  }
+
+  /** A title may have the named columns' headings, and a sort may have moved the header down. */
+  private static void requireOnlyHeader(
+      List<Line> top, Line first, Header header, List<String> wanted) {
+    for (Line line : top) {
+      List<String> cells = filled(line);
+      if (line.number() > header.lastLine
+          && !header.columns.isHeader(line.cells())
+          && wanted.stream().allMatch(new CsvHeader(cells, List.of())::has)) {
+        throw new MalformedException(
+            ("lines %d and %d could each be the header; give its line with --header, or if each"
+                    + " heads a table, import each table by itself")
+                .formatted(first.number(), line.number()));
+      }
+      if (line.number() < first.number()
+          && cells.size() >= filled(first).size()
+          && wanted.stream()
+              .anyMatch(name -> isAmount(cellAt(line.cells(), header.columns.indexOf(name))))) {
+        throw new MalformedException(
+            ("line %d looks like a row, but is above the header; move it below, or give --header %d"
+                    + " if it is a title")
+                .formatted(line.number(), first.number()));
+      }
+    }
+  }
+
+  private static List<String> filled(Line line) {
+    return line.cells().stream().filter(cell -> !cell.isEmpty()).toList();
+  }
+
+  /** Whether it is a number, and no year or date, which may be a heading. */
+  private static boolean isAmount(String cell) {
+    return NUMBER.matcher(cell).matches() && !DATED.matcher(cell).find();
+  }
+
+  private static List<Line> top(Path file, Charset encoding, char delimiter, long fromLine)
+      throws IOException {
+    List<Line> top = new ArrayList<>();
+    try (CsvLines lines = new CsvLines(file, encoding, delimiter, true)) {
+      for (Line line; top.size() < MAX_ROWS_TO_HEADER && (line = lines.next()) != null; ) {
+        if (line.number() >= fromLine) {
+          top.add(line);
+        }
+      }
+    } catch (MalformedException wrongDelimiter) {
+      // If it is the right one after all, reading the rows reports the same problem.
+    }
+    return top;
+  }
+
+  private final class CsvRow implements Row {
+    private final Line line;
+    private final @Nullable String problem;
+    private @Nullable String json;
+
+    CsvRow(Line line, @Nullable String problem) {
+      this.line = line;
+      this.problem = problem;
+    }
+
+    @Override
+    public long number() {
+      return line.number();
+    }
+
+    @Override
+    public String text(String column) {
+      return cellAt(cells(), Objects.requireNonNull(indexes.get(column)));
+    }
+
+    @Override
+    public Collection<String> texts() {
+      return cells();
+    }
+
+    @Override
+    public String json(String column, Numerals numerals) {
+      return numerals.json(column, text(column));
+    }
+
+    @Override
+    public String json() {
+      json = json == null ? toJson((_, cell) -> CanonicalJson.string(cell)) : json;
+      return json;
+    }
+
+    @Override
+    public String json(Numerals numerals) {
+      return toJson(numerals::json);
+    }
+
+    private String toJson(BinaryOperator<String> jsonOfCell) {
+      SortedMap<String, String> members = new TreeMap<>();
+      List<String> cells = cells();
+      for (int i = 0; i < Math.min(cells.size(), header.columns.names().size()); i++) {
+        String cell = cells.get(i);
+        if (!cell.isEmpty() || !header.columns.headings().get(i).isEmpty()) {
+          String name = header.columns.names().get(i);
+          members.put(name, cell.isEmpty() ? "null" : jsonOfCell.apply(name, cell));
+        }
+      }
+      return CanonicalJson.object(members);
+    }
+
+    private List<String> cells() {
+      if (problem != null) {
+        throw new MalformedException(problem);
+      }
+      return line.cells();
+    }
+  }
+}

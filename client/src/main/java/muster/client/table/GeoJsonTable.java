@@ -1,0 +1,185 @@
+package muster.client.table;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import muster.client.table.Table.Row;
+import muster.io.json.CanonicalJson;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** A GeoJSON feature collection. A row is a feature's properties, its geometry and its id. */
+public final class GeoJsonTable implements Table {
+  private final JsonParser parser;
+  private boolean inFeatures;
+  private long number;
+
+  public GeoJsonTable(Path file, Charset encoding) throws IOException {
+    parser = CanonicalJson.PARSERS.createParser(new TextFile(file, encoding, ""));
+  }
+
+  @Override
+  public @Nullable Row next() throws IOException {
+    try {
+      if (!inFeatures) {
+        MalformedException.require(
+            parser.nextToken() == JsonToken.START_OBJECT && findFeatures(),
+            "it is not a GeoJSON FeatureCollection");
+        inFeatures = true;
+      }
+      if (parser.nextToken() == JsonToken.END_ARRAY) {
+        MalformedException.require(
+            !findFeatures() && parser.nextToken() == null, "there is a second list of features");
+        return null;
+      }
+      return readFeature();
+    } catch (JsonProcessingException e) {
+      throw atLine(CanonicalJson.notJson(e));
+    } catch (MalformedException e) {
+      throw atLine(e);
+    }
+  }
+
+  @Override
+  public String rowNoun() {
+    return "feature";
+  }
+
+  @Override
+  public void close() throws IOException {
+    parser.close();
+  }
+
+  private MalformedException atLine(MalformedException problem) {
+    return new MalformedException(
+        "line " + parser.currentLocation().getLineNr() + ": " + problem.getMessage());
+  }
+
+  private boolean findFeatures() throws IOException {
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("features")) {
+        return true;
+      }
+      parser.skipChildren();
+    }
+    return false;
+  }
+
+  private Row readFeature() throws IOException {
+    MalformedException.require(
+        parser.hasToken(JsonToken.START_OBJECT), "a feature is not a JSON object");
+    Feature feature = new Feature(++number, new TreeMap<>(), new HashMap<>());
+    Feature own = new Feature(number, new TreeMap<>(), new HashMap<>());
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      JsonToken token = parser.nextToken();
+      if (name.equals("properties") && token == JsonToken.START_OBJECT) {
+        for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
+          parser.nextToken();
+          feature.read(key, parser);
+        }
+      } else if (name.equals("geometry") || name.equals("id")) {
+        own.read(name, parser);
+      } else {
+        parser.skipChildren();
+      }
+    }
+    // A property keeps its name, and the feature's own member of that name gets a prefix.
+    own.members.forEach((name, json) -> {
+      String free = feature.members.containsKey(name) ? "feature." + name : name;
+      feature.put(free, json, own.text(name));
+    });
+    return feature;
+  }
+
+  private record Feature(
+      long number, SortedMap<String, String> members, Map<String, String> textByName)
+      implements Row {
+    void read(String name, JsonParser parser) throws IOException {
+      String json = CanonicalJson.read(parser);
+      boolean string = parser.hasToken(JsonToken.VALUE_STRING);
+      put(name, json, string ? Table.tidy(parser.getText()) : json.equals("null") ? "" : json);
+    }
+
+    void put(String name, String json, String text) {
+      if (members.put(name, json) != null) {
+        throw new MalformedException("the property \"" + name + "\" appears twice");
+      }
+      textByName.put(name, text);
+    }
+
+    @Override
+    public boolean has(String column) {
+      return !matches(column).isEmpty();
+    }
+
+    @Override
+    public String text(String column) {
+      return cell(textByName, column);
+    }
+
+    @Override
+    public Collection<String> texts() {
+      return textByName.values();
+    }
+
+    /** A property has its own type, so only {@code --thousands} makes a string a number. */
+    @Override
+    public String json(String column, Numerals numerals) {
+      String json = cell(members, column);
+      String number =
+          numerals.thousands() != null && json.startsWith("\"")
+              ? numerals.json(column, text(column))
+              : json;
+      return number.startsWith("\"") ? json : number;
+    }
+
+    /** The point in a JSON number is never a mark between thousands. */
+    @Override
+    public String whole(String column, Numerals numerals) {
+      String json = cell(members, column);
+      if (json.startsWith("\"")) {
+        return numerals.whole(column, text(column));
+      }
+      MalformedException.require(
+          !json.contains("."), column + " is " + json + ", not a whole number; use a smaller unit");
+      return new Numerals(null).whole(column, json);
+    }
+
+    @Override
+    public String json(Numerals numerals) {
+      SortedMap<String, String> typed = new TreeMap<>(members);
+      typed.replaceAll((name, _) -> json(name, numerals));
+      return CanonicalJson.object(typed);
+    }
+
+    @Override
+    public String json() {
+      return CanonicalJson.object(members);
+    }
+
+    private String cell(Map<String, String> cells, String column) {
+      List<String> names = matches(column);
+      if (names.size() != 1) {
+        throw new MalformedException(
+            "it has no property \"" + column + "\", only " + String.join(", ", members.keySet()));
+      }
+      return Objects.requireNonNull(cells.get(names.getFirst()));
+    }
+
+    private List<String> matches(String column) {
+      return members.containsKey(column)
+          ? List.of(column)
+          : members.keySet().stream().filter(column::equalsIgnoreCase).toList();
+    }
+  }
+}

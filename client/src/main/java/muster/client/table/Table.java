@@ -1,0 +1,61 @@
+package muster.client.table;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.text.Normalizer;
+import java.util.Collection;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a file, read once and in order. */
+public interface Table extends Closeable {
+  /**
+   * The next row that is not blank, or null at the end.
+   *
+   * @throws MalformedException if the file cannot be read any further
+   */
+  @Nullable Row next() throws IOException;
+
+  /** What {@link Row#number} counts, for messages. */
+  String rowNoun();
+
+  /** Removes the differences between two spellings of a cell that nobody can see. */
+  static String tidy(String cell) {
+    if (cell.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+      return cell.strip();
+    }
+    String spaced =
+        cell.replace('\u00a0', ' ').replace('\u202f', ' ').replace("\r\n", "\n").strip();
+    return Normalizer.normalize(spaced, Normalizer.Form.NFC);
+  }
+
+  /** One row. Its methods throw {@link MalformedException} if that row alone is bad. */
+  interface Row {
+    long number();
+
+    /** Whether it has the column at all. A feature may leave out a property that others have. */
+    default boolean has(String column) {
+      return true;
+    }
+
+    /** A cell's text without the space around it. It is empty if the cell is blank. */
+    String text(String column);
+
+    /** The text of every cell. */
+    Collection<String> texts();
+
+    /** A cell as canonical JSON. One that the file gives no type is left to the numerals. */
+    String json(String column, Numerals numerals);
+
+    /** A cell as the amount of an {@code add}. */
+    default String whole(String column, Numerals numerals) {
+      return numerals.whole(column, text(column));
+    }
+
+    /** The whole row as canonical JSON, with each cell as it is written. */
+    String json();
+
+    /** The same, with each cell as {@link #json(String, Numerals)} has it. */
+    String json(Numerals numerals);
+  }
+}

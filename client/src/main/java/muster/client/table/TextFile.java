@@ -1,0 +1,48 @@
+package muster.client.table;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * A file's text. Bytes that are not of its encoding are an error. A byte-order mark is dropped at
+ * the start of any line, since files that were joined together have one each.
+ */
+final class TextFile extends Reader {
+  private static final char BYTE_ORDER_MARK = '\uFEFF';
+
+  private final BufferedReader file;
+  private final Reader trailer;
+  private boolean atLineStart = true;
+
+  /** The trailer is read after the file. */
+  TextFile(Path path, Charset encoding, String trailer) throws IOException {
+    this.file = Files.newBufferedReader(path, encoding);
+    this.trailer = Reader.of(trailer);
+  }
+
+  @Override
+  public int read(char[] into, int offset, int length) throws IOException {
+    int count = file.read(into, offset, length);
+    if (count < 0) {
+      return trailer.read(into, offset, length);
+    }
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      char next = into[offset + i];
+      if (next != BYTE_ORDER_MARK || !atLineStart) {
+        into[offset + kept++] = next;
+        atLineStart = next == '\n' || next == '\r';
+      }
+    }
+    return kept > 0 || length == 0 ? kept : read(into, offset, length);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,330 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files under {@code set}, beside the unit's other reports. */
+class ImportedReportsTest extends OnAnImportSite {
+  @Test
+  void theLatestRowOfAKeyWinsWhereverItIsInTheFile() throws IOException {
+    u0.load(
+        site.table("k,v,t~R1,open,2/1/27~R1,closed,1/1/27~R2,007,1/1/27"),
+        "set --time t --date-format d/M/yy");
+    assertThat(site.sureValues()).isEqualTo("R1=open R2=007");
+  }
+
+  /** It is too long to be sorted in memory. */
+  @Test
+  void aLongFileKeepsItsOrderOfTimeAndNamesItsBadRowsInOrder() throws IOException {
+    int rows = 100_000;
+    StringBuilder text = new StringBuilder("k,v,t\n");
+    for (long i = 0; i < rows; i++) {
+      long second = i * 7_919 % rows;
+      text.append("d%d,%d,%s\n".formatted(second % 2, second, Instant.ofEpochSecond(second)));
+    }
+    assertThat(
+            u0.refusal(
+                site.table(text.toString().replace("d0,0,", "d0,,") + "d1,,\n"), "set --time t"))
+        .containsSubsequence("line 2: v is blank", "line 100002: v is blank");
+
+    u0.online = false;
+    assertThat(u0.load(site.table(text.toString()), "set --time t").rows()).isEqualTo(rows);
+    assertThat(u0.log.subList(0, rows).stream().map(row -> Long.valueOf(row.valueText())).toList())
+        .isEqualTo(LongStream.range(0, rows).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "set, open",
+    "set --time t, open",
+    "set --time t, closed",
+    "set --time t --sheet s, closed"
+  })
+  void anOldSheetNeitherHidesNorAgesALaterReport(String options, String state) throws IOException {
+    TableFile file = site.table("k,v,t~B7," + state + ",2020-12-28~B8,open,2020-12-28");
+    RecordId fresh = u0.report("B7", "closed");
+    assertThat(u0.refusal(file, options))
+        .contains("line 2 would hide a later report of \"B7\"", "--older skip");
+
+    assertThat(u0.load(file, options + " --older skip"))
+        .returns(1L, Imported::rows)
+        .returns(1L, Imported::skipped);
+    assertThat(site.sureValues()).isEqualTo("B7=closed B8=open");
+    assertThat(winnerOf("B7")).isEqualTo(fresh);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--older keep", "--separate"})
+  void anOldSheetWinsIfTheUserSaysSo(String option) throws IOException {
+    TableFile file = site.sheet("B7,open");
+    u0.report("B7", "closed");
+    u0.load(file, "set " + option);
+    assertThat(site.values()).isEqualTo("B7=open");
+  }
+
+  @Test
+  void aReportThatWasWithdrawnOrUndoneHoldsUpNoSheet() throws IOException {
+    TableFile file = site.sheet("R1,open~R2,open");
+    u0.report("R3", "open", u0.report("R1", "closed"));
+    u0.undo("--replaces " + u0.load("R2,closed", "set").id());
+    u0.load(file, "set");
+    assertThat(site.sureValues()).isEqualTo("R1=open R2=open R3=open");
+  }
+
+  @Test
+  void aRowIsAsOldAsItsFileAndHidesNoNewerSheet() throws IOException {
+    TableFile older = site.sheet("R1,open");
+    TableFile newer = site.sheet("R1,closed");
+    u0.load(newer, "set");
+    assertThat(u0.log.getFirst().timeMillis()).isEqualTo(newer.savedMillis());
+    assertThat(u0.refusal(older, "set")).contains("would hide a later report");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"overwritten", "renamed", "replacing"})
+  void aRoadThatClosesAgainIsClosed(String how) throws IOException {
+    TableFile monday = site.table("roads.csv", "k,v~R1,closed");
+    u0.load(monday, "set");
+    String open =
+        u0.load(
+                site.table(how.equals("overwritten") ? "roads.csv" : "tuesday.csv", "k,v~R1,open"),
+                "set")
+            .id();
+    assertThat(u0.load(monday, "set").changed()).isFalse();
+    TableFile wednesday = how.equals("renamed") ? site.sheet("R1,closed") : site.resaved(monday);
+    String options = how.equals("replacing") ? "set --replaces " + open : "set";
+
+    u0.load(wednesday, options);
+
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+    assertThat(u0.load(wednesday, options).changed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"resaved", "renamed", "replacing", "named"})
+  void aNewSheetClosesARoadThatAnAppendOpened(String how) throws IOException {
+    TableFile monday = site.sheet("R1,closed");
+    String options = how.equals("named") ? "set --sheet roads" : "set";
+    String first = u0.load(monday, options).id();
+    u0.report("R1", "open");
+    assertThat(u0.load(monday, options).changed()).isFalse();
+
+    u0.load(
+        how.equals("resaved") ? site.resaved(monday) : site.sheet("R1,closed"),
+        how.equals("replacing") ? "set --replaces " + first : options);
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+  }
+
+  @Test
+  void aNewSheetIsHeardAfterAnotherUnitOverruledTheLast() throws IOException {
+    u0.load("R1,closed", "set");
+    u1.report("R1", "open", u0.idAt(0));
+    u0.load("R1,closed", "set");
+    assertThat(site.values()).isEqualTo("R1=closed?");
+  }
+
+  @RepeatedTest(4)
+  void theLastOfSomeSheetsOfOneTimeWinsAndASecondRoundWritesNothing(RepetitionInfo run)
+      throws IOException {
+    Random random = new Random(new Random(run.getCurrentRepetition()).nextLong());
+    List<TableFile> files = new ArrayList<>();
+    for (int day = 0; day < 6; day++) {
+      int state = random.nextInt(2);
+      files.add(savedAt(site.sheet("R1," + state), 1000));
+      u0.load(files.getLast(), "set");
+      assertThat(site.sureValues()).isEqualTo("R1=" + state);
+    }
+    for (TableFile file : files) {
+      assertThat(u0.load(file, "set").changed()).isFalse();
+    }
+  }
+
+  @Test
+  void norDoesOneWithASheetThatOnlyRepeatsYesterdays() throws IOException {
+    TableFile morning = site.sheet("R1,open");
+    u0.load(savedAt(morning, 1000), "set");
+    TableFile noon = savedAt(site.sheet("R1,closed"), 2000);
+    for (int round = 0; round < 2; round++) {
+      assertThat(u0.load(savedAt(morning, 2000), "set").changed()).isFalse();
+      u0.load(noon, "set");
+      assertThat(site.sureValues()).isEqualTo("R1=closed");
+    }
+  }
+
+  @Test
+  void aSavingThatWasPassedOverIsStillWrittenOnceUnderSeparate() throws IOException {
+    TableFile file = site.sheet("R1,closed");
+    u0.load(file, "set");
+    TableFile later = site.resaved(file);
+    assertThat(u0.load(later, "set").changed()).isFalse();
+    assertThat(u0.load(later, "set --separate").changed()).isTrue();
+    assertThat(u0.load(later, "set --separate").changed()).isFalse();
+  }
+
+  @Test
+  void aFileThatIsDatedAheadIsNoNewReportWhenItIsRunAgain() throws IOException {
+    TableFile file = savedAt(site.sheet("R1,open"), site.tick() + 5 * 3_600_000);
+    u0.load(file, "set");
+    u0.report("R1", "closed");
+    u0.load(file, "set");
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+  }
+
+  @Test
+  void aRoadClosesTwiceOnOneDateUnderSeparate() throws IOException {
+    u0.load(site.table("k,v,t~R1,closed,2025-01-05"), "set --time t");
+    u0.load(site.table("k,v,t~R1,open,2025-01-05"), "set --time t");
+    u0.load(site.table("k,v,t~R1,closed,2025-01-05"), "set --time t --separate");
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+  }
+
+  @Test
+  void aReplacedRowGoesEvenIfTheNewFileLacksItsKey() throws IOException {
+    String first = u0.load("A,40~B,-2", "set").id();
+    u0.load("A,4", "set --replaces " + first);
+    assertThat(site.sureValues()).isEqualTo("A=4");
+  }
+
+  @Test
+  void undoingImportsBringsBackWhatTheUnitHadSaid() throws IOException {
+    RecordId said = u0.report("A", "closed");
+    TableFile monday = site.sheet("A,open~B,open");
+    u0.load(monday, "set");
+    TableFile tuesday = site.sheet("B,closed");
+    u0.load(tuesday, "set");
+    u0.load(tuesday, "set --undo");
+    assertThat(site.sureValues()).isEqualTo("A=open B=open");
+    u0.load(monday, "set --undo");
+    assertThat(site.sureValues()).isEqualTo("A=closed");
+    assertThat(winnerOf("A")).isEqualTo(said);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoBringsBackNoReportThatWasWithdrawn(boolean byItself) throws IOException {
+    (byItself ? u0 : u1).report("R2", "open", u0.report("R1", "open"));
+    for (String rows : List.of("R1,closed", "R1,flooded")) {
+      u0.undo("--replaces " + u0.load(rows, "set").id());
+      assertThat(site.sureValues()).isEqualTo("R2=open");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norARetryOfARecordThatTheOutboxLacks(boolean skipped) throws IOException {
+    FieldRecord open =
+        FieldRecord.of(
+            ImportSite.KIND,
+            "R1",
+            Op.SET,
+            0,
+            "radio-1",
+            List.of(),
+            "1".getBytes(UTF_8),
+            new byte[0]);
+    SiteUnit.Backup backup = u0.backup();
+    u0.write(open);
+    if (skipped) {
+      u0.restore(backup);
+    } else {
+      u0.trim();
+    }
+    u0.report("R1", "closed");
+    u0.write(open);
+    u0.load("R1,typo", "set --sheet s");
+    u0.undo("--sheet s");
+    assertThat(site.values()).isEqualTo("R1=closed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"open, 0", "closed, 2"})
+  void anUndoTakesBackOnlyItsOwnDaysSheet(String tuesday, int undone) throws IOException {
+    List<TableFile> days = new ArrayList<>();
+    for (String state : List.of("closed", tuesday, "closed")) {
+      days.add(site.sheet("R1," + state));
+      u0.load(days.getLast(), "set");
+    }
+    u0.load(days.get(undone), "set --undo");
+    assertThat(u0.refusal(days.get(undone), "set --undo")).contains("nothing to undo");
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+  }
+
+  @Test
+  void anUndoThatIsRunAgainLeavesAnEarlierSavingAlone() throws IOException {
+    TableFile status = site.sheet("R1,closed");
+    u0.load(status, "set");
+    u0.load("R1,open", "set");
+    TableFile again = site.resaved(status);
+    u0.load(again, "set");
+    u0.load(again, "set --undo");
+    assertThat(u0.refusal(again, "set --undo")).contains("nothing to undo");
+    assertThat(u0.refusal(site.resaved(status), "set --undo")).contains("nothing to undo");
+  }
+
+  @Test
+  void anUndoGoesByTheNameOfACopiedFileAndAsksIfThatDoesNotTell() throws IOException {
+    String monday = u0.load(site.table("monday.csv", "k,v~R1,closed"), "set").id();
+    String tuesday = u0.load("R1,closed", "set").id();
+    assertThat(u0.refusal("R1,closed", "set --undo")).contains(monday, tuesday);
+    assertThat(u0.load(site.table("archive/monday.csv", "k,v~R1,closed"), "set --undo").replaced())
+        .isEqualTo(monday);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowStaysWhenAnotherImportThatHasItGoes(boolean byReplacement) throws IOException {
+    TableFile second = site.table("k,v,t~R1,closed,2021-01-05");
+    String first =
+        u0.load(site.table("k,v,t~R1,closed,2021-01-05~R33,open,2021-01-05"), "set --time t").id();
+    u0.load(second, "set --time t");
+    u0.undo("--replaces " + u0.load(site.table("k,v,t~R1,open,2021-01-06"), "set --time t").id());
+    RecordId said = winnerOf("R1");
+
+    u0.load(second, "set --time t --replaces " + first + (byReplacement ? "" : " --undo"));
+
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+    assertThat(winnerOf("R1")).isEqualTo(said);
+  }
+
+  @Test
+  void aSheetThatStandsMayReplaceOthersInAnyOrderAndIsStillOneImport() throws IOException {
+    String before = u0.load("R9,closed", "set").id();
+    TableFile good = site.sheet("R1,closed~R2,open");
+    String id = u0.load(good, "set").id();
+    String slip = u0.load("R1,open", "set").id();
+    u0.load("R2,closed", "set");
+    u0.load(good, "set --replaces " + before);
+    assertThat(u0.load(good, "set --replaces " + slip).id()).isEqualTo(id);
+    assertThat(site.sureValues()).isEqualTo("R1=closed R2=closed");
+
+    u0.load(good, "set --undo");
+    assertThat(site.sureValues()).isEqualTo("R2=closed");
+  }
+
+  private RecordId winnerOf(String key) {
+    return ((Result.Latest)
+            site.answer(new Query.Values(Keys.one(ImportSite.KIND, key), Page.FIRST)).getFirst())
+        .winner()
+        .id();
+  }
+}

@@ -1,0 +1,240 @@
+package muster.client.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sheets and rows that the user names. */
+class NamedSheetsTest extends OnAnImportSite {
+  private static final String LEDGER = "add --sheet ledger";
+
+  @Test
+  void oneFileAtTwoUnitsCountsOnce() throws IOException {
+    u0.load("water,100~rice,7", LEDGER);
+    u1.load(site.table("v,k,checked~7,rice,yes~100,water,yes"), LEDGER);
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
+  }
+
+  @Test
+  void aNewVersionReplacesTheSameOldOneAtEveryUnit() throws IOException {
+    String first = u0.load("water,100~rice,7", LEDGER).id();
+    u1.load("water,100~rice,7", LEDGER);
+    assertThat(u0.load("water,120", LEDGER).replaced()).isEqualTo(first);
+    assertThat(site.sureValues()).isEqualTo("rice=0 water=120");
+    assertThat(u1.load("water,100~rice,7", LEDGER).changed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "set"})
+  void rivalVersionsAreInDoubtUntilOneIsImportedWithAHub(String op) throws IOException {
+    u0.load("water,100", op + " --sheet s");
+    TableFile reworked = site.sheet("water,450");
+    u1.load(reworked, op + " --sheet s");
+    assertThat(site.values()).isEqualTo("water=450");
+    assertThat(site.doubts()).containsExactly("water");
+
+    u1.load(reworked, op + " --sheet s --hub");
+    assertThat(site.sureValues()).isEqualTo("water=450");
+    assertThat(u0.load(reworked, op + " --sheet s --hub").changed()).isFalse();
+  }
+
+  @Test
+  void anEarlierVersionComesBackOnlyIfTheUserSaysSo() throws IOException {
+    u0.load("water,100", LEDGER);
+    u0.load("water,120", LEDGER);
+    assertThat(u0.refusal("water,100", LEDGER)).contains("--new-version");
+    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
+    u0.load("water,100", LEDGER + " --new-version");
+    assertThat(site.sureValues()).isEqualTo("water=100");
+  }
+
+  @Test
+  void anUndoNeedsNoFileNoNotesAndNoOutbox() throws IOException {
+    u0.load("water,100", LEDGER);
+    u0.trim();
+    u0.loseNotes();
+    assertThat(u0.undo("--sheet ledger")).matches(undo -> undo.to() - undo.from() == 1);
+    assertThat(site.sureValues()).isEqualTo("water=0");
+    u0.load("water,100", LEDGER);
+    assertThat(site.sureValues()).isEqualTo("water=100");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anotherUnitUndoesASheetWithAHubOrWithItsFile(boolean withHub) throws IOException {
+    TableFile file = site.sheet("water,100");
+    u0.load(file, LEDGER);
+    u1.load(withHub ? null : file, LEDGER + (withHub ? " --undo --hub" : " --undo"));
+    assertThat(site.sureValues()).isEqualTo("water=0");
+    assertThat(u1.refusal((TableFile) null, "add --sheet leger --undo --hub"))
+        .contains("no sheet leger");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "add --time t", "log", "set --time t"})
+  void aLedgerThatHasGrownByOneRowWritesOneRowWhereverItIs(String options) throws IOException {
+    List<String> rows = ledger(1000);
+    u0.load(site.table("k,v,t~" + String.join("~", rows)), options + " --sheet s");
+    for (int place : new int[] {1000, 0, 500}) {
+      rows.add(place, "item" + place % 7 + ",1," + Instant.ofEpochSecond(rows.size()));
+      Imported grown =
+          u0.load(site.table("k,v,t~" + String.join("~", rows)), options + " --sheet s");
+      assertThat(grown.to() - grown.from()).isEqualTo(2);
+    }
+    assertThat(site.sureValues()).isEqualTo(valuesOfOneImport(rows, options));
+  }
+
+  @Test
+  void aCorrectedRowWritesOnlyItsPartAgain() throws IOException {
+    List<String> rows = ledger(1000);
+    u0.load(site.table("k,v,t~" + String.join("~", rows)), LEDGER + " --time t");
+    rows.set(555, "item1,9999,2020-01-01");
+    rows.remove(3);
+    Imported corrected =
+        u0.load(site.table("k,v,t~" + String.join("~", rows)), LEDGER + " --time t");
+    assertThat(corrected.to() - corrected.from()).isEqualTo(200);
+    assertThat(site.sureValues()).isEqualTo(valuesOfOneImport(rows, "add"));
+  }
+
+  @Test
+  void anOldReportThatIsAddedToASheetHidesNoLaterRow() throws IOException {
+    u0.load(site.table("k,v,t~R1,closed,2027-01-02"), "set --sheet s --time t");
+    u0.load(site.table("k,v,t~R1,closed,2027-01-02~R1,open,2027-01-01"), "set --sheet s --time t");
+    assertThat(site.sureValues()).isEqualTo("R1=closed");
+  }
+
+  @Test
+  void aLedgerWhoseRowsWereTrimmedIsWrittenWhole() throws IOException {
+    u0.load("water,100", LEDGER);
+    u0.trim();
+    u0.load("water,100~water,7", LEDGER);
+    assertThat(site.sureValues()).isEqualTo("water=107");
+  }
+
+  @Test
+  void noPartOfACorrectionCountsBothVersionsOrNeither() throws IOException {
+    u0.load("a,40~b,1", LEDGER);
+    int before = u0.log.size();
+    u0.online = false;
+    u0.load("a,50~b,2~c,9", LEDGER);
+    for (int size = before; size < u0.log.size(); size++) {
+      site.receive(u0.id, u0.log.subList(0, size));
+      assertThat(site.sureValues()).startsWith("a=40 b=1");
+    }
+    u0.meetHub();
+    assertThat(site.sureValues()).isEqualTo("a=50 b=2 c=9");
+  }
+
+  @Test
+  void aWaybillCountsOnceInAnyFileAtAnyUnit() throws IOException {
+    u0.load(site.table("k,v,w~water,100,W1~rice,7,W1"), "add --name-by w");
+    u0.load(site.table("k,v,w~water,100,W1~water,100,W2"), "add --name-by w");
+    TableFile third = site.table("k,v,w~water,100,W2~water,5,W3");
+    u1.load(third, "add --name-by w");
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=205");
+
+    u1.load(third, "add --name-by w --undo");
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=200");
+    u1.load(site.table("k,v,w~rice,8,W1"), "add --name-by w");
+    assertThat(site.doubts()).containsExactly("rice");
+  }
+
+  @Test
+  void theSameRowsUnderASecondNameNeedAWord() throws IOException {
+    String id = u0.load("water,100", LEDGER).id();
+    assertThat(u0.refusal("water,100", "add --sheet leger")).contains("--separate");
+    u0.load("water,100", "add --sheet renamed --replaces " + id);
+    assertThat(site.sureValues()).isEqualTo("water=100");
+    u0.load("water,100", "add --sheet south --separate");
+    assertThat(site.sureValues()).isEqualTo("water=200");
+  }
+
+  @Test
+  void aFileOfANamedSheetIsNotAddedAgainWithoutItsName() throws IOException {
+    String id = u0.load("water,100", LEDGER).id();
+    assertThat(u0.load("water,100", "add").changed()).isFalse();
+    assertThat(u0.refusal("water,100~rice,7", "add"))
+        .contains("the sheet ledger", "--replaces " + id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"one, 100", "other, 200"})
+  void namingTwoImportsEndsTheirDoubt(String second, int sum) throws IOException {
+    u0.load("water,100", "add");
+    u1.load("water,100", "add");
+    assertThat(site.doubts()).containsExactly("water");
+    u0.load("water,100", "add --sheet one");
+    u1.load("water,100", "add --sheet " + second);
+    assertThat(site.sureValues()).isEqualTo("water=" + sum);
+  }
+
+  /**
+   * Three units import versions of one sheet, undo it, and are killed, restored, cloned and
+   * trimmed. The sum is always that of one whole version, and the last one unless it is in doubt.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void exactlyOneVersionCountsWhateverBefallsTheUnits(int seed) throws IOException {
+    Random random = new Random(new Random(seed).nextLong());
+    boolean withHub = seed % 2 == 0;
+    List<SiteUnit> units = List.of(u0, u1, site.unit("u2"));
+    Map<SiteUnit, SiteUnit.Backup> backups = new HashMap<>();
+    List<String> rows = new ArrayList<>();
+    int sum = 0;
+    for (int step = 0; step < 40; step++) {
+      SiteUnit unit = units.get(random.nextInt(units.size()));
+      SiteUnit.Backup backup = backups.put(unit, unit.backup());
+      int draw = random.nextInt(12);
+      if (draw == 0 && backup != null) {
+        unit.restore(backup);
+      } else if (draw == 1 && backup != null) {
+        unit.revert(backup);
+      } else if (draw == 2) {
+        unit.loseNotes();
+      } else if (draw == 3 && !rows.isEmpty()) {
+        unit.undo("--sheet s" + (withHub ? " --hub" : ""));
+        sum = 0;
+      } else {
+        if (draw == 4 && !rows.isEmpty()) {
+          rows.remove(random.nextInt(rows.size()));
+        }
+        rows.add(random.nextInt(rows.size() + 1), "water," + (100 + step));
+        unit.dying = draw == 5;
+        unit.load(
+            String.join("~", rows), "add --totals keep --sheet s" + (withHub ? " --hub" : ""));
+        sum =
+            rows.stream().mapToInt(row -> Integer.parseInt(row.substring("water,".length()))).sum();
+      }
+      if (!rows.isEmpty()) {
+        assertThat(withHub ? site.sureValues() : site.values())
+            .as("step %d", step)
+            .isEqualTo("water=" + sum);
+      }
+    }
+  }
+
+  private String valuesOfOneImport(List<String> rows, String options) throws IOException {
+    ImportSite other = new ImportSite(Files.createDirectory(temp.resolve("other")));
+    other.unit("u0").load(other.table("k,v,t~" + String.join("~", rows)), options);
+    return other.values();
+  }
+
+  private static List<String> ledger(int rows) {
+    return IntStream.range(0, rows)
+        .mapToObj(i -> "item" + i % 7 + "," + (100 + i % 3) + "," + Instant.ofEpochSecond(i))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+}

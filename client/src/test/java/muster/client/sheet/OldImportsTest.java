@@ -1,0 +1,274 @@
+package muster.client.sheet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Objects;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.roster.ReleaseLevel;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Imports in version 1 records: in a cluster that is still at release 0.3, and after its upgrade.
+ */
+class OldImportsTest extends OnAnImportSite {
+  private static final String LEDGER = "k,v,day~water,100,3/2/2025~water,45,4/2/2025";
+  private static final String DATED = " --time day --date-format ";
+  private static final String FIRST = "a".repeat(16);
+  private static final String SECOND = "b".repeat(16);
+
+  @Override
+  ReleaseLevel release() {
+    return ReleaseLevel.V0_3;
+  }
+
+  /** The id is the one that 0.3 printed for this file. */
+  @Test
+  void beforeTheUpgradeAnImportHasTheRecordsOfTheReleaseBefore() throws IOException {
+    String id = u0.load("water,100~rice,7", "add").id();
+    assertThat(id).isEqualTo("7ac029e95801795a");
+    assertThat(u0.log)
+        .extracting(FieldRecord::requestId)
+        .containsExactly("import:" + id + ":0", "import:" + id + ":1");
+    assertThat(u0.load("rice,7~water,100", "add").changed()).isFalse();
+    u1.load("water,100~rice,7", "add");
+    assertThat(site.doubts()).containsOnly("water", "rice");
+  }
+
+  @Test
+  void andASumIsCorrectedAndUndoneByOpposites() throws IOException {
+    TableFile first = site.sheet("water,100");
+    String id = u0.load(first, "add").id();
+    assertThat(u0.refusal("water,100~rice,7", "add")).contains("--replaces " + id);
+    TableFile second = site.sheet("water,120");
+    u0.load(second, "add --replaces " + id);
+    assertThat(u0.load(second, "add --replaces " + id).changed()).isFalse();
+    String undo = u0.load(second, "add --undo").id();
+    assertThat(u0.log)
+        .extracting(FieldRecord::valueText)
+        .containsExactly("100", "-100", "120", "-120");
+    assertThat(u0.log.get(1).timeMillis()).isEqualTo(first.savedMillis());
+
+    assertThat(u0.refusal(first, "add")).contains("--replaces " + undo);
+    u0.load(first, "add --replaces " + undo);
+    u0.load("water,100", "add --separate");
+    assertThat(site.sureValues()).isEqualTo("water=200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "log"})
+  void andOtherRowsByBeingSuperseded(String op) throws IOException {
+    String id = u0.load("a,2~b,2", op).id();
+    u0.load("a,1", op + " --replaces " + id);
+    u0.undo("--replaces " + u0.load("c,1", op).id());
+    assertThat(site.sureValues().replace(" b=0 c=0", "")).isEqualTo("a=1");
+  }
+
+  @Test
+  void whatVersionOneCannotSayWaitsForTheUpgrade() throws IOException {
+    u0.report("R1", "open");
+    TableFile roads = site.sheet("R1,closed");
+    u0.load(roads, "set");
+    assertThat(u0.refusal(roads, "set --undo")).contains("other report of \"R1\"");
+    TableFile stock = site.sheet("water,5");
+    u0.load(stock, "add");
+    u0.trim();
+    assertThat(
+            List.of(
+                u0.refusal(roads, "set --undo"),
+                u0.refusal(stock, "add --undo"),
+                u0.refusal("a,1", "add --sheet s"),
+                u0.refusal("a,1", "add --name-by k")))
+        .allMatch(text -> text.contains("roster set AUTH --release 0.4"));
+    site.upgrade();
+    u0.load(roads, "set --undo");
+    u0.load(stock, "add --undo");
+    assertThat(site.sureValues()).isEqualTo("R1=open water=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add", "set", "log"})
+  void afterTheUpgradeItIsKnownReplacedAndUndone(String op) throws IOException {
+    TableFile file = site.sheet("a,1~b,1");
+    u0.load(file, op);
+    String id = upgradeWithNoNotes();
+    assertThat(u0.load(file, op).changed()).isFalse();
+    TableFile second = site.sheet("a,1");
+    u0.load(second, op + " --replaces " + id);
+    assertThat(site.sureValues()).isEqualTo(op.equals("add") ? "a=1 b=0" : "a=1");
+    u0.load(second, op + " --undo");
+    assertThat(site.sureValues()).isEqualTo(op.equals("add") ? "a=0 b=0" : "");
+  }
+
+  @Test
+  void itsUndoLeavesAnotherUnitsImportOfTheFile() throws IOException {
+    u0.load("water,100", "add");
+    u1.load("water,100", "add");
+    upgradeWithNoNotes();
+    u0.load("water,100", "add --undo");
+    assertThat(site.sureValues()).isEqualTo("water=100");
+  }
+
+  @Test
+  void itBecomesTheFirstVersionOfASheet() throws IOException {
+    u0.load("water,100", "add");
+    String id = upgradeWithNoNotes();
+    assertThat(u0.refusal("water,100~rice,7", "add --sheet s")).contains("--replaces " + id);
+    assertThat(u0.load("water,100", "add --sheet s").replaced()).isEqualTo(id);
+    u0.load("water,100~rice,7", "add --sheet s");
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
+  }
+
+  @Test
+  void itsRowsInBothLogsOfACarryAreTakenBack() throws IOException {
+    u0.load("a,1~b,2~c,4", "add");
+    upgradeWithNoNotes();
+    site.carry(u0, 1).load("a,1~b,2~c,4", "add --undo");
+    assertThat(site.sureValues()).isEqualTo("a=0 b=0 c=0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "add, d/M/yyyy --zone Asia/Kathmandu",
+    "add, d/M/yyyy --zone America/Lima",
+    "log, d/M/yyyy --zone Pacific/Kiritimati",
+    "add, M/d/yyyy"
+  })
+  void aLedgerThatHasGrownIsKnownThoughItsTimesAreReadOtherwise(String op, String reading)
+      throws IOException {
+    u0.load(site.table(LEDGER), op + DATED + "d/M/yyyy");
+    String id = upgradeWithNoNotes();
+    assertThat(u0.refusal(site.table(LEDGER + "~water,9,6/1/2025"), op + DATED + reading))
+        .contains("--replaces " + id);
+    assertThat(u0.load(site.table("k,v,day~water,45,5/2/2025"), op + DATED + "d/M/yyyy").changed())
+        .isTrue();
+    assertThat(site.doubts()).isEmpty();
+  }
+
+  @Test
+  void aDaysSheetIsKnownByItsDate() throws IOException {
+    u0.load(site.table("k,v,day~water,41,2025-01-05"), "add --time day");
+    String id = upgradeWithNoNotes();
+    assertThat(u0.refusal(site.table("k,v,day~water,410,2025-01-05"), "add --time day"))
+        .contains("--replaces " + id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"add, true", "add, false", "log, true", "set, true"})
+  void aFileThatWasReadOtherwiseDoesNotCountAgainUnderSeparate(String op, boolean hasNote)
+      throws IOException {
+    TableFile file = site.table(LEDGER);
+    String id = u0.load(file, op + DATED + "d/M/yyyy").id();
+    if (hasNote) {
+      site.upgrade();
+    } else {
+      upgradeWithNoNotes();
+    }
+    String now = op + DATED + "d/M/yyyy --zone Asia/Kolkata --separate";
+    assertThat(u0.refusal(site.resaved(file), now)).contains("--replaces " + id);
+    if (op.equals("add")) {
+      assertThat(u0.refusal(file, now + " --totals-at 3")).contains("--replaces " + id);
+    }
+    u0.load(file, now + " --replaces " + id);
+    assertThat(u0.load(file, now).changed()).isFalse();
+  }
+
+  @Test
+  void itsNamesakeInAnotherFolderIsNew() throws IOException {
+    u0.load(site.table("load.csv", "k,v~water,10"), "add --separate");
+    site.upgrade();
+    assertThat(u0.refusal(site.table("tue/load.csv", "k,v~water,10~rice,0"), "add --separate"))
+        .contains("--sheet");
+    u0.load(site.table("tue/load.csv", "k,v~water,25"), "add --separate");
+    assertThat(site.sureValues()).isEqualTo("water=35");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anImportOfAnEarlierReleaseIsUndoneThoughItsFileIsNowRefused(boolean trimmed)
+      throws IOException {
+    TableFile file = site.sheet("water,100~,7");
+    FieldRecord row = water(100, FIRST + ":0");
+    u0.write(row);
+    Path notes = Files.createDirectories(u0.folder().path().resolve("imports"));
+    Files.writeString(
+        notes.resolve(FIRST + ".json"),
+        """
+        {"version":1,"id":"%s","content":"%s","cells":"%2$s","file":"%s","kind":"any","op":"ADD",
+         "timed":false,"rows":1,"starts":[],"from":0,"to":1}
+        """
+            .formatted(FIRST, Hash.ZERO.hex(), file.path()));
+    Path copy = notes.resolve(FIRST + ".records");
+    Files.write(
+        copy,
+        ByteBuffer.allocate(4 + row.encodedSize())
+            .putInt(row.encodedSize())
+            .put(row.toArray())
+            .array());
+    Files.setLastModifiedTime(copy, FileTime.fromMillis(site.tick()));
+    if (trimmed) {
+      u0.trim();
+    }
+    site.upgrade();
+
+    assertThat(u0.refusal(site.resaved(file), "add --undo")).contains("is blank");
+    TableFile other = savedAt(site.table(file.path().substring(1), "k,v~rice,7"), 0);
+    u0.load(other, "add --separate");
+    u0.load(other, "add --undo");
+    assertThat(site.sureValues()).isEqualTo("rice=0 water=100");
+    u0.load(file, "add --undo");
+    assertThat(site.sureValues()).isEqualTo("rice=0 water=0");
+  }
+
+  /** Its records do not say what took an import's place, so what stands is found by its rows. */
+  @Test
+  void aReplacementThatTheFirstReleaseMadeIsNotAddedTo() throws IOException {
+    u0.write(water(100, FIRST + ":0"));
+    u0.write(water(120, SECOND + ":0"));
+    u0.write(water(-100, FIRST + ":undo:0"));
+    site.upgrade();
+    assertThat(u0.refusal("water,130", "add --replaces " + FIRST)).contains("taken back", SECOND);
+    u0.load("water,130", "add --replaces " + SECOND);
+    assertThat(site.sureValues()).isEqualTo("water=130");
+  }
+
+  @Test
+  void norIsOneOfReports() throws IOException {
+    RecordId first = u0.write(old("any", Op.SET, "1", FIRST + ":0", List.of()));
+    u0.write(old("any", Op.SET, "2", SECOND + ":0", List.of()));
+    u0.write(old("import", Op.LOG, "\"replaced\"", FIRST + ":undo:0", List.of(first)));
+    site.upgrade();
+    assertThat(u0.refusal("water,3", "set --replaces " + FIRST)).contains("taken back", SECOND);
+    u0.load("rice,3", "set --replaces " + SECOND);
+    assertThat(site.sureValues()).isEqualTo("rice=3");
+  }
+
+  /** Returns the id of the first import, of which the unit now has only the records. */
+  private String upgradeWithNoNotes() throws IOException {
+    u0.loseNotes();
+    site.upgrade();
+    return Objects.requireNonNull(OldRowId.of(u0.log.getFirst())).importId();
+  }
+
+  private static FieldRecord water(int amount, String row) {
+    return old("any", Op.ADD, Integer.toString(amount), row, List.of());
+  }
+
+  private static FieldRecord old(
+      String kind, Op op, String value, String row, List<RecordId> supersedes) {
+    return FieldRecord.of(
+        kind, "water", op, 0, "import:" + row, supersedes, value.getBytes(UTF_8), new byte[0]);
+  }
+}
