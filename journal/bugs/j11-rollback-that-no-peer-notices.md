@@ -24,6 +24,9 @@ as much too low as the kernel had yet to write. The first version [let the numbe
 was saved. In both, h0 and h2 start from the same bytes and get the same messages, so they act alike. In the second they must prove, since only `f` hubs are down.
 So they prove in the first. Only state that cannot be copied could tell the two apart, and a counter in hardware is not on every machine.
 
+**Confirmations and other clocks do not help.** The stale frontier is one that h2 really holds, so it would confirm every answer at it. A hardware clock or a reader's says how long
+the hub was off, which is the same in both histories. The limit is in `docs/limits.md`.
+
 Any peer that saw the later disk exposes it, and so does `--restored`. With the default budget, one such hub is borne as the liar.
 
 **Tests.** `RestoredHubTest.oldDataIsNoticedThoughNoPeerSawWhatCameAfterIt` failed without the fix.

@@ -18,12 +18,13 @@ It sees nothing else, so it accepts in the first. A fix must therefore give the 
 | Hubs erase their keys when retired, or use keys that evolve | The images were taken before |
 | A hub that was off for long waits for a peer that was not | After a long power cut there is none, and nobody proves again |
 | Rosters expire | The offline authority must sign at intervals, and the checker needs a clock. A cluster whose authority is out of reach stops proving, which is the case that Muster is for |
+| Confirmations | Built. They count only from hubs in service, so one retired key with one liar can no longer sign an answer over an honest proof. But `R` is more than `b`, so the images confirm each other in their own epoch |
 | Tell the hubs | Built. Honest images are [told within seconds](retired-hubs-that-know-no-present-hub.md) if they are at any address that they have had, or know a present hub |
 | Tell the checker | Built. `decide` refuses once its unit has a later roster, and `verify` once one is pinned |
 
 The folders that `init` made are such images too, once the cluster has grown. Two of a first three that are set up again, and reach no other hub, are `W` of the only
 roster that they know, and prove it empty. That was read in the code, and not run.
 
-`query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar.
+`query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar. The limit is in `docs/limits.md`.
 
 **Test.** `KnownLimitsTest.theImageOfARetiredHubThatNoPresentHubReachesProvesNothing`, expected to fail.
