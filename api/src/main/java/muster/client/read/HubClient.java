@@ -74,6 +74,11 @@ public final class HubClient {
     try {
       return read("/v1/query", parameters, options);
     } catch (ApiException e) {
+      if (String.valueOf(e.getMessage()).contains("Unknown parameter causes.")) {
+        // A hub of release 0.3 has only its own rules, and signs which those are.
+        parameters.remove("causes");
+        return read("/v1/query", parameters, options);
+      }
       if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
         throw e;
       }

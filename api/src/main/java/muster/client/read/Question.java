@@ -32,6 +32,12 @@ public record Question(
   /** The records and look-alike keys that put one key's value in doubt. */
   public record DoubtsOn(String kind, String key) implements Subject {}
 
+  /** The same as a program of release 0.3 asks it, which can read no signed cause. */
+  public record FormerDoubtsOn(String kind, String key) implements Subject {}
+
+  /** The standing versions of the sheet {@code text}, or of all that start with it if not exact. */
+  public record SheetsOf(String kind, String text, boolean exact) implements Subject {}
+
   /** The newest report on one key's sum that is dated no later than this, or any such change. */
   public record NewestOn(String kind, String key, long untilMillis, boolean anyChange)
       implements Subject {}
@@ -75,6 +81,11 @@ public record Question(
     return of(new Keyed(kind, key, true, true));
   }
 
+  /** The sheet records that say which rows of one sheet count. */
+  public static Question ofSheets(String kind, String name) {
+    return of(new SheetsOf(kind, name, true));
+  }
+
   public static Question ofUnit(String unit, long from) {
     return of(new UnitFrom(unit, from));
   }
@@ -116,6 +127,13 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put("key", key);
         parameters.put("doubts", "true");
+        parameters.put("causes", "true");
+      }
+      case FormerDoubtsOn _ -> throw new IllegalArgumentException("only release 0.3 asks that");
+      case SheetsOf(String kind, String text, boolean exact) -> {
+        parameters.put("kind", kind);
+        parameters.put(exact ? "key" : "prefix", text);
+        parameters.put("sheets", "true");
       }
       case NewestOn(String kind, String key, long untilMillis, boolean anyChange) -> {
         parameters.put("kind", kind);

@@ -12,7 +12,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
@@ -54,21 +59,34 @@ public final class ResultJson {
     ByteArrayBuilder bytes = new ByteArrayBuilder();
     try (JsonGenerator json = ApiJson.MAPPER.createGenerator(bytes)) {
       json.writeStartObject();
-      json.writeStringField("kind", result.series().kind());
-      json.writeStringField("key", result.series().key());
-      json.writeStringField("op", result.series().op().text());
-      switch (result) {
-        case Result.Sum sum -> putSum(json, sum);
-        case Result.Latest latest -> putLatest(json, latest);
-        case Result.Log log -> putEach(json, "value", log.reports(), this::putReport);
-        case Report report -> putReport(json, report);
-        case Result.Doubt doubt -> json.writeStringField("cause", doubt.cause().text());
-      }
+      put(json, result);
       json.writeEndObject();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return bytes.toByteArray();
+  }
+
+  private void put(JsonGenerator json, Result result) throws IOException {
+    switch (result) {
+      case Result.Sum sum -> putSum(putSeries(json, sum, Op.ADD), sum);
+      case Result.Latest latest -> putLatest(putSeries(json, latest, Op.SET), latest);
+      case Result.Log log ->
+          putEach(putSeries(json, log, Op.LOG), "value", log.reports(), this::putReport);
+      case Report report -> putReport(putSeries(json, report, report.op()), report);
+      case Result.Doubt doubt -> {
+        put(json, doubt.subject());
+        json.writeStringField("cause", doubt.cause().text());
+      }
+    }
+  }
+
+  private static JsonGenerator putSeries(JsonGenerator json, Result result, Op op)
+      throws IOException {
+    json.writeStringField("kind", result.series().kind());
+    json.writeStringField("key", result.series().key());
+    json.writeStringField("op", op.text());
+    return json;
   }
 
   private void putSum(JsonGenerator json, Result.Sum sum) throws IOException {
@@ -122,8 +140,34 @@ public final class ResultJson {
     if (!report.supersedes().isEmpty()) {
       json.writePOJOField("supersedes", report.supersedes().stream().map(RecordId::text).toList());
     }
+    putDetails(json, report.details());
     json.writeStringField("state", report.status().name().toLowerCase(Locale.ROOT));
     json.writeBooleanField("superseded", report.superseded());
+  }
+
+  private static void putDetails(JsonGenerator json, Details details) throws IOException {
+    if (!details.name().isEmpty()) {
+      json.writeStringField("name", details.name());
+    }
+    if (details.row() != null) {
+      json.writeStringField("sheet", details.row().sheet());
+    }
+    if (details.origin() != null) {
+      json.writeStringField("copy_of", details.origin().text());
+    }
+    if (details.role() == RecordRole.TAKE || details.role() == RecordRole.CANCEL) {
+      json.writeStringField("role", details.role().name().toLowerCase(Locale.ROOT));
+    }
+    if (details.sheet() != null) {
+      json.writeStringField("version", details.sheet().version().hex());
+    }
+    Count count = details.count();
+    if (count != null && !(count.names().isEmpty() && count.records().isEmpty())) {
+      json.writePOJOField(
+          "includes",
+          Stream.concat(count.names().stream(), count.records().stream().map(RecordId::text))
+              .toList());
+    }
   }
 
   private void putRecord(JsonGenerator json, RecordId id, long timeMillis, Content content)

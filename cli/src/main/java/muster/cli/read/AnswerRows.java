@@ -27,6 +27,8 @@ final class AnswerRows {
           "seq",
           "time",
           "record_id",
+          "name",
+          "sheet",
           "blob_bytes",
           "blob");
   static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");

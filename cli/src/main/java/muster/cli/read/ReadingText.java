@@ -65,7 +65,7 @@ final class ReadingText {
     List<String> lines = new ArrayList<>();
     if (reading.doubts() != null) {
       reading.doubts().forEach(doubt -> lines.add("IN DOUBT: " + doubt.text()));
-      lines.add("Nothing in doubt is a go. Say what is true with `muster resolve`.");
+      lines.add("Nothing in doubt is a go.");
     }
     return lines;
   }

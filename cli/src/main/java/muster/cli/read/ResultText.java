@@ -62,8 +62,20 @@ final class ResultText {
         + ", from "
         + source(record)
         + (record.has("blob_bytes") ? ", blob of " + record.path("blob_bytes") + " bytes" : "")
+        + details(record)
         + (record.path("superseded").asBoolean() ? " [superseded]" : "")
         + (state.equals("counted") ? "" : " [" + state + "]");
+  }
+
+  /** What a record of version 2 says of itself. */
+  private static String details(JsonNode record) {
+    StringBuilder text = new StringBuilder();
+    for (String field : List.of("role", "name", "sheet", "includes")) {
+      if (record.has(field)) {
+        text.append(", ").append(field).append(' ').append(plain(record.path(field)));
+      }
+    }
+    return record.has("copy_of") ? text + ", a copy" : text.toString();
   }
 
   /** The time is the unit's own word, so one in the future is shown as it is. */

@@ -15,6 +15,7 @@ import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
 import muster.proof.merge.Query;
@@ -217,7 +218,7 @@ public final class Grounds {
 
   /** Why no go may rest on this key, whatever its value; null if one may. */
   @Nullable String doubt(Item item, Occasion occasion) {
-    Answer answer = answer(new Query.Doubts(item.keys(), Page.FIRST, occasion.doubtRules()), item);
+    Answer answer = answer(doubtsOn(item, occasion), item);
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
@@ -230,6 +231,15 @@ public final class Grounds {
     return answer.next() == null
         ? theft(Stream.concat(authors(item), others))
         : "it has been in doubt too often to judge";
+  }
+
+  /** A hub of 0.3 knows only its own rules, which will do until the roster turns on release 0.4. */
+  private Query doubtsOn(Item item, Occasion occasion) {
+    Query newest = new Query.Doubts(item.keys(), Page.FIRST, DoubtRules.THIRD);
+    boolean required = firstPages.containsKey(newest);
+    return required && !occasion.isBeforeFourthVersion()
+        ? newest
+        : new Query.Doubts(item.keys(), Page.FIRST, occasion.doubtRules());
   }
 
   private @Nullable String theft(Stream<Long> authors) {

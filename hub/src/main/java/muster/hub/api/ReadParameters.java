@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a question and its options from a URL. */
 final class ReadParameters {
   private static final String QUESTION =
-      "kind key prefix history overruled doubts candidate unit from last limit blobs"
+      "kind key prefix history overruled doubts causes sheets candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
@@ -88,6 +88,18 @@ final class ReadParameters {
         Stream.of(overruled, doubts, candidate != null, untilMillis != null, requestId != null)
             .filter(asked -> asked)
             .count();
+    if (request.flag("sheets")) {
+      if (kind == null
+          || (key != null && prefix != null)
+          || history
+          || aboutUnit
+          || aspects > 0
+          || request.flag("contested")) {
+        throw ApiException.badRequest("sheets goes with kind, and perhaps key or prefix.");
+      }
+      return new Question.SheetsOf(
+          kind, key != null ? key : Objects.requireNonNullElse(prefix, ""), key != null);
+    }
     if (request.flag("contested")) {
       if (kind == null || key != null || history || aboutUnit || aspects > 0) {
         throw ApiException.badRequest("contested goes with kind, and perhaps prefix.");
@@ -106,7 +118,10 @@ final class ReadParameters {
             "One of overruled, doubts, candidate and newest_until_ms goes with kind and key alone.");
       }
       if (doubts) {
-        return new Question.DoubtsOn(kind, key);
+        // A program of release 0.3 reads the signed bytes, and could not decode a cause.
+        return request.flag("canonical_only") && !request.flag("causes")
+            ? new Question.FormerDoubtsOn(kind, key)
+            : new Question.DoubtsOn(kind, key);
       }
       if (untilMillis != null) {
         return new Question.NewestOn(kind, key, untilMillis, anyChange);

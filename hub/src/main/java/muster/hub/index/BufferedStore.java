@@ -30,6 +30,7 @@ final class BufferedStore {
   private final Tuning tuning;
   private final Executor writer;
   private final NewSpellings spellings = new NewSpellings();
+  private final Judgements judgements = new Judgements();
 
   /** Oldest first; entries go to the last. Their tables are guarded by this object's lock. */
   private volatile List<Epoch> unstored;
@@ -50,6 +51,14 @@ final class BufferedStore {
     return failure;
   }
 
+  Tuning tuning() {
+    return tuning;
+  }
+
+  Judgements judgements() {
+    return judgements;
+  }
+
   synchronized void add(Entries entries) {
     unstored.getLast().add(entries, spellings);
   }
@@ -61,7 +70,7 @@ final class BufferedStore {
    * @throws StoreException if nothing more may be added
    */
   void makeRoom(LongFunction<Pair> progress) {
-    if (unstored.getLast().bytes() >= tuning.epochBytes()) {
+    if (unstored.getLast().isFull(tuning)) {
       endEpoch(progress);
     }
     StoreException failed = failure;
@@ -79,7 +88,7 @@ final class BufferedStore {
     store.close();
   }
 
-  /** The value under the key of a request id. */
+  /** The value under a key that is only looked up, such as that of a request id. */
   byte @Nullable [] uses(byte[] key) {
     synchronized (this) {
       for (Epoch epoch : unstored.reversed()) {
@@ -90,6 +99,15 @@ final class BufferedStore {
       }
     }
     return store.get(key);
+  }
+
+  /** The same for one that must be there. */
+  byte[] required(byte[] key) {
+    byte[] value = uses(key);
+    if (value == null) {
+      throw new StoreException("an entry is missing", true, null);
+    }
+    return value;
   }
 
   /** The keys of the request ids that start with this one's. */

@@ -1,105 +1,203 @@
 package muster.hub.index;
 
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-import muster.proof.codec.Decoder;
+import java.util.function.BinaryOperator;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
-import muster.proof.merge.Keys;
+import muster.proof.merge.Cause;
+import muster.proof.merge.DoubtFinder;
+import muster.proof.merge.Mention;
 import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.merge.Succession;
+import muster.proof.merge.SumDoubtFinder;
 
-/** Lists the doubts on the series that a {@link Query.Doubts} names. */
-final class DoubtReader implements AutoCloseable {
-  private final QuerySource whole;
-  private final QuerySource source;
-  private final Succession succession;
-  private final Keys keys;
+/** Puts on a page the rows that one series gives a {@link Query.Doubts}. */
+final class DoubtReader {
+  private final Query.Doubts query;
   private final PageBuilder page;
-  private final boolean blobs;
-  private final Seeker clashes;
-  private final Seeker batchStarts;
+  private final OpenSeries series;
+  private final QuerySource source;
+  private final Selector selector;
+  private final boolean own;
 
-  /** The first doubted records of the present series: enough to close the page. */
-  private final TreeMap<RecordId, Spot> found = new TreeMap<>();
+  /** The first doubted records, and perhaps more. */
+  private final Map<Spot, Cause> causes;
 
-  DoubtReader(QuerySource whole, Query.Doubts query, PageBuilder page) {
-    this.whole = whole;
-    this.source = whole.withoutSuspects();
-    this.succession = new Succession(source.scope().roster(), source::carryTo);
-    this.keys = query.keys();
+  DoubtReader(Query.Doubts query, PageBuilder page, OpenSeries series) {
+    this.query = query;
     this.page = page;
-    this.blobs = query.page().blobs();
-    this.clashes = new Seeker(source.store().cursor());
-    this.batchStarts = new Seeker(source.store().cursor());
+    this.series = series;
+    this.source = series.source();
+    this.selector = series.selector();
+    this.own = query.keys().contains(series.series());
+    this.causes = new TreeMap<>(source.idOrder());
   }
 
-  void list(Series series, StoreView view) {
-    byte[] key = IndexKeys.series(series);
-    if (series.op() == Op.ADD) {
-      SumDoubts sum = new SumDoubts(source, succession, batchStarts, key, view);
-      if (sum.hasTake() && keys.contains(series)) {
-        listIfOverdrawn(series, new ValueReader(source, key, source.store().read(view, key)));
-      }
-      sum.doubleCounts().forEach(spot -> offer(series, spot));
-      if (sum.hasOldTake()) {
-        sum.retakes().forEach(spot -> offer(series, spot));
-      }
-    } else if (series.op() == Op.SET && keys.exact()) {
-      SetDoubts value = new SetDoubts(whole, keys, key, source.store().read(view, key));
-      value.hidden().forEach(spot -> offer(series, spot));
-      value.unsureWithdrawals().forEach(spot -> keep(series, spot));
+  /** False if a series can have no doubt, but as a look-alike, a hidden report or with two ops. */
+  static boolean mayHaveDoubts(QuerySource source, byte[] series) {
+    Relations relations = source.relations();
+    return !source.scope().lackingCutOff().isEmpty()
+        || relations.hasMarks(series)
+        || relations.hasKeys(IndexKeys.doubtful(series));
+  }
+
+  void list() {
+    switch (series.series().op()) {
+      case ADD -> findInSum();
+      case SET -> findInSet();
+      case LOG -> findInLog();
+      case COUNT, SHEET -> {}
     }
-    findClashes(series, IndexKeys.doubts(key));
-    while (!found.isEmpty() && !page.closed()) {
-      page.add(whole.report(found.pollFirstEntry().getValue(), blobs));
-    }
-    found.clear();
-  }
-
-  @Override
-  public void close() {
-    clashes.close();
-    batchStarts.close();
-  }
-
-  private void listIfOverdrawn(Series series, ValueReader value) {
-    Result.Sum sum = new Result.Sum(series, value.parts());
-    if (sum.total().signum() < 0) {
-      page.add(sum);
-    }
-  }
-
-  private void findClashes(Series series, byte[] prefix) {
-    for (byte[] key = clashes.moveTo(prefix);
-        key != null && IndexKeys.startsWith(key, prefix);
-        key = clashes.step()) {
-      Spot spot =
-          new Spot(IndexKeys.strandAfter(prefix, key), IndexKeys.positionAfter(prefix, key));
-      int winner = IndexKeys.winnerStrandOf(key);
-      if (winner != Strand.NONE
-          && source.stands(spot)
-          && source.stands(new Spot(winner, new Decoder(clashes.value()).varint()))) {
-        offer(series, spot);
+    for (Map.Entry<Spot, Cause> doubt : causes.entrySet()) {
+      if (!page.closed()) {
+        page.add(
+            new Result.Doubt(
+                doubt.getValue(), source.report(doubt.getKey(), query.page().blobs())));
       }
     }
   }
 
-  private void offer(Series series, Spot spot) {
-    if (!source.marks().superseded(source.idAt(spot))) {
-      keep(series, spot);
+  private void findInLog() {
+    if (!own) {
+      findFirst(Cause.LOOK_ALIKE, ByStatus.COUNTED_AND_NOT_SUPERSEDED);
+    } else if (mayHaveDoubts(source, series.key())) {
+      findInAnyOp(new OnTop(null));
     }
   }
 
-  private void keep(Series series, Spot spot) {
-    RecordId id = source.idAt(spot);
-    if (page.wants(page.placeOf(series, id))) {
-      found.put(id, spot);
-      if (found.size() > page.rowsWanted()) {
-        found.pollLastEntry();
-      }
+  private void findInSet() {
+    SetReader set = new SetReader(series);
+    List<SetReader.Tip> candidates = set.candidates();
+    if (!candidates.isEmpty() && !own) {
+      page.add(new Result.Doubt(Cause.LOOK_ALIKE, set.row(candidates, query)));
+    } else if (!candidates.isEmpty() && isWholeNumber(set, candidates) && hasSum()) {
+      page.add(new Result.Doubt(Cause.TWO_OPS, set.row(candidates, query)));
     }
+    if (own && mayHaveDoubts(source, series.key())) {
+      findInAnyOp(new OnTop(null));
+    }
+    if (own && query.keys().exact()) {
+      HiddenReportReader.in(set).forEach(spot -> note(Cause.HIDDEN_REPORT, spot));
+    }
+  }
+
+  private static boolean isWholeNumber(SetReader set, List<SetReader.Tip> candidates) {
+    SetReader.Tip winner =
+        Collections.max(candidates, Comparator.comparing(SetReader.Tip::mention, Mention.RANK));
+    return DoubtFinder.isWholeNumber(set.contentOf(winner, false));
+  }
+
+  private boolean hasSum() {
+    Series sum = new Series(series.series().kind(), series.series().key(), Op.ADD);
+    return source.withSeries(sum, open -> new SumReader(open).value().total().signum() != 0);
+  }
+
+  private void findInSum() {
+    boolean doubtful = mayHaveDoubts(source, series.key());
+    if (own && !doubtful) {
+      return;
+    }
+    SumReader sum = new SumReader(series);
+    if (!own || series.hasAny(Trait.TAKE)) {
+      findInTotal(sum.value());
+    }
+    if (!doubtful) {
+      return;
+    }
+    OnTop onTop = sum.onTop();
+    findInAnyOp(onTop);
+    if (series.hasMarks()) {
+      findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
+    }
+    if (series.hasAny(Trait.OLD_CORRECTION)) {
+      findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
+    }
+    if (series.hasBatches()) {
+      new BatchDoubts(series, onTop, this::note).findImports();
+    }
+    if (!sum.counts().isEmpty()) {
+      findRivalCounts(sum);
+      findAroundCount(sum.counts().getFirst());
+    }
+  }
+
+  private void findInTotal(Result.Sum value) {
+    int sign = value.total().signum();
+    if (!own && sign != 0) {
+      page.add(new Result.Doubt(Cause.LOOK_ALIKE, value));
+    } else if (own && sign < 0 && hasAny(ByStatus.STANDING.with(Trait.TAKE))) {
+      page.add(new Result.Doubt(Cause.OVERDRAWN, value));
+    }
+  }
+
+  private void findRivalCounts(SumReader sum) {
+    List<Spot> rivals = sum.counts().subList(1, sum.counts().size());
+    if (rivals.isEmpty()) {
+      return;
+    }
+    BigInteger total = sum.totalFrom(sum.counts().getFirst());
+    rivals.stream()
+        .filter(
+            one -> rivals.size() >= SumDoubtFinder.MAX_COUNTS || !sum.totalFrom(one).equals(total))
+        .forEach(one -> note(Cause.RIVAL_COUNTS, one));
+  }
+
+  private void findAroundCount(Spot count) {
+    ListedLogs covers = new ListedLogs(count, false);
+    boolean lostRow = series.hasBatches() && hasAny(new SumRecordDoubts.LostRows(covers));
+    long countedMillis = source.read(count).timeMillis();
+    findFirst(Cause.CROSSED_COUNT, new SumRecordDoubts.Crossing(count, countedMillis, lostRow));
+    if (covers.lacksAny(source.verdicts())
+        && (hasAny(new SumRecordDoubts.MaybeCovered(covers)) || hasNameOrRowOnTop(count))) {
+      note(Cause.LACKED_RECORDS, count);
+    }
+  }
+
+  private boolean hasNameOrRowOnTop(Spot count) {
+    return selector.totalsByGroup(new OnTop(count)).keySet().stream()
+        .anyMatch(
+            group -> group.has(Trait.NAMED) || source.batchOf(group) instanceof ImportBatch.Part);
+  }
+
+  private void findInAnyOp(OnTop onTop) {
+    if (series.hasMarks() || source.relations().hasMarksOfUnknownSeries()) {
+      findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
+      findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
+    }
+    if (series.series().op() != Op.ADD || series.hasBatches()) {
+      new BatchDoubts(series, onTop, this::note).findRivalVersions();
+    }
+    if (!source.scope().lackingCutOff().isEmpty()) {
+      selector.totals(RecordDoubts.OnSuspect.RECORDS).values().stream()
+          .map(some -> new Spot(some.strand(), some.first()))
+          .min(source.idOrder())
+          .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));
+    }
+  }
+
+  private boolean hasAny(Selection selection) {
+    return !selector.totals(selection).isEmpty();
+  }
+
+  private void findFirst(Cause cause, Selection selection) {
+    Place after = query.page().after();
+    Slot from =
+        Slot.of(after != null && series.series().equals(after.series()) ? after.record() : null);
+    // Enough to close the page, even if the first was on the page before.
+    selector
+        .first(selection, from, page.rowsWanted() + 1)
+        .spots()
+        .forEach(spot -> note(cause, spot));
+  }
+
+  private void note(Cause cause, Spot spot) {
+    causes.merge(spot, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 }

@@ -1,17 +1,61 @@
 package muster.hub.index;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Bytes;
+import org.jspecify.annotations.Nullable;
 
-/**
- * What some records add to the index.
- *
- * @param postings each under the key of its series, and the uses of request ids under theirs
- * @param pairs supersedes, rivals and doubts
- */
-record Entries(List<Pair> postings, List<Pair> pairs) {
-  Entries() {
-    this(new ArrayList<>(), new ArrayList<>());
+/** What some records add to the index. */
+final class Entries {
+  private final BufferedStore store;
+  private final List<Pair> postings = new ArrayList<>();
+  private final List<Pair> pairs = new ArrayList<>();
+  private final List<Slot> touched = new ArrayList<>(0);
+
+  /** What {@link #putIfAbsent} has met. */
+  private final Map<Bytes, byte[]> firsts = new HashMap<>();
+
+  Entries(BufferedStore store) {
+    this.store = store;
+  }
+
+  /** Each under the key of its series, and the values that are only looked up under theirs. */
+  List<Pair> postings() {
+    return postings;
+  }
+
+  /** The entries that are read in key order. */
+  List<Pair> pairs() {
+    return pairs;
+  }
+
+  /** For {@link Touches}. */
+  List<Slot> touched() {
+    return touched;
+  }
+
+  /** Has readers judge a record of a series by itself. */
+  void mark(byte[] series, Slot slot) {
+    pairs.add(new Pair(IndexKeys.mark(series, slot), new byte[0]));
+  }
+
+  /** The same for one that they may have judged already. */
+  void markAgain(byte[] series, Slot slot) {
+    mark(series, slot);
+    touched.add(slot);
+  }
+
+  /** Returns the value that the key had, if any. */
+  byte @Nullable [] putIfAbsent(byte[] key, byte[] value) {
+    Bytes wrapped = Bytes.of(key);
+    byte[] before = firsts.computeIfAbsent(wrapped, _ -> store.uses(key));
+    if (before == null) {
+      firsts.put(wrapped, value);
+      postings.add(new Pair(key, value));
+    }
+    return before;
   }
 }

@@ -47,6 +47,12 @@ final class Epoch {
     return postings.bytes() + pairBytes;
   }
 
+  /** A read goes through its series' part of an epoch, so one hot series ends an epoch early. */
+  boolean isFull(Tuning tuning) {
+    return bytes() >= tuning.epochBytes()
+        || postings.longestList() >= 2 * tuning.postingsPerListing();
+  }
+
   void add(Entries entries, NewSpellings spellings) {
     for (Pair posting : entries.postings()) {
       if (postings.add(posting.key(), posting.value()) && !IndexKeys.isRequest(posting.key())) {
@@ -108,12 +114,14 @@ final class Epoch {
     int work = postings.copy(series, encoded) + POSTINGS_PER_CHUNK;
     byte[] added = encoded.toByteArray();
     SeriesReader reader = new SeriesReader(earlier, series, added);
-    boolean listed =
+    long leaves =
         dice.nextInt(tuning.postingsPerListing()) < work
-            && list(series, reader, tuning.postingsPerListing() / 4, out);
+                && list(series, reader, tuning.postingsPerListing() / 4, out)
+            ? reader.tree(tuning).addLeaf(number, out)
+            : 0;
     boolean folded =
-        IndexKeys.opOf(series) != Op.LOG && dice.nextInt(tuning.postingsPerFold()) < work;
-    out.accept(new Pair(IndexKeys.epoch(series, number), PostingChunk.of(folded, listed, added)));
+        Fold.serves(IndexKeys.opOf(series)) && dice.nextInt(tuning.postingsPerFold()) < work;
+    out.accept(new Pair(IndexKeys.epoch(series, number), PostingChunk.of(folded, leaves, added)));
     if (IndexKeys.opOf(series) == Op.SET) {
       out.accept(new Pair(IndexKeys.setMark(series), new byte[0]));
     }
@@ -126,7 +134,7 @@ final class Epoch {
   /** Makes none of too few postings, since a reader looks for each strand's part of it. */
   private static boolean list(byte[] series, SeriesReader reader, int least, Consumer<Pair> out) {
     SortedPostings listing = new SortedPostings();
-    reader.visitUnlisted(listing::add);
+    reader.visitUnlisted(posting -> listing.add(posting.strand(), posting.position()));
     if (listing.size() < least) {
       return false;
     }

@@ -5,14 +5,13 @@ import io.netty.util.collection.IntObjectMap;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import muster.hub.index.Postings.Added;
 import muster.hub.index.Postings.Assigned;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
-import muster.proof.merge.Mention;
+import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +24,11 @@ final class Fold {
   static final class Tally {
     private final int strand;
     private long position = -1;
+
+    /** Those of the last {@code set} record, or of any in a sum. */
+    private int traits;
+
+    private long batch;
     private byte[] bytes = {};
     private int bodyStart;
     private int bodyEnd;
@@ -37,6 +41,8 @@ final class Fold {
 
     private long newestMillis = Long.MIN_VALUE;
     private long newestPosition = Long.MAX_VALUE;
+    private int newestTraits;
+    private long newestBatch;
 
     /** Its body, once it is no longer the last. */
     private byte[] newestBody = {};
@@ -49,29 +55,21 @@ final class Fold {
       return strand;
     }
 
+    Group group() {
+      return new Group(strand, traits, batch);
+    }
+
     long position() {
       return position;
     }
 
-    /** The first {@code set} record with the highest time. */
-    Mention newest(long unit) {
-      return newestPosition == position
-          ? mention(unit)
-          : mention(unit, newestPosition, new Decoder(newestBody, 0, newestBody.length));
+    /** The highest time of a {@code set} record. */
+    long newestMillis() {
+      return newestMillis;
     }
 
     Assigned assigned() {
       return Assigned.read(body());
-    }
-
-    /** The id and time of the last {@code set} record, without the cost of its content. */
-    Mention mention(long unit) {
-      return mention(unit, position, body());
-    }
-
-    private static Mention mention(long unit, long position, Decoder in) {
-      long timeMillis = in.i64();
-      return new Mention(new RecordId(unit, position, Hash.read(in)), timeMillis);
     }
 
     Added added() {
@@ -97,6 +95,8 @@ final class Fold {
           || (millis == newestMillis && posting.position() < newestPosition)) {
         newestMillis = millis;
         newestPosition = posting.position();
+        newestTraits = posting.traits();
+        newestBatch = posting.batch();
         if (!last) {
           newestBody = Arrays.copyOfRange(posting.bytes(), posting.bodyStart(), posting.bodyEnd());
         }
@@ -122,6 +122,8 @@ final class Fold {
         sum += amount;
       }
       count += in.varint();
+      traits |= posting.traits();
+      batch = Math.max(batch, posting.batch());
     }
   }
 
@@ -132,6 +134,10 @@ final class Fold {
 
   Fold(Op op) {
     sums = op == Op.ADD;
+  }
+
+  static boolean serves(Op op) {
+    return op == Op.SET || op == Op.ADD;
   }
 
   void add(Postings posting) {
@@ -150,12 +156,27 @@ final class Fold {
     }
     if (posting.position() > tally.position) {
       tally.takeAsLast(posting);
+      if (!sums) {
+        tally.traits = posting.traits();
+        tally.batch = posting.batch();
+      }
     }
   }
 
   /** In no order. */
   Collection<Tally> tallies() {
     return byStrand.values();
+  }
+
+  List<Tally> inUnitOrder(Scope scope) {
+    long[] keys = new long[byStrand.size()];
+    int count = 0;
+    for (Tally tally : tallies()) {
+      long ordinal = UnitId.ordinal(scope.unitOf(tally.strand));
+      keys[count++] = ordinal << Integer.SIZE | tally.strand;
+    }
+    Arrays.sort(keys);
+    return Arrays.stream(keys).mapToObj(key -> byStrand.get((int) key)).toList();
   }
 
   @Nullable Tally of(int strand) {
@@ -169,9 +190,10 @@ final class Fold {
           sums
               ? tally.added().encode()
               : Arrays.copyOfRange(tally.bytes, tally.bodyStart, tally.bodyEnd);
-      Postings.write(out, tally.strand, tally.position, false, body);
+      Postings.write(out, tally.group(), tally.position, body);
       if (!sums && tally.newestPosition != tally.position) {
-        Postings.write(out, tally.strand, tally.newestPosition, false, tally.newestBody);
+        Group group = new Group(tally.strand, tally.newestTraits, tally.newestBatch);
+        Postings.write(out, group, tally.newestPosition, tally.newestBody);
       }
     }
     return out.toByteArray();

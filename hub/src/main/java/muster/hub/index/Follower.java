@@ -141,7 +141,7 @@ final class Follower {
     boolean more = false;
     for (CompletableFuture<List<Visited>> read : reads) {
       for (Visited visited : read.join()) {
-        more |= finish(visited);
+        more |= finish(visited, holdings);
       }
     }
     return more;
@@ -193,10 +193,10 @@ final class Follower {
   }
 
   /** Returns whether the log has more that can be indexed. */
-  private boolean finish(Visited visited) {
+  private boolean finish(Visited visited, Holdings holdings) {
     Visit visit = visited.visit();
     ReadRun run = visited.run();
-    boolean added = run != null && add(visit.log(), run);
+    boolean added = run != null && add(visit.log(), run, holdings);
     long left = run == null ? 0 : run.gap().length() - run.items().size();
     if (added) {
       longestGapThisRound = Math.max(longestGapThisRound, left);
@@ -230,14 +230,15 @@ final class Follower {
   }
 
   /** Returns false if that needs a record that is damaged. */
-  private boolean add(IndexedLog log, ReadRun run) {
+  private boolean add(IndexedLog log, ReadRun run, Holdings holdings) {
     store.makeRoom(this::progress);
     IndexedLog.Gap gap = run.gap().numbered(strandCount);
     try {
-      Entries entries = new RunIndexer(store, log, gap).index(run.items());
+      Entries entries = new RunIndexer(store, holdings, log, gap).index(run.items());
       Strand strand = gap.strand().grownTo(gap.strand().end() + run.items().size(), run.root());
       // All that can fail is done, so the entries and the strand's new end go in together.
       store.add(entries);
+      store.judgements().touches().note(entries.touched(), holdings);
       strandCount = Math.max(strandCount, strand.id() + 1);
       logs.put(log.unit(), log.with(strand, gap.branch()));
       return true;

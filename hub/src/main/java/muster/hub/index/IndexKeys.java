@@ -4,57 +4,58 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
-import muster.proof.crypto.Hash;
+import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
-import muster.proof.merge.BatchName;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of the index. A <i>spot</i> is a record's {@link Strand} and position. Epochs and
- * positions are inverted, so that the newest sorts first.
+ * The keys of the index. Epochs are inverted, so that the newest sorts first. A <i>link</i> is the
+ * strand and position of another record, and its value is a {@link RecordLink}.
  *
  * <pre>
  * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
- * b series spot         a {@link NotedStart}
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
- * d series spot strand  that strand has a different record with the same request id, and holds its
- *                       position; or, with no strand, the batch that starts here may come to a doubt
- * e series batch spot   a later record of an import or undo than its start; holds its row
- * f series epoch        a {@link Fold} of all chunks of the series up to and with that epoch
- * g series spot         a {@link NotedSubtraction} whose unit has another there under its ref
- * l series strand last  part of a {@link SortedPostings}; here the position is not inverted
- * o unit id-prefix spot a take of Muster 0.2, whose request id would start with that
+ * d series              it has a take, a count or a batch, so it may be in doubt with no mark
+ * f series epoch         a {@link Fold} of all chunks of the series up to and with that epoch
+ * l series strand last  part of a {@link SortedPostings}
+ * m series slot         a mark: others may bear on a record there, so readers must judge it
+ * n label bool link       a record with a {@link FactLabel} that several have, or a count that includes it
+ * o unit id-prefix link a take of Muster 0.2, whose request id would start with that
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
- * r roster batch series the first unit to add such a batch; one key for its content, one for its name
- * r roster ref series   a unit's first subtraction there under a ref
- * r roster carry unit   a branch of the unit starts with a carry
- * s record-id spot      the record at the spot supersedes that id; holds its series
- * s record-id own-spot  the record restates another; holds the start of that one's keys
+ * r roster 0 label      a link to the first record that was indexed with the label
+ * r roster 1 strand b   the number of a {@link ImportBatch}
+ * r roster 2 strand n   the batch with that number
+ * s record-id link      a record that supersedes that id
  * t series              the series is a {@code set}; with these, a scan passes over all others
- * x series spot strand  that strand has the same request id at a lower id; holds a {@link Rival}
+ * u series level index  a node of its {@link SubtotalTree}
+ * v kind import link    a sheet record that replaces an import of version 1
+ * x spot link           a record of another branch with the same request id and a lower id
  * </pre>
  */
 final class IndexKeys {
   private static final byte SPELLING = 'a';
-  private static final byte BATCH_START = 'b';
+
   private static final byte CHUNK = 'c';
-  private static final byte DOUBT = 'd';
-  private static final byte LATER_ROW = 'e';
+
+  private static final byte DOUBTFUL = 'd';
   private static final byte FOLD = 'f';
-  private static final byte RETAKE = 'g';
+
   private static final byte LISTING = 'l';
+  private static final byte MARK = 'm';
+  private static final byte LABELLED = 'n';
   private static final byte OLD_TAKE = 'o';
   private static final byte PROGRESS = 'p';
   private static final byte REQUEST = 'r';
   private static final byte SUPERSEDED = 's';
   private static final byte SET = 't';
+  private static final byte NODE = 'u';
+  private static final byte REPLACED = 'v';
   private static final byte RIVAL = 'x';
 
   private IndexKeys() {}
@@ -112,6 +113,10 @@ final class IndexKeys {
     return past;
   }
 
+  static String kindOf(byte[] series) {
+    return text(series, 1, kindEnd(series));
+  }
+
   static Op opOf(byte[] series) {
     return Op.fromCode(series[series.length - 1]);
   }
@@ -123,7 +128,7 @@ final class IndexKeys {
 
   /** The key of the part of a listing that ends at this position of a strand. */
   static byte[] listing(byte[] series, int strand, long last) {
-    return spot(retagged(series, LISTING), strand, ~last);
+    return link(retagged(series, LISTING), strand, last);
   }
 
   /** The last position in the listing with this key, or -1 if that is not of the same strand. */
@@ -144,25 +149,17 @@ final class IndexKeys {
     return ~ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }
 
-  static byte[] spot(byte[] prefix, int strand, long position) {
+  static byte[] link(byte[] prefix, int strand, long position) {
     return ByteBuffer.allocate(prefix.length + Integer.BYTES + Long.BYTES)
         .put(prefix)
         .putInt(strand)
-        .putLong(~position)
+        .putLong(position)
         .array();
   }
 
   static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
-  }
-
-  static int strandAfter(byte[] prefix, byte[] key) {
-    return ByteBuffer.wrap(key).getInt(prefix.length);
-  }
-
-  static long positionAfter(byte[] prefix, byte[] key) {
-    return ~ByteBuffer.wrap(key).getLong(prefix.length + Integer.BYTES);
   }
 
   static byte[] progress() {
@@ -177,24 +174,54 @@ final class IndexKeys {
     return new Encoder(96).u8(OLD_TAKE).i64(unit).text(idPrefix).toByteArray();
   }
 
-  /** What the keys of the starts of batches in a series start with. */
-  static byte[] batchStarts(byte[] series) {
-    return retagged(series, BATCH_START);
+  static byte[] node(byte[] series, int level, long index) {
+    return link(retagged(series, NODE), level, index);
   }
 
-  /** What the keys of the subtractions that share a ref in a series start with. */
-  static byte[] retakes(byte[] series) {
-    return retagged(series, RETAKE);
+  /** Takes the marks of records that were superseded before the hub had them. */
+  static byte[] unknownSeries() {
+    return new byte[] {CHUNK, 0, 0, (byte) 0xff};
   }
 
-  /** What the keys of the rows of a batch in a series start with, but for each strand's first. */
-  static byte[] laterRows(byte[] series, BatchName batch) {
-    Encoder out = new Encoder(96).raw(retagged(series, LATER_ROW));
-    return out.bool(batch.role() == BatchName.Role.UNDO).text(batch.name()).toByteArray();
+  /** What the marks of a series start with. These sort as the ids do. */
+  static byte[] marks(byte[] series) {
+    return retagged(series, MARK);
   }
 
-  static byte[] batch(String name, byte[] series) {
-    return new Encoder(96).raw(request(UnitId.ROSTER, name)).u8(0).raw(series).toByteArray();
+  static byte[] mark(byte[] series, Slot slot) {
+    return new Encoder(series.length + 16)
+        .raw(marks(series))
+        .i64(slot.unit())
+        .i64(slot.position())
+        .toByteArray();
+  }
+
+  static byte[] labelled(FactLabel label) {
+    return new Encoder(96).u8(LABELLED).raw(label.bytes().toArray()).toByteArray();
+  }
+
+  static byte[] labelled(FactLabel label, boolean includers) {
+    return new Encoder(96).raw(labelled(label)).bool(includers).toByteArray();
+  }
+
+  static byte[] doubtful(byte[] series) {
+    return retagged(series, DOUBTFUL);
+  }
+
+  static byte[] firstWith(FactLabel label) {
+    return lookedUp(0).raw(label.bytes().toArray()).toByteArray();
+  }
+
+  static byte[] numberOf(int strand, ImportBatch batch) {
+    return lookedUp(1).varint(strand).raw(batch.encode()).toByteArray();
+  }
+
+  static byte[] batch(int strand, long number) {
+    return lookedUp(2).varint(strand).varint(number).toByteArray();
+  }
+
+  static byte[] replacers(String kind, OldImport old) {
+    return new Encoder().u8(REPLACED).text(kind).i64(old.unit()).text(old.name()).toByteArray();
   }
 
   /** What the keys of all spellings of a folded kind and key start with. */
@@ -210,16 +237,7 @@ final class IndexKeys {
     return key[0] == SPELLING;
   }
 
-  /** What the doubt keys of a series, or of a {@link #prefix}, start with. */
-  static byte[] doubts(byte[] series) {
-    return retagged(series, DOUBT);
-  }
-
-  static byte[] seriesOfDoubt(byte[] doubtKey) {
-    int length = doubtKey.length - Integer.BYTES - Long.BYTES - Integer.BYTES;
-    return retagged(Arrays.copyOf(doubtKey, length), CHUNK);
-  }
-
+  /** Whether the key is only ever looked up, and has one value. */
   static boolean isRequest(byte[] key) {
     return key[0] == REQUEST;
   }
@@ -230,27 +248,18 @@ final class IndexKeys {
     return out.i64(id.unit()).i64(id.position()).hash(id.root()).toByteArray();
   }
 
-  /** The id that {@link #superseded} was given. */
-  static RecordId supersededId(byte[] prefix) {
-    Decoder in = new Decoder(prefix, 1, prefix.length - 1);
-    return new RecordId(in.i64(), in.i64(), Hash.read(in));
+  /** What those keys start with for all ids at a slot. */
+  static byte[] superseded(Slot slot) {
+    return new Encoder(17).u8(SUPERSEDED).i64(slot.unit()).i64(slot.position()).toByteArray();
   }
 
-  static boolean isSuperseded(byte[] key) {
-    return key[0] == SUPERSEDED;
+  static byte[] rivals(Spot loser) {
+    return link(new byte[] {RIVAL}, loser.strand(), loser.position());
   }
 
-  /** What the rival keys of a series start with. */
-  static byte[] rivals(byte[] series) {
-    return retagged(series, RIVAL);
-  }
-
-  static byte[] rival(byte[] spot, int winnerStrand) {
-    return ByteBuffer.allocate(spot.length + Integer.BYTES).put(spot).putInt(winnerStrand).array();
-  }
-
-  static int winnerStrandOf(byte[] rivalKey) {
-    return ByteBuffer.wrap(rivalKey).getInt(rivalKey.length - Integer.BYTES);
+  /** The roster has no request ids, so its place serves for other values. */
+  private static Encoder lookedUp(int type) {
+    return new Encoder(96).u8(REQUEST).i64(UnitId.ROSTER).u8(type);
   }
 
   private static int kindEnd(byte[] series) {

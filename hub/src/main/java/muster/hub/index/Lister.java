@@ -7,7 +7,8 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.PageBuilder;
@@ -50,38 +51,80 @@ final class Lister {
             next.addAll(
                 source.carrier(unit.unit(), span.strand()).read(position, to, READ_AHEAD_BYTES));
           }
-          here.add(report(new Slot(unit.unit(), position), span.strand(), next.removeFirst()));
+          here.add(source.report(new Spot(span.strand(), position), next.removeFirst(), blobs));
         }
       }
       addInIdOrder(here);
     }
   }
 
-  /** Lists the records of one series. */
-  void listSeries(
-      byte[] series, SeriesReader reader, @Nullable RecordId resume, FirstSlots.Wanted which) {
-    // Enough to close the page, even if the first was on the page before.
-    int wanted = page.rowsWanted() + 1;
-    NavigableMap<Slot, List<Integer>> strandsAt =
-        new FirstSlots(source, series, Slot.of(resume), wanted, which).find(reader);
-    while (!strandsAt.isEmpty() && !page.closed()) {
-      Map.Entry<Slot, List<Integer>> next = strandsAt.pollFirstEntry();
-      Slot slot = next.getKey();
+  /** Lists every record of one series. */
+  void listAll(OpenSeries series, @Nullable RecordId resume) {
+    list(firstListed(series, Slot.of(resume), source.scope()::end), _ -> true);
+  }
+
+  /**
+   * Lists the counted records of one series. The listings serve until they name one that is not.
+   */
+  void listCounted(OpenSeries series, @Nullable RecordId resume) {
+    FirstSlots first = firstListed(series, Slot.of(resume), source.scope()::standingEnd);
+    Slot stop = list(first, report -> report.status() == Report.Status.COUNTED);
+    if (stop != null) {
+      list(series.selector().first(ByStatus.COUNTED, stop, slotsWanted()), _ -> true);
+    }
+  }
+
+  /** Enough to close the page, even if the first was on the page before. */
+  private int slotsWanted() {
+    return page.rowsWanted() + 1;
+  }
+
+  private FirstSlots firstListed(OpenSeries series, Slot from, IntToLongFunction ends) {
+    Scope scope = source.scope();
+    FirstSlots first = new FirstSlots(from, slotsWanted());
+    SortedPostings.Visitor offer =
+        (strand, position) -> {
+          if (position < ends.applyAsLong(strand)
+              && first.mayTake(scope.unitOf(strand), position, position)) {
+            first.add(new Slot(scope.unitOf(strand), position), strand);
+          }
+        };
+    if (series.reader().visitUnlisted(one -> offer.visit(one.strand(), one.position())) > 0) {
+      for (int strand : scope.strandsInUnitOrder()) {
+        long unit = scope.unitOf(strand);
+        series
+            .reader()
+            .visitListed(
+                strand,
+                unit == from.unit() ? from.position() : 0,
+                position ->
+                    position < ends.applyAsLong(strand) && first.mayTake(unit, position, position),
+                offer);
+      }
+    }
+    return first;
+  }
+
+  /** Returns the slot at which it stopped for a record that fails the test, if it did. */
+  private @Nullable Slot list(FirstSlots first, Predicate<Report> test) {
+    for (Map.Entry<Slot, List<Integer>> next : first.strandsAt().entrySet()) {
+      if (page.closed()) {
+        break;
+      }
       List<Report> here = new ArrayList<>(1);
       for (int strand : next.getValue()) {
-        here.add(report(slot, strand, source.read(slot.unit(), strand, slot.position())));
+        here.add(source.report(new Spot(strand, next.getKey().position()), blobs));
+      }
+      if (!here.stream().allMatch(test)) {
+        return next.getKey();
       }
       addInIdOrder(here);
     }
+    return null;
   }
 
   private void addInIdOrder(List<Report> reports) {
     reports.sort(Comparator.comparing(Report::id));
     reports.forEach(page::add);
-  }
-
-  private Report report(Slot slot, int strand, FieldRecord record) {
-    RecordId id = source.idAt(strand, slot.position());
-    return source.report(id, strand, record, blobs);
   }
 }

@@ -2,53 +2,57 @@ package muster.hub.index;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Part;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.merge.SheetChoice;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one query at one frontier, by visiting its series in order. */
 final class Lookup {
   private final Query query;
-  private final QuerySource whole;
-
-  /** Doubts do not go by what a thief may have superseded. */
   private final QuerySource source;
-
   private final Place after;
   private final PageBuilder page;
   private final Lister lister;
 
-  Lookup(Query query, QuerySource whole) {
+  Lookup(Query query, QuerySource source) {
     this.query = query;
-    this.whole = whole;
-    this.source = query instanceof Query.Doubts ? whole.withoutSuspects() : whole;
+    this.source = source;
     Place resume = query.page().after();
     this.after = resume == null ? new Place(null, null) : resume;
     this.page = new PageBuilder(query);
     this.lister = new Lister(source, page, query.page().blobs());
   }
 
+  /** Throws {@link OutdatedQueryException} if only an earlier release can answer it. */
   Answer answer() {
     switch (query) {
-      case Query.Values merged -> visit(merged.keys());
-      case Query.History history -> visit(history.keys());
-      case Query.Overruled overruled -> visit(overruled.keys());
-      case Query.Doubts doubts -> visitDoubts(doubts, null, null);
-      case Query.Contested contested -> visit(contested.keys());
-      case Query.Newest newest -> NewestReader.find(source, newest).ifPresent(page::add);
-      case Query.Sheets _ -> {}
+      case Query.Doubts doubts when doubts.rules() != DoubtRules.THIRD -> {
+        return FormerDoubts.answer(doubts, source);
+      }
+      case Query.Doubts doubts when doubts.keys().exact() -> visitSpellings(doubts);
+      case Query.Doubts doubts -> scanDoubts(doubts, null, null);
+      case Query.Values _,
+          Query.History _,
+          Query.Overruled _,
+          Query.Contested _,
+          Query.Newest _,
+          Query.Sheets _ ->
+          visit(Objects.requireNonNull(query.keys()));
       case Query.Requested one -> findRequested(one);
       case Query.Unit one -> {
         UnitScope unit = source.scope().unit(one.unit());
@@ -64,27 +68,40 @@ final class Lookup {
   static Answer doubtsBetween(
       Query.Doubts query, @Nullable Series after, @Nullable Series last, QuerySource source) {
     Lookup lookup = new Lookup(query, source);
-    lookup.visitDoubts(query, after, last);
+    lookup.scanDoubts(query, after, last);
     return lookup.page.build();
   }
 
   private void visit(Keys keys) {
-    if (!keys.exact()) {
-      scan(keys);
+    if (keys.exact()) {
+      try (StoreView view = source.store().view()) {
+        for (Op op : List.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)) {
+          visit(view, new Series(keys.kind(), keys.text(), op));
+        }
+      }
       return;
     }
-    try (StoreView view = source.store().view()) {
-      for (Op op : Op.OF_VALUES) {
-        visit(view, new Series(keys.kind(), keys.text(), op));
+    try (SeriesScan scan = scan(keys, null)) {
+      for (byte[] series; !page.closed() && (series = scan.next()) != null; ) {
+        visit(scan.view(), IndexKeys.parse(series));
       }
     }
   }
 
+  private SeriesScan scan(Keys keys, @Nullable Series past) {
+    byte[] range = IndexKeys.prefix(keys);
+    byte[] resume = after.series() == null ? range : IndexKeys.series(after.series());
+    byte[] start = past == null ? range : IndexKeys.pastSeries(IndexKeys.series(past));
+    byte[] first = Collections.max(List.of(range, resume, start), Arrays::compareUnsigned);
+    return new SeriesScan(source, range, first, !wants(Op.ADD) && wants(Op.SET));
+  }
+
   private void findRequested(Query.Requested asked) {
     Stream.concat(RequestIds.firstUses(source.store(), asked).stream(), oldTakes(asked).stream())
-        .filter(source::stands)
+        .filter(spot -> spot.position() < source.scope().standingEnd(spot.strand()))
         .map(spot -> source.report(spot, asked.page().blobs()))
-        .filter(use -> use.status() == Report.Status.COUNTED && asked.keys().contains(use.series()))
+        .filter(use -> use.status().stands() && wants(use.series().op()))
+        .filter(use -> asked.keys().contains(use.series()))
         .sorted(Comparator.comparing(use -> page.placeOf(use.series(), use.id())))
         .forEach(page::add);
   }
@@ -92,96 +109,95 @@ final class Lookup {
   private List<Spot> oldTakes(Query.Requested asked) {
     byte[] prefix = IndexKeys.oldTakes(asked.unit(), asked.requestId());
     List<Spot> found = new ArrayList<>();
-    try (Seeker notes = new Seeker(source.store().cursor())) {
-      for (byte[] key = notes.moveTo(prefix);
-          key != null && IndexKeys.startsWith(key, prefix);
-          key = notes.step()) {
-        found.add(
-            new Spot(IndexKeys.strandAfter(prefix, key), IndexKeys.positionAfter(prefix, key)));
-      }
+    for (RecordLink take = source.relations().next(prefix, 0, 0);
+        take != null;
+        take = source.relations().next(prefix, take.spot().strand(), take.spot().position() + 1)) {
+      found.add(take.spot());
     }
     return found;
   }
 
-  private void visitDoubts(Query.Doubts asked, @Nullable Series past, @Nullable Series last) {
-    if (asked.rules() != DoubtRules.SECOND) {
-      throw new IllegalArgumentException("the index holds only what the latest rules need");
-    }
-    Keys keys = asked.keys();
-    try (DoubtScan scan = new DoubtScan(source.store(), keys, past, last);
-        DoubtReader doubts = new DoubtReader(whole, asked, page);
+  private void visitSpellings(Query.Doubts asked) {
+    try (SpellingScan scan = new SpellingScan(source.store(), asked.keys());
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
-        if (!keys.contains(series)) {
-          visit(view, series);
+        visit(view, series);
+      }
+    }
+  }
+
+  /** A series that cannot be in doubt is not read. The next one shows if a key has two ops. */
+  private void scanDoubts(Query.Doubts asked, @Nullable Series past, @Nullable Series last) {
+    try (SeriesScan scan = scan(asked.keys(), past)) {
+      for (byte[] key = scan.next(), next; key != null && !page.closed(); key = next) {
+        Series series = IndexKeys.parse(key);
+        if (last != null && series.compareTo(last) > 0) {
+          return;
         }
-        if (keys.contains(series) || series.op() == Op.ADD) {
-          doubts.list(series, view);
+        next = scan.next();
+        boolean twoOps = series.op() == Op.SET && Arrays.equals(next, IndexKeys.pastSeries(key));
+        if (twoOps || DoubtReader.mayHaveDoubts(source, key)) {
+          visit(scan.view(), series);
         }
       }
     }
   }
 
-  private void scan(Keys keys) {
-    byte[] range = IndexKeys.prefix(keys);
-    byte[] resume = after.series() == null ? range : IndexKeys.series(after.series());
-    byte[] first = Arrays.compareUnsigned(resume, range) > 0 ? resume : range;
-    try (SeriesScan scan = new SeriesScan(source, range, first, setsOnly())) {
-      for (byte[] series; !page.closed() && (series = scan.next()) != null; ) {
-        visit(scan.view(), IndexKeys.parse(series));
-      }
-    }
-  }
-
-  private void visit(StoreView view, Series series) {
-    if (setsOnly() && series.op() != Op.SET) {
-      return;
-    }
-    boolean merging = !(query instanceof Query.History);
-    boolean listed = !merging || series.op() == Op.LOG;
-    boolean resumed = listed && series.equals(after.series());
-    if (page.closed() || !(resumed || page.wants(new Place(series, null)))) {
-      return;
-    }
-    byte[] key = IndexKeys.series(series);
-    SeriesReader reader = source.store().read(view, key);
-    if (listed) {
-      lister.listSeries(key, reader, resumed ? after.record() : null, wanted());
-    } else {
-      merge(series, new ValueReader(source, key, reader));
-    }
-  }
-
-  private FirstSlots.Wanted wanted() {
+  private boolean wants(Op op) {
     return switch (query) {
-      case Query.History _ -> FirstSlots.Wanted.ALL;
-      case Query.Doubts _ -> FirstSlots.Wanted.COUNTED_AND_NOT_SUPERSEDED;
-      default -> FirstSlots.Wanted.COUNTED;
+      case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
+      case Query.Contested _, Query.Overruled _ -> op == Op.SET;
+      case Query.Newest _ -> op == Op.ADD;
+      case Query.Sheets _ -> op == Op.SHEET;
+      case Query.History _, Query.Unit _ -> true;
     };
   }
 
-  private boolean setsOnly() {
-    return query instanceof Query.Overruled || query instanceof Query.Contested;
-  }
-
-  private void merge(Series series, ValueReader value) {
-    if (series.op() == Op.ADD) {
-      List<Part> parts = value.parts();
-      if (!parts.isEmpty()) {
-        page.add(new Result.Sum(series, parts));
-      }
+  private void visit(StoreView view, Series series) {
+    boolean resumed = series.equals(after.series());
+    if (page.closed() || !wants(series.op()) || !(resumed || page.wants(new Place(series, null)))) {
       return;
     }
-    Result.Latest latest =
-        value.latest(
-            series,
-            query,
-            id ->
-                query instanceof Query.Overruled
-                    ? source.marks().overruled(id)
-                    : !source.marks().superseded(id));
-    if (latest != null) {
-      page.add(latest);
+    OpenSeries open = new OpenSeries(source, view, series);
+    RecordId resume = resumed ? after.record() : null;
+    switch (query) {
+      case Query.History _ -> lister.listAll(open, resume);
+      case Query.Doubts asked -> new DoubtReader(asked, page, open).list();
+      case Query.Newest asked -> list(NewestReader.find(open, asked));
+      case Query.Sheets _ -> listSheet(series);
+      default -> addValue(open, resume);
+    }
+  }
+
+  private void list(@Nullable Spot record) {
+    if (record != null) {
+      page.add(source.report(record, query.page().blobs()));
+    }
+  }
+
+  private void listSheet(Series sheet) {
+    SheetChoice choice = source.sheets().choice(sheet);
+    for (Report candidate : choice.candidates()) {
+      Spot spot = Objects.requireNonNull(source.spotOf(candidate.id()));
+      page.add(source.report(spot, query.page().blobs()).marked(choice.statusOf(candidate), false));
+    }
+  }
+
+  private void addValue(OpenSeries open, @Nullable RecordId resume) {
+    Op op = open.series().op();
+    if (op == Op.LOG) {
+      lister.listCounted(open, resume);
+    } else if (op == Op.ADD) {
+      Result.Sum sum = new SumReader(open).value();
+      if (!sum.parts().isEmpty()) {
+        page.add(sum);
+      }
+    } else {
+      SetReader set = new SetReader(open);
+      if (!set.tips().isEmpty()) {
+        page.add(
+            set.row(query instanceof Query.Overruled ? set.overruled() : set.candidates(), query));
+      }
     }
   }
 }

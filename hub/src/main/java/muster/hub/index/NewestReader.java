@@ -1,91 +1,119 @@
 package muster.hub.index;
 
 import java.util.Comparator;
-import java.util.Optional;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
+import java.util.HashMap;
+import java.util.Map;
+import muster.proof.log.OldImport;
+import muster.proof.merge.BatchName;
 import muster.proof.merge.NewestReport;
-import muster.proof.merge.OldTakes;
 import muster.proof.merge.Query;
-import muster.proof.merge.Report;
-import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link Query.Newest} from all postings of the sum, and a few of its records. */
+/** Answers a {@link Query.Newest}: the highest record that qualifies, if few enough are higher. */
 final class NewestReader {
-  private record Dated(long timeMillis, long unit, Spot spot) {}
+  private record Dated(long timeMillis, Spot spot) {}
 
-  private final QuerySource source;
-
-  private NewestReader(QuerySource source) {
-    this.source = source;
-  }
-
-  static Optional<Report> find(QuerySource source, Query.Newest query) {
-    NewestReader reader = new NewestReader(source);
-    Dated addition =
-        reader
-            .newestRecords(query)
-            .answer(
-                query,
-                dated -> source.idAt(dated.spot()),
-                reader::requestIdOf,
-                source.marks()::superseded,
-                reader::isOldTake);
-    return Optional.ofNullable(addition)
-        .map(found -> source.report(found.spot(), query.page().blobs()));
-  }
-
-  private NewestReport<Dated> newestRecords(Query.Newest query) {
-    NewestReport<Dated> newest =
-        new NewestReport<>(
-            Comparator.comparingLong(Dated::timeMillis)
-                .thenComparingLong(Dated::unit)
-                .thenComparingLong(dated -> dated.spot().position())
-                .thenComparing(dated -> source.idAt(dated.spot())));
-    byte[] series = IndexKeys.series(new Series(query.keys().kind(), query.keys().text(), Op.ADD));
-    try (StoreView view = source.store().view()) {
-      source
-          .store()
-          .read(view, series)
-          .visitAll(posting -> {
-            Spot spot = new Spot(posting.strand(), posting.position());
-            if (source.counts(series, posting)) {
-              long timeMillis = posting.body().i64();
-              if (timeMillis <= query.untilMillis()) {
-                newest.add(new Dated(timeMillis, source.scope().unitOf(spot.strand()), spot));
-              }
-            }
-          });
-    }
-    noteBatches(newest, series);
-    return newest;
-  }
-
-  private void noteBatches(NewestReport<Dated> newest, byte[] series) {
-    byte[] prefix = IndexKeys.batchStarts(series);
-    try (Seeker notes = new Seeker(source.store().cursor())) {
-      for (byte[] key = notes.seek(prefix);
-          key != null && IndexKeys.startsWith(key, prefix);
-          key = notes.step()) {
-        NotedStart noted = NotedStart.decode(notes.value());
-        if (source.stands(noted.spot())) {
-          newest.noteBatch(noted.start().unit(), noted.start().position(), noted.start().batch());
-        }
+  /**
+   * The records that report how a sum stands.
+   *
+   * @param undoneAt where each unit's undo of each of its old imports starts
+   */
+  private record Reports(Map<OldImport, Long> undoneAt) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      Group group = all.group();
+      ImportBatch.Old old =
+          verdicts.source().batchOf(group) instanceof ImportBatch.Old batch ? batch : null;
+      if (group.has(Trait.TAKE)
+          || group.has(Trait.CANCEL)
+          || (old != null && old.role() == BatchName.Role.UNDO)) {
+        return Rule.NEVER;
       }
+      long undone =
+          old == null || old.role() == null
+              ? -1
+              : undoneAt.getOrDefault(atUnitOf(group, old, verdicts.source()), -1L);
+      return ByStatus.COUNTED_AND_NOT_SUPERSEDED
+          .ruleFor(series, all, verdicts)
+          .and(ListedLogs.Extent.of(all, undone + 1).beyond());
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(record, verdicts);
     }
   }
 
-  private String requestIdOf(Dated dated) {
-    return read(dated, dated.spot().position()).requestId();
+  private final OpenSeries sum;
+  private final QuerySource source;
+  private final long untilMillis;
+  private final Comparator<Dated> rank;
+  private @Nullable Dated best;
+  private long higher;
+
+  private NewestReader(OpenSeries sum, long untilMillis) {
+    this.sum = sum;
+    this.source = sum.source();
+    this.untilMillis = untilMillis;
+    this.rank =
+        Comparator.comparingLong(Dated::timeMillis).thenComparing(Dated::spot, source.idOrder());
   }
 
-  private boolean isOldTake(Dated dated) {
-    long position = dated.spot().position();
-    FieldRecord record = read(dated, position);
-    return OldTakes.from(record, position, earlier -> read(dated, earlier)).next(record) != null;
+  static @Nullable Spot find(OpenSeries sum, Query.Newest query) {
+    NewestReader reader = new NewestReader(sum, query.untilMillis());
+    Selection wanted =
+        query.anyChange() ? ByStatus.COUNTED_AND_NOT_SUPERSEDED : new Reports(reader.undoneAt());
+    sum.selector().walk(wanted, reader::offer);
+    Dated found = reader.best;
+    if (found == null) {
+      return null;
+    }
+    sum.selector().walk(ByStatus.STANDING, some -> reader.countHigher(some, found));
+    return reader.higher < NewestReport.MAX_RECORDS ? found.spot() : null;
   }
 
-  private FieldRecord read(Dated onBranchOf, long position) {
-    return source.read(onBranchOf.unit(), onBranchOf.spot().strand(), position);
+  private static OldImport atUnitOf(Group group, ImportBatch.Old batch, QuerySource source) {
+    return new OldImport(source.scope().unitOf(group.strand()), batch.of().name());
+  }
+
+  private Map<OldImport, Long> undoneAt() {
+    Map<OldImport, Long> starts = new HashMap<>();
+    sum.selector()
+        .groups()
+        .forEach((group, first) -> {
+          if (source.batchOf(group) instanceof ImportBatch.Old old
+              && old.role() == BatchName.Role.UNDO) {
+            starts.merge(atUnitOf(group, old, source), first, Math::min);
+          }
+        });
+    return starts;
+  }
+
+  /** Returns whether some of these records are too late, and others are not. */
+  private boolean offer(Subtotal some) {
+    if (some.newestMillis() > untilMillis) {
+      return some.oldestMillis() <= untilMillis;
+    }
+    Dated newest = newestOf(some);
+    best = best == null || rank.compare(newest, best) > 0 ? newest : best;
+    return false;
+  }
+
+  /** Returns whether only some of these records may be higher. */
+  private boolean countHigher(Subtotal some, Dated found) {
+    if (higher >= NewestReport.MAX_RECORDS
+        || some.oldestMillis() > untilMillis
+        || rank.compare(newestOf(some), found) <= 0) {
+      return false;
+    }
+    boolean all =
+        some.count() == 1
+            || (some.oldestMillis() > found.timeMillis() && some.newestMillis() <= untilMillis);
+    higher += all ? some.count() : 0;
+    return !all;
+  }
+
+  private static Dated newestOf(Subtotal some) {
+    return new Dated(some.newestMillis(), new Spot(some.strand(), some.newest()));
   }
 }

@@ -60,8 +60,8 @@ final class OpenIndex implements AutoCloseable {
     if (scope == null) {
       return null;
     }
-    try (Verdicts marks = new Verdicts(store, scope)) {
-      return reader.apply(new QuerySource(store, scope, marks, follower.logs()));
+    try (QuerySource source = new QuerySource(store, scope, follower.logs())) {
+      return reader.apply(source);
     } catch (StoreException e) {
       if (!e.corrupt()) {
         throw e;

@@ -1,22 +1,33 @@
 package muster.hub.index;
 
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+
 /**
- * The bytes of a chunk: flags, and then {@link Postings}. A reader goes back through the chunks of
- * a series, and the flags tell it where it can stop.
+ * The bytes of a chunk: flags, a number if it is listed, and then {@link Postings}. A reader goes
+ * back through the chunks of a series, and the flags tell it where it can stop.
  */
 final class PostingChunk {
-  static final int HEADER_BYTES = 1;
 
   private static final int LISTED = 1;
   private static final int FOLDED = 2;
 
   private PostingChunk() {}
 
-  static byte[] of(boolean folded, boolean listed, byte[] postings) {
-    byte[] chunk = new byte[HEADER_BYTES + postings.length];
-    chunk[0] = (byte) ((folded ? FOLDED : 0) | (listed ? LISTED : 0));
-    System.arraycopy(postings, 0, chunk, HEADER_BYTES, postings.length);
-    return chunk;
+  /** {@code leaves} is as {@link #leaves} gives it. */
+  static byte[] of(boolean folded, long leaves, byte[] postings) {
+    Encoder out =
+        new Encoder(1 + postings.length).u8((folded ? FOLDED : 0) | (leaves > 0 ? LISTED : 0));
+    return (leaves > 0 ? out.varint(leaves) : out).raw(postings).toByteArray();
+  }
+
+  static int postingsStart(byte[] chunk) {
+    if ((chunk[0] & LISTED) == 0) {
+      return 1;
+    }
+    Decoder in = new Decoder(chunk, 1, chunk.length - 1);
+    in.varint();
+    return in.position();
   }
 
   /** Whether the series has a {@link Fold} at this chunk's epoch. */
@@ -24,8 +35,11 @@ final class PostingChunk {
     return (chunk[0] & FOLDED) != 0;
   }
 
-  /** Whether each of this chunk and the older ones is in some {@link SortedPostings}. */
-  static boolean isListed(byte[] chunk) {
-    return (chunk[0] & LISTED) != 0;
+  /**
+   * How many leaves the {@link SubtotalTree} has, if the last ends with this chunk. It and the
+   * older ones are then each in some {@link SortedPostings} too. Otherwise 0.
+   */
+  static long leaves(byte[] chunk) {
+    return (chunk[0] & LISTED) == 0 ? 0 : new Decoder(chunk, 1, chunk.length - 1).varint();
   }
 }

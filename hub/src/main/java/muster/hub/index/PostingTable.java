@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Lists of postings by series, in two flat arrays that are used again for each epoch. As objects,
  * they would live just long enough to fill the old generation. Not thread-safe.
  *
- * <p>The arena holds nodes of a link, a length and bytes. A series' node links to its newest
- * posting, and each posting to the one before. The uses of request ids, and spellings, are kept the
- * same way under their own keys.
+ * <p>The arena holds nodes of a link, a length and bytes. A series' node follows the number of its
+ * postings and links to the newest, and each posting to the one before. The uses of request ids,
+ * and spellings, are kept the same way under their own keys.
  */
 final class PostingTable {
   private static final int NONE = 0;
@@ -33,6 +33,7 @@ final class PostingTable {
 
   private ByteBuffer arena = ByteBuffer.allocate(4096).position(1);
   private int seriesCount;
+  private int longestList;
 
   boolean isEmpty() {
     return seriesCount == 0;
@@ -42,6 +43,10 @@ final class PostingTable {
     return arena.position();
   }
 
+  int longestList() {
+    return longestList;
+  }
+
   /** Returns whether it is the first posting of its series. */
   boolean add(byte[] series, byte[] posting) {
     int hash = hash(series);
@@ -49,6 +54,8 @@ final class PostingTable {
     int node = (int) slots[slot];
     boolean first = node == NONE;
     if (first) {
+      reserve(Integer.BYTES);
+      arena.putInt(0);
       node = append(NONE, series);
       slots[slot] = (long) hash << 32 | node;
       if (++seriesCount > slots.length / 2) {
@@ -57,6 +64,9 @@ final class PostingTable {
     }
     int newest = append(arena.getInt(node), posting);
     arena.putInt(node, newest);
+    int count = arena.getInt(node - Integer.BYTES) + 1;
+    arena.putInt(node - Integer.BYTES, count);
+    longestList = Math.max(longestList, count);
     return first;
   }
 
@@ -98,6 +108,7 @@ final class PostingTable {
     Arrays.fill(slots, NONE);
     arena.position(1);
     seriesCount = 0;
+    longestList = 0;
   }
 
   /**
@@ -152,12 +163,16 @@ final class PostingTable {
 
   private int append(int link, byte[] bytes) {
     int node = arena.position();
-    if (arena.remaining() < HEADER_BYTES + bytes.length) {
-      int capacity = (node + HEADER_BYTES + bytes.length) / 2 * 3;
-      arena = ByteBuffer.wrap(Arrays.copyOf(arena.array(), capacity)).position(node);
-    }
+    reserve(HEADER_BYTES + bytes.length);
     arena.putInt(link).putInt(bytes.length).put(bytes);
     return node;
+  }
+
+  private void reserve(int bytes) {
+    int used = arena.position();
+    if (arena.remaining() < bytes) {
+      arena = ByteBuffer.wrap(Arrays.copyOf(arena.array(), (used + bytes) / 2 * 3)).position(used);
+    }
   }
 
   private IntStream seriesNodes() {

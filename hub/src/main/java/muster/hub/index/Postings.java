@@ -9,9 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A walk over postings that are written end to end. A posting is what the index keeps of one
- * record: its strand, its position, whether its request id came earlier on its own branch, and a
- * body. The body is enough to merge values without reading the replica; a {@code log} record needs
- * none.
+ * record: its {@link Group}, its position, and a body. The body is enough to merge values without
+ * reading the replica; a {@code log} record needs none.
  */
 final class Postings {
   static final byte[] NO_BODY = {};
@@ -31,7 +30,7 @@ final class Postings {
     }
   }
 
-  /** The body of an {@code add} record, or of several that are folded into the last of them. */
+  /** The body of an {@code add}, or of several that are folded into the last. A count adds 0. */
   record Added(long timeMillis, BigInteger sum, long count) {
     byte[] encode() {
       return new Encoder(32).i64(timeMillis).bytes(sum.toByteArray()).varint(count).toByteArray();
@@ -45,8 +44,9 @@ final class Postings {
   private final byte[] bytes;
   private final Decoder in;
   private int strand;
+  private int traits;
+  private long batch;
   private long position;
-  private boolean repeat;
   private int bodyStart;
 
   Postings(byte[] bytes, int offset) {
@@ -54,8 +54,8 @@ final class Postings {
     this.in = new Decoder(bytes, offset, bytes.length - offset);
   }
 
-  static Encoder write(Encoder out, int strand, long position, boolean repeat, byte[] body) {
-    return out.varint(strand).varint(position).bool(repeat).bytes(body);
+  static Encoder write(Encoder out, Group group, long position, byte[] body) {
+    return group.write(out).varint(position).bytes(body);
   }
 
   /** Moves to the next posting, if there is one. */
@@ -63,9 +63,11 @@ final class Postings {
     if (in.remaining() == 0) {
       return false;
     }
-    strand = in.count(Integer.MAX_VALUE);
+    Group group = Group.read(in);
+    strand = group.strand();
+    traits = group.traits();
+    batch = group.batch();
     position = in.varint();
-    repeat = in.bool();
     bodyStart = in.skip(in.count(Integer.MAX_VALUE));
     return true;
   }
@@ -74,13 +76,25 @@ final class Postings {
     return strand;
   }
 
+  int traits() {
+    return traits;
+  }
+
+  long batch() {
+    return batch;
+  }
+
+  Group group() {
+    return new Group(strand, traits, batch);
+  }
+
   long position() {
     return position;
   }
 
   /** Whether the record counts at no frontier. It then has no body. */
   boolean repeat() {
-    return repeat;
+    return Trait.REPEAT.in(traits);
   }
 
   /** All the postings, of which this one's body is a part. They must not be changed. */

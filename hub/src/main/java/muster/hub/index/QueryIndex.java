@@ -5,7 +5,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -127,6 +126,7 @@ public final class QueryIndex implements AutoCloseable {
    *
    * @param roster the roster at that frontier
    * @throws IndexBehindException if that takes longer than {@code wait}, or the index is unreadable
+   * @throws OutdatedQueryException if only an earlier release can answer it
    * @throws DamagedException if the answer needs a record that the replica cannot read
    */
   public Answer answer(Query query, Frontier frontier, Roster roster, Duration wait) {
@@ -172,9 +172,18 @@ public final class QueryIndex implements AutoCloseable {
         source -> Lookup.doubtsBetween(query, after, last, source));
   }
 
-  /** The units that have records in the frontier, and are revoked at one that it lacks. */
-  public Set<Long> unitsLackingCutOff(Frontier frontier, Roster roster) {
-    return read(frontier, roster, Duration.ZERO, source -> source.scope().lackingCutOff());
+  /**
+   * Whether one of these {@code add} or {@code log} records of the frontier may have displaced
+   * another with its name or identity, or is taken in by its sum's count, or brings another under
+   * that.
+   */
+  public boolean changesEarlier(List<HeldRecord> records, Frontier frontier, Roster roster) {
+    return !records.isEmpty()
+        && read(
+            frontier,
+            roster,
+            Duration.ZERO,
+            source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier));
   }
 
   /** Whether one of these request ids of the frontier is also used on another branch. */

@@ -1,101 +1,216 @@
 package muster.hub.index;
 
+import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import muster.proof.cache.BoundedCache;
+import muster.proof.codec.Decoder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Carry;
 import muster.proof.merge.Report;
-import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
 
 /** All that one query reads from: the index at its frontier, and the replica's records. */
-record QuerySource(BufferedStore store, Scope scope, Verdicts marks, Map<Long, IndexedLog> logs) {
-  /** See {@link Verdicts#withoutSuspects}. */
-  QuerySource withoutSuspects() {
-    return new QuerySource(store, scope, marks.withoutSuspects(), logs);
+final class QuerySource implements AutoCloseable {
+  private static final int KEPT_RECORD_BYTES = 2 << 20;
+  private static final int RECORD_OVERHEAD_BYTES = 400;
+  private static final int KEPT_FINDINGS = 4096;
+
+  private final BufferedStore store;
+  private final Scope scope;
+  private final Map<Long, IndexedLog> logs;
+  private final long since;
+  private final Relations relations;
+  private final Verdicts verdicts;
+  private final SheetReader sheets = new SheetReader(this);
+  private final BoundedCache<Spot, FieldRecord> records =
+      new BoundedCache<>(KEPT_RECORD_BYTES, record -> RECORD_OVERHEAD_BYTES + record.encodedSize());
+  private final BoundedCache<Spot, ImportBatch> batches = new BoundedCache<>(KEPT_FINDINGS);
+  private final BoundedCache<Dependencies.Condition, Boolean> conditions =
+      new BoundedCache<>(KEPT_FINDINGS);
+  private final BoundedCache<Object, Tracer.Finding> findings =
+      new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
+  private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
+
+  QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs) {
+    this.store = store;
+    this.scope = scope;
+    this.logs = logs;
+    this.since = store.judgements().touches().now();
+    this.relations = new Relations(store);
+    this.verdicts = new Verdicts(this, scope, null);
+  }
+
+  BufferedStore store() {
+    return store;
+  }
+
+  Scope scope() {
+    return scope;
+  }
+
+  Relations relations() {
+    return relations;
+  }
+
+  /** They note no dependencies. */
+  Verdicts verdicts() {
+    return verdicts;
+  }
+
+  SheetReader sheets() {
+    return sheets;
+  }
+
+  BoundedCache<Object, Tracer.Finding> findings() {
+    return findings;
+  }
+
+  /** The {@link Touches#now} from before it looked at the store. */
+  long since() {
+    return since;
+  }
+
+  boolean holds(Dependencies.Condition condition) {
+    return conditions.get(condition, () -> condition.holdsIn(this));
+  }
+
+  ListedLogs.Located locate(ListedLogs some) {
+    return listed.get(some, () -> new ListedLogs.Located(this, some));
+  }
+
+  /** Reads another series, in the midst of any. */
+  <T> T withSeries(Series series, Function<OpenSeries, T> reader) {
+    try (StoreView view = store.view()) {
+      return reader.apply(new OpenSeries(this, view, series));
+    }
   }
 
   Branch carrier(long unit, int strand) {
     return Objects.requireNonNull(logs.get(unit)).carrier(strand);
   }
 
-  FieldRecord read(long unit, int strand, long position) {
-    return carrier(unit, strand).read(position, position + 1, 1).getFirst();
+  /** The records of an entry, newest span first. Null if the frontier lacks it. */
+  @Nullable List<Span> pathOf(Entry entry) {
+    IndexedLog log = logs.get(entry.unit());
+    Strand tip = log == null ? null : log.strandWith(entry);
+    if (log == null || tip == null) {
+      return null;
+    }
+    List<Span> path = log.path(tip, entry.size());
+    return path.getFirst().end() <= scope.end(path.getFirst().strand()) ? path : null;
   }
 
-  /** The longest carry that starts a standing branch of a unit, or null. */
-  @Nullable Carry carryTo(long unit) {
-    UnitScope held = scope.unit(unit);
-    return held == null
-        ? null
-        : Carry.longest(held.branches().stream().map(path -> carryOn(path.getLast().strand())));
+  /** Null if the frontier lacks that record. */
+  @Nullable Spot spotOf(RecordId id) {
+    List<Span> path =
+        id.position() == Long.MAX_VALUE
+            ? null
+            : pathOf(new Entry(id.unit(), id.position() + 1, id.root()));
+    return path == null ? null : new Spot(path.getFirst().strand(), id.position());
   }
 
-  /** The carry with which the branch of a strand starts, or null. */
-  @Nullable Carry carryOn(int strand) {
-    return Carry.of(read(scope.unitOf(strand), strand, 0));
-  }
-
-  /** The id of a record of a strand that has records in the frontier. */
-  RecordId idAt(int strand, long position) {
-    long unit = scope.unitOf(strand);
-    return new RecordId(unit, position, carrier(unit, strand).rootAt(position + 1));
+  /** A record of the frontier. */
+  FieldRecord read(Spot spot) {
+    return records.get(
+        spot,
+        () ->
+            carrier(scope.unitOf(spot.strand()), spot.strand())
+                .read(spot.position(), spot.position() + 1, 1)
+                .getFirst());
   }
 
   RecordId idAt(Spot spot) {
-    return idAt(spot.strand(), spot.position());
+    long unit = scope.unitOf(spot.strand());
+    return new RecordId(
+        unit, spot.position(), carrier(unit, spot.strand()).rootAt(spot.position() + 1));
   }
 
-  /** Whether the record is in the frontier, and no revocation excludes it. */
-  boolean stands(Spot spot) {
-    return spot.position() < scope.standingEnd(spot.strand());
+  Slot slotOf(Spot spot) {
+    return new Slot(scope.unitOf(spot.strand()), spot.position());
   }
 
-  /** Whether the record of this posting of that series counts at the frontier. */
-  boolean counts(byte[] series, Postings posting) {
-    return posting.position() < scope.standingEnd(posting.strand())
-        && !posting.repeat()
-        && !marks.outranked(series, posting.strand(), posting.position());
+  /** The order of ids, which needs a root only where branches have a record each. */
+  Comparator<Spot> idOrder() {
+    return (one, other) ->
+        one.equals(other)
+            ? 0
+            : Comparator.comparing(this::slotOf).thenComparing(this::idAt).compare(one, other);
   }
 
-  boolean anyHasRivals(List<ChangeScan.UnitsId> ids) {
-    return ids.stream().anyMatch(id -> RequestIds.hasRivals(store, id.unit(), id.requestId()));
+  @Nullable ImportBatch batchOf(Group group) {
+    if (group.batch() == Group.NO_BATCH) {
+      return null;
+    }
+    return batches.get(
+        new Spot(group.strand(), group.batch()),
+        () -> ImportBatch.decode(store.required(IndexKeys.batch(group.strand(), group.batch()))));
+  }
+
+  /** Made from the record, so it lacks the traits that only doubts and dates go by. */
+  Posting postingAt(Spot spot) {
+    FieldRecord record = read(spot);
+    long unit = scope.unitOf(spot.strand());
+    boolean repeat =
+        !record.requestId().isEmpty()
+            && !RequestIds.firstUses(store, unit, record.requestId()).contains(spot);
+    ImportBatch batch = ImportBatch.of(unit, record);
+    long number =
+        batch == null
+            ? Group.NO_BATCH
+            : new Decoder(store.required(IndexKeys.numberOf(spot.strand(), batch))).varint();
+    int traits = Trait.of(record, false) | (repeat ? Trait.REPEAT.bit() : 0);
+    return new Posting(
+        IndexKeys.series(Series.of(record)),
+        new Group(spot.strand(), traits, number),
+        spot.position(),
+        record.timeMillis(),
+        record.op() == Op.ADD ? new BigInteger(record.valueText()) : BigInteger.ZERO);
   }
 
   /** A record of the frontier, with what the merge makes of it there. */
-  Report report(HeldRecord held, boolean blobs) {
-    RecordId id = held.id();
-    IndexedLog log = Objects.requireNonNull(logs.get(id.unit()));
-    Strand strand =
-        log.strands().size() == 1
-            ? log.strands().getFirst()
-            : log.strandWith(new Entry(id.unit(), id.position() + 1, id.root()));
-    return report(id, Objects.requireNonNull(strand).id(), held.record(), blobs);
-  }
-
   Report report(Spot spot, boolean blobs) {
-    RecordId id = idAt(spot);
-    return report(id, spot.strand(), read(id.unit(), spot.strand(), spot.position()), blobs);
+    Posting posting = postingAt(spot);
+    return Report.of(
+        idAt(spot), read(spot), blobs, verdicts.statusOf(posting), verdicts.isSuperseded(posting));
   }
 
-  Report report(RecordId id, int strand, FieldRecord record, boolean blobs) {
-    return Report.of(id, record, blobs, status(id, strand, record), marks.superseded(id));
+  /** The same for one that has been read already. */
+  Report report(Spot spot, FieldRecord record, boolean blobs) {
+    records.put(spot, record);
+    return report(spot, blobs);
   }
 
-  private Status status(RecordId id, int strand, FieldRecord record) {
-    long position = id.position();
-    if (position >= scope.standingEnd(strand)) {
-      return Status.EXCLUDED;
-    }
-    boolean counts =
-        record.requestId().isEmpty()
-            || (RequestIds.isFirst(store, id.unit(), record.requestId(), strand, position)
-                && !marks.outranked(IndexKeys.series(Series.of(record)), strand, position));
-    return counts ? Status.COUNTED : Status.REPEAT;
+  Report report(HeldRecord held, boolean blobs) {
+    return report(spotOf(held), blobs);
+  }
+
+  boolean anyHasRivals(List<ChangeScan.UnitsId> ids) {
+    return ids.stream()
+        .anyMatch(id -> RequestIds.firstUses(store, id.unit(), id.requestId()).size() > 1);
+  }
+
+  /** The record must be in the frontier. */
+  Spot spotOf(HeldRecord held) {
+    RecordId id = held.id();
+    List<Strand> strands = Objects.requireNonNull(logs.get(id.unit())).strands();
+    Spot spot =
+        strands.size() == 1
+            ? new Spot(strands.getFirst().id(), id.position())
+            : Objects.requireNonNull(spotOf(id));
+    records.put(spot, held.record());
+    return spot;
+  }
+
+  @Override
+  public void close() {
+    relations.close();
   }
 }

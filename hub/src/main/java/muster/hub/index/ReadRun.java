@@ -23,11 +23,17 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
   private static final int MAX_INLINE_VALUE_BYTES = 256;
 
   /**
-   * A record, the key of its series, the body of its posting unless it is a repeat, and what {@link
-   * OldTakes#next} gave for it.
+   * A record, the key of its series, the body of its posting unless it is a repeat, its {@link
+   * Trait}s and batch, and what {@link OldTakes#next} gave for it.
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Item(FieldRecord record, byte[] series, byte[] body, @Nullable String oldTakeId) {}
+  record Item(
+      FieldRecord record,
+      byte[] series,
+      byte[] body,
+      int traits,
+      @Nullable ImportBatch batch,
+      @Nullable String oldTakeId) {}
 
   /** Reads one record at least, or throws {@link DamagedException}. */
   static ReadRun of(IndexedLog.Gap gap, int maxRecords) {
@@ -42,12 +48,15 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
             earlier -> branch.read(earlier, earlier + 1, 1).getFirst());
     long bytes = 0;
     for (FieldRecord record : records) {
+      String oldTakeId = oldTakes.next(record);
       items.add(
           new Item(
               record,
               IndexKeys.series(Series.of(record)),
               body(record, branch, position++),
-              oldTakes.next(record)));
+              Trait.of(record, oldTakeId != null),
+              ImportBatch.of(branch.unit(), record),
+              oldTakeId));
       bytes += record.encodedSize();
     }
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
@@ -56,7 +65,8 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
 
   private static byte[] body(FieldRecord record, Branch branch, long position) {
     return switch (record.op()) {
-      case LOG, COUNT, SHEET -> Postings.NO_BODY;
+      case LOG, SHEET -> Postings.NO_BODY;
+      case COUNT -> new Postings.Added(record.timeMillis(), BigInteger.ZERO, 1).encode();
       case ADD ->
           new Postings.Added(record.timeMillis(), new BigInteger(record.valueText()), 1).encode();
       case SET -> {

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,6 @@ import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Query;
 import muster.proof.merge.Retries;
@@ -21,13 +19,16 @@ import muster.protocol.replica.Branch;
  *
  * <p>A repeat of an earlier record of its own branch never counts. Two uses on different branches
  * are <i>rivals</i>: the one with the higher id counts only at frontiers where the other does not
- * stand. That is left for {@link Verdicts} to decide.
+ * stand. That is left for {@link Tracer} to decide.
  *
- * <p>It also notes, for {@link DoubtReader}, each repeat that differs from the use that it loses
- * to.
+ * <p>The loser is marked, with a link to the winner that says whether the two differ.
  */
 final class RequestIds {
   private record Use(int strand, long position, long digest) {
+    Spot spot() {
+      return new Spot(strand, position);
+    }
+
     void write(Encoder out) {
       out.varint(strand).varint(position).i64(digest);
     }
@@ -54,28 +55,25 @@ final class RequestIds {
     this.entries = entries;
   }
 
-  /** Notes a record's request id, and says whether it has none or is its branch's first with it. */
-  boolean firstOnBranch(FieldRecord record, long position) {
+  /** Notes a record's request id. Returns the {@link Trait}s of a repeat, or none. */
+  int traitsOf(FieldRecord record, long position) {
     String requestId = record.requestId();
     if (requestId.isEmpty()) {
-      return true;
+      return 0;
     }
     Held mine = new Held(new Use(gap.strand().id(), position, Retries.digest(record)), record);
-
     Use first = inRun.computeIfAbsent(requestId, _ -> firstUse(mine));
     if (first.equals(mine.use())) {
-      return true;
+      return 0;
     }
-    noteIfDifferent(mine, first);
-    return false;
+    return Trait.REPEAT.bit() | (first.digest() == mine.use().digest() ? 0 : Trait.REUSES_ID.bit());
   }
 
   private Use firstUse(Held mine) {
     byte[] key = IndexKeys.request(log.unit(), mine.record().requestId());
     List<Use> uses = usesIn(store, key);
     for (Use use : uses) {
-      if (Span.include(
-          log.path(gap.strand(), mine.use().position()), use.strand(), use.position())) {
+      if (Span.include(log.path(gap.strand(), mine.use().position()), use.spot())) {
         return use;
       }
     }
@@ -89,26 +87,21 @@ final class RequestIds {
     entries.postings().add(new Pair(key, new Encoder(16).list(uses, Use::write).toByteArray()));
   }
 
-  /** Whether an indexed record is its branch's first with its request id. */
-  static boolean isFirst(
-      BufferedStore store, long unit, String requestId, int strand, long position) {
-    return usesIn(store, IndexKeys.request(unit, requestId)).stream()
-        .anyMatch(use -> use.strand() == strand && use.position() == position);
+  /** Each branch's first indexed record with a unit's request id. */
+  static List<Spot> firstUses(BufferedStore store, long unit, String requestId) {
+    return usesIn(store, IndexKeys.request(unit, requestId)).stream().map(Use::spot).toList();
   }
 
   /** Each branch's first indexed record with each request id that is asked for. */
   static List<Spot> firstUses(BufferedStore store, Query.Requested asked) {
     byte[] key = IndexKeys.request(asked.unit(), asked.requestId());
     return (asked.isPrefix() ? store.requestKeys(key) : List.of(key))
-        .stream()
-            .flatMap(each -> usesIn(store, each).stream())
-            .map(use -> new Spot(use.strand(), use.position()))
-            .toList();
+        .stream().flatMap(each -> usesIn(store, each).stream()).map(Use::spot).toList();
   }
 
-  /** Whether indexed records of several branches have this id, with no use that they share. */
-  static boolean hasRivals(BufferedStore store, long unit, String requestId) {
-    return usesIn(store, IndexKeys.request(unit, requestId)).size() > 1;
+  /** Of a link from a record to its rival. */
+  static boolean differs(RecordLink rival) {
+    return new Decoder(rival.detail()).bool();
   }
 
   private static List<Use> usesIn(BufferedStore store, byte[] key) {
@@ -137,30 +130,10 @@ final class RequestIds {
   }
 
   private void noteLoser(Held loser, Use winner) {
-    FieldRecord record = loser.record();
-    BigInteger amount =
-        record.op() == Op.ADD ? new BigInteger(record.valueText()) : BigInteger.ZERO;
-    note(
-        IndexKeys.rivals(seriesOf(loser)),
-        loser.use(),
-        winner.strand(),
-        new Rival(winner.position(), amount).encode());
-    noteIfDifferent(loser, winner);
-  }
-
-  private void noteIfDifferent(Held loser, Use winner) {
-    if (loser.use().digest() != winner.digest()) {
-      byte[] position = new Encoder().varint(winner.position()).toByteArray();
-      note(IndexKeys.doubts(seriesOf(loser)), loser.use(), winner.strand(), position);
-    }
-  }
-
-  private void note(byte[] prefix, Use use, int otherStrand, byte[] value) {
-    byte[] spot = IndexKeys.spot(prefix, use.strand(), use.position());
-    entries.pairs().add(new Pair(IndexKeys.rival(spot, otherStrand), value));
-  }
-
-  private static byte[] seriesOf(Held held) {
-    return IndexKeys.series(Series.of(held.record()));
+    byte[] differs = new Encoder(1).bool(loser.use().digest() != winner.digest()).toByteArray();
+    RecordLink link = new RecordLink(log.unit(), winner.spot(), differs);
+    entries.pairs().add(link.under(IndexKeys.rivals(loser.use().spot())));
+    entries.markAgain(
+        IndexKeys.series(Series.of(loser.record())), new Slot(log.unit(), loser.use().position()));
   }
 }

@@ -1,69 +1,212 @@
 package muster.hub.index;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.OldImport;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.Restatement;
+import muster.proof.merge.Series;
+import muster.proof.merge.Subtraction;
+import muster.protocol.replica.Branch;
+import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the next records of one strand into entries. Only request ids and takes make it read the
- * index.
+ * Turns the next records of one strand into entries. A record with no request id and no details,
+ * which supersedes nothing, is one posting and reads nothing.
  */
 final class RunIndexer {
-  private final IndexedLog.Gap gap;
-  private final RequestIds requestIds;
-  private final SharedBatches batches;
-  private final Entries entries = new Entries();
+  private static final int JUDGED_TRAITS =
+      Trait.REUSES_ID.bit() | Trait.COPY.bit() | Trait.RESTATES.bit();
+  private static final int DOUBTFUL_TRAITS =
+      Trait.REPEAT.bit() | Trait.TAKE.bit() | Trait.COUNT.bit() | Trait.OLD_CORRECTION.bit();
 
-  RunIndexer(BufferedStore store, IndexedLog log, IndexedLog.Gap gap) {
-    this.gap = gap;
+  private final Holdings holdings;
+  private final Strand strand;
+  private final Entries entries;
+  private final RequestIds requestIds;
+  private final Map<ImportBatch, Long> batchNumbers = new HashMap<>();
+  private final Set<Bytes> doubtful = new HashSet<>();
+
+  RunIndexer(BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap) {
+    this.holdings = holdings;
+    this.strand = gap.strand();
+    this.entries = new Entries(store);
     this.requestIds = new RequestIds(store, log, gap, entries);
-    this.batches = new SharedBatches(store, gap.strand(), entries);
   }
 
   Entries index(List<ReadRun.Item> items) {
-    int strand = gap.strand().id();
-    long position = gap.strand().end();
+    long position = strand.end();
     for (ReadRun.Item item : items) {
-      FieldRecord record = item.record();
-      byte[] series = item.series();
-      boolean repeat = !requestIds.firstOnBranch(record, position);
-      String oldTakeId = item.oldTakeId();
-      batches.note(record, series, position, repeat, oldTakeId);
-      if (oldTakeId != null) {
-        byte[] prefix = IndexKeys.oldTakes(gap.strand().unit(), oldTakeId);
-        entries.pairs().add(new Pair(IndexKeys.spot(prefix, strand, position), new byte[0]));
-      }
-      byte[] body = repeat ? Postings.NO_BODY : item.body();
-      Encoder posting =
-          Postings.write(new Encoder(24 + body.length), strand, position, repeat, body);
-      entries.postings().add(new Pair(series, posting.toByteArray()));
-      if (!repeat) {
-        for (RecordId target : record.supersedes()) {
-          byte[] key = IndexKeys.spot(IndexKeys.superseded(target), strand, position);
-          entries.pairs().add(new Pair(key, series));
-        }
-      }
-      noteOriginal(item, position);
-      position++;
+      index(item, position++);
     }
     return entries;
   }
 
-  /** It lies among the record's superseders, so that a lookup needs no second seek. */
-  private void noteOriginal(ReadRun.Item item, long position) {
-    RecordId original = Restatement.originalOf(item.record());
-    if (original != null) {
-      RecordId id =
-          new RecordId(
-              gap.strand().unit(),
-              position,
-              Postings.Assigned.read(new Decoder(item.body())).root());
-      byte[] key = IndexKeys.spot(IndexKeys.superseded(id), gap.strand().id(), position);
-      entries.pairs().add(new Pair(key, IndexKeys.superseded(original)));
+  private void index(ReadRun.Item item, long position) {
+    FieldRecord record = item.record();
+    int traits = item.traits() | requestIds.traitsOf(record, position);
+    boolean repeat = Trait.REPEAT.in(traits);
+    Group group = new Group(strand.id(), traits, numberOf(item.batch(), position));
+    byte[] body = repeat ? Postings.NO_BODY : item.body();
+    byte[] posting =
+        Postings.write(new Encoder(24 + body.length), group, position, body).toByteArray();
+    entries.postings().add(new Pair(item.series(), posting));
+    if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {
+      join(
+          FactLabel.ofRequestId(item.series(), record.requestId()),
+          false,
+          item.series(),
+          link(position, posting));
     }
+    noteOwnDoubts(item, group, position);
+    if (!repeat) {
+      noteRelations(item, position, posting);
+    }
+  }
+
+  private void noteOwnDoubts(ReadRun.Item item, Group group, long position) {
+    boolean corrects = item.record().op() == Op.ADD && !item.record().supersedes().isEmpty();
+    if (corrects || (group.traits() & JUDGED_TRAITS) != 0) {
+      entries.mark(item.series(), new Slot(strand.unit(), position));
+    }
+    if ((group.batch() != Group.NO_BATCH || (group.traits() & DOUBTFUL_TRAITS) != 0)
+        && doubtful.add(Bytes.of(item.series()))) {
+      entries.pairs().add(new Pair(IndexKeys.doubtful(item.series()), new byte[0]));
+    }
+  }
+
+  private void noteRelations(ReadRun.Item item, long position, byte[] posting) {
+    FieldRecord record = item.record();
+    byte[] series = item.series();
+    Details details = record.details();
+    for (RecordId target : record.supersedes()) {
+      byte[] detail = Superseder.encode(series, record);
+      entries.pairs().add(link(position, detail).under(IndexKeys.superseded(target)));
+      markSuperseded(series, target);
+    }
+    if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
+      join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
+    }
+    if (details.origin() != null) {
+      joinOrigin(details.origin(), false, series, link(position, posting));
+    }
+
+    if (details.count() != null) {
+      noteIncludes(details.count(), series, position, posting);
+    }
+    if (details.sheet() != null) {
+      for (OldImport old : details.sheet().replaces()) {
+        entries.pairs().add(link(position, series).under(IndexKeys.replacers(record.kind(), old)));
+      }
+    }
+    noteTake(item, position, posting);
+  }
+
+  private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
+    for (String name : count.names()) {
+      join(FactLabel.ofName(series, name), true, series, link(position, posting));
+      join(FactLabel.ofRequestId(series, name), true, series, link(position, posting));
+    }
+    count.records().forEach(id -> joinOrigin(id, true, series, link(position, posting)));
+  }
+
+  private void noteTake(ReadRun.Item item, long position, byte[] posting) {
+    if (!Trait.TAKE.in(item.traits())) {
+      return;
+    }
+    String oldTakeId = item.oldTakeId();
+    if (oldTakeId != null) {
+      byte[] prefix = IndexKeys.oldTakes(strand.unit(), oldTakeId);
+      entries.pairs().add(link(position, Postings.NO_BODY).under(prefix));
+    }
+    Subtraction taken = Subtraction.of(strand.unit(), Op.ADD, item.record().requestId(), oldTakeId);
+    if (taken != null) {
+      join(FactLabel.ofRef(item.series(), taken), false, item.series(), link(position, posting));
+    }
+  }
+
+  /**
+   * The first record with a label costs one look-up and one entry. Only a second makes them links,
+   * and marks them.
+   */
+  private void join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
+    byte[] found =
+        entries.putIfAbsent(
+            IndexKeys.firstWith(label), new FactLabel.First(includes, own).encode());
+    if (found != null) {
+      FactLabel.First first = FactLabel.First.decode(found);
+      entries.pairs().add(first.link().under(IndexKeys.labelled(label, first.includer())));
+      entries.pairs().add(own.under(IndexKeys.labelled(label, includes)));
+      entries.markAgain(series, first.link().slot());
+      entries.mark(series, own.slot());
+    }
+  }
+
+  /** The record with that id stands in for the first with the label, whether or not it has come. */
+  private void joinOrigin(RecordId id, boolean includes, byte[] series, RecordLink own) {
+    entries.pairs().add(own.under(IndexKeys.labelled(FactLabel.ofOrigin(series, id), includes)));
+    entries.markAgain(series, Slot.of(id));
+  }
+
+  private void markSuperseded(byte[] ownSeries, RecordId target) {
+    byte[] series = seriesOf(target);
+    if (series == null) {
+      entries.mark(IndexKeys.unknownSeries(), Slot.of(target));
+    }
+    entries.markAgain(series == null ? ownSeries : series, Slot.of(target));
+  }
+
+  /** Null if the hub cannot read that record yet. */
+  private byte @Nullable [] seriesOf(RecordId id) {
+    int ordinal = holdings.ordinalOf(id.unit());
+    if (ordinal <= 0 || id.position() >= holdings.sizeAt(ordinal)) {
+      return null;
+    }
+    try {
+      Branch branch = holdings.branchWith(new Entry(id.unit(), id.position() + 1, id.root()));
+      return branch == null
+          ? null
+          : IndexKeys.series(
+              Series.of(branch.read(id.position(), id.position() + 1, 1).getFirst()));
+    } catch (DamagedException _) {
+      return null;
+    }
+  }
+
+  /** A batch's number is one more than the position of its first record on the strand. */
+  private long numberOf(@Nullable ImportBatch batch, long position) {
+    if (batch == null) {
+      return Group.NO_BATCH;
+    }
+    return batchNumbers.computeIfAbsent(
+        batch,
+        _ -> {
+          byte[] own = new Encoder().varint(position + 1).toByteArray();
+          byte[] known = entries.putIfAbsent(IndexKeys.numberOf(strand.id(), batch), own);
+          if (known != null) {
+            return new Decoder(known).varint();
+          }
+          entries
+              .postings()
+              .add(new Pair(IndexKeys.batch(strand.id(), position + 1), batch.encode()));
+          return position + 1;
+        });
+  }
+
+  private RecordLink link(long position, byte[] detail) {
+    return new RecordLink(strand.unit(), new Spot(strand.id(), position), detail);
   }
 }

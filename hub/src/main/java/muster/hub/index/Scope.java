@@ -63,12 +63,16 @@ final class Scope {
 
   /** Null if the frontier has no record of the unit. */
   @Nullable UnitScope unit(long id) {
-    for (int strand = 0; strand < units.length; strand++) {
-      if (units[strand] == id && ends[strand] > 0) {
-        return ownerOf(strand);
+    int low = 0;
+    for (int high = strandCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Long.compareUnsigned(units[inUnitOrder[middle]], id) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
       }
     }
-    return null;
+    return low < strandCount && units[inUnitOrder[low]] == id ? ownerOf(inUnitOrder[low]) : null;
   }
 
   /** The sum of the strands' ends: the number of records, or more if logs have forked. */

@@ -5,7 +5,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,19 +32,21 @@ final class SeriesReader {
     this.unstored = unstored;
   }
 
-  /** Visits the postings that are in no listing, newest first. Returns whether there are others. */
-  boolean visitUnlisted(SortedPostings.Visitor visitor) {
-    Consumer<Postings> spots =
-        posting -> visitor.visit(posting.strand(), posting.position(), posting.repeat());
-    visit(unstored, 0, spots);
+  /** Visits the postings that are in no listing, newest first. Returns the number of listings. */
+  long visitUnlisted(Consumer<Postings> visitor) {
+    visit(unstored, 0, visitor);
     for (byte[] key = newestChunk(); isChunk(key); key = view.chunks().step()) {
       byte[] chunk = view.chunks().value();
-      if (PostingChunk.isListed(chunk)) {
-        return true;
+      if (PostingChunk.leaves(chunk) > 0) {
+        return PostingChunk.leaves(chunk);
       }
-      visit(chunk, PostingChunk.HEADER_BYTES, spots);
+      visitChunk(chunk, visitor);
     }
-    return false;
+    return 0;
+  }
+
+  SubtotalTree tree(Tuning tuning) {
+    return new SubtotalTree(view, series, this, tuning);
   }
 
   /**
@@ -81,25 +82,6 @@ final class SeriesReader {
     new Search(fold, ends, epochGuess, newest.epoch())
         .fold(overshot(newest, ends), Checkpoint.NONE, 0, newest.epoch());
     return fold;
-  }
-
-  /** Folds just these postings. No stored fold can help, so it reads the whole series. */
-  Fold foldOnly(Predicate<Postings> wanted) {
-    Fold fold = new Fold(IndexKeys.opOf(series));
-    visitAll(posting -> {
-      if (wanted.test(posting)) {
-        fold.add(posting);
-      }
-    });
-    return fold;
-  }
-
-  /** Visits every posting of the series, in no order. */
-  void visitAll(Consumer<Postings> visitor) {
-    visit(unstored, 0, visitor);
-    if (view.lastEpoch() >= 0) {
-      visitChunksBetween(-1, view.lastEpoch(), visitor);
-    }
   }
 
   /** Finds the right checkpoint for each strand that the newest one overshoots. */
@@ -204,17 +186,22 @@ final class SeriesReader {
         long epoch = IndexKeys.epochOf(key);
         return new Checkpoint(epoch, view.get(IndexKeys.epoch(IndexKeys.folds(series), epoch)));
       }
-      visit(chunk, PostingChunk.HEADER_BYTES, visitor);
+      visitChunk(chunk, visitor);
     }
     return Checkpoint.NONE;
   }
 
-  private void visitChunksBetween(long afterEpoch, long lastEpoch, Consumer<Postings> visitor) {
+  /** Newest first. */
+  void visitChunksBetween(long afterEpoch, long lastEpoch, Consumer<Postings> visitor) {
     for (byte[] key = view.chunks().seek(IndexKeys.epoch(series, lastEpoch));
         key != null && isChunk(key) && IndexKeys.epochOf(key) > afterEpoch;
         key = view.chunks().step()) {
-      visit(view.chunks().value(), PostingChunk.HEADER_BYTES, visitor);
+      visitChunk(view.chunks().value(), visitor);
     }
+  }
+
+  private static void visitChunk(byte[] chunk, Consumer<Postings> visitor) {
+    visit(chunk, PostingChunk.postingsStart(chunk), visitor);
   }
 
   private static void visit(byte[] bytes, int offset, Consumer<Postings> visitor) {

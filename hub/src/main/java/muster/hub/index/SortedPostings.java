@@ -13,12 +13,12 @@ import muster.proof.codec.Encoder;
  * records would read all of its chunks.
  *
  * <p>Each strand has an entry under its last position. The value has a number for each posting,
- * from the last back: twice its distance from the one before, plus one if it is a repeat.
+ * from the last back: its distance from the one before.
  */
 final class SortedPostings {
   /** Takes the spots of postings. */
   interface Visitor {
-    void visit(int strand, long position, boolean repeat);
+    void visit(int strand, long position);
   }
 
   private static final class Positions {
@@ -36,9 +36,9 @@ final class SortedPostings {
   private int size;
 
   /** Takes the postings of each strand newest first. */
-  void add(int strand, long position, boolean repeat) {
+  void add(int strand, long position) {
     Positions positions = byStrand.computeIfAbsent(strand, _ -> new Positions(position));
-    positions.distances.varint(2 * (positions.lowest - position) + (repeat ? 1 : 0));
+    positions.distances.varint(positions.lowest - position);
     positions.lowest = position;
     size++;
   }
@@ -59,9 +59,8 @@ final class SortedPostings {
   static void read(int strand, long last, byte[] value, Visitor visitor) {
     Decoder in = new Decoder(value);
     for (long position = last; in.remaining() > 0; ) {
-      long number = in.varint();
-      position -= number / 2;
-      visitor.visit(strand, position, number % 2 == 1);
+      position -= in.varint();
+      visitor.visit(strand, position);
     }
   }
 }

@@ -1,129 +1,203 @@
 package muster.hub.index;
 
-import java.math.BigInteger;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Fate;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Originals;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Restatement;
+import org.jspecify.annotations.Nullable;
 
-/** Decides what depends on the frontier: who is superseded, and which of two rivals counts. */
-final class Verdicts implements AutoCloseable {
-  /** A test of a counted record, by its unit and series, that supersedes one of the writer's. */
-  private interface Superseder {
-    boolean passes(long writer, long unit, byte[] series);
-  }
-
+/**
+ * The status of single records at a frontier, and what supersedes them. It looks at other records
+ * only through its {@link Tracer}, so a verdict can be kept with its {@link Dependencies}.
+ */
+final class Verdicts {
+  private final QuerySource source;
   private final Scope scope;
-  private final Seeker superseders;
-  private final Seeker rivals;
-  private final boolean heedsSuspects;
-  private final Originals byAny = supersededBy((_, _, _) -> true);
-  private final Originals byOtherUnit = supersededBy((writer, unit, _) -> unit != writer);
-  private final Map<Keys, Originals> settled = new HashMap<>();
+  private final Tracer tracer;
 
-  Verdicts(BufferedStore store, Scope scope) {
-    this(scope, new Seeker(store.cursor()), new Seeker(store.cursor()), true);
-  }
-
-  private Verdicts(Scope scope, Seeker superseders, Seeker rivals, boolean heedsSuspects) {
+  /** With no dependencies given, it notes none. */
+  Verdicts(QuerySource source, Scope scope, @Nullable Dependencies dependencies) {
+    this.source = source;
     this.scope = scope;
-    this.superseders = superseders;
-    this.rivals = rivals;
-    this.heedsSuspects = heedsSuspects;
+    this.tracer = new Tracer(source, scope, dependencies);
   }
 
-  /** A view in which a unit whose cut-off is lacking supersedes nothing. It closes with this. */
-  Verdicts withoutSuspects() {
-    return new Verdicts(scope, superseders, rivals, false);
+  QuerySource source() {
+    return source;
   }
 
-  /** Whether a counted record supersedes this one. Cheapest when asked in id order. */
-  boolean superseded(RecordId id) {
-    return byAny.anyPasses(id);
+  Tracer tracer() {
+    return tracer;
   }
 
-  /** Whether a counted record of another unit does. */
-  boolean overruled(RecordId id) {
-    return byOtherUnit.anyPasses(id);
+  Status statusOf(Posting record) {
+    Status status = statusByItself(record);
+    return status == Status.COUNTED && !record.spot().equals(holderOfNameOf(record))
+        ? Status.DUPLICATE
+        : status;
   }
 
-  /** What has become of a record of this key. */
-  Fate fateOf(RecordId id, Keys key) {
-    if (!superseded(id)) {
-      return Fate.STANDS;
+  boolean counts(Posting record) {
+    return statusOf(record) == Status.COUNTED;
+  }
+
+  /** Whether it is neither excluded nor a repeat. */
+  boolean stands(Posting record) {
+    return !record.has(Trait.REPEAT) && tracer.stands(record.spot());
+  }
+
+  /** Its status but for its name. */
+  Status statusByItself(Posting record) {
+    if (record.position() >= scope.standingEnd(record.strand())) {
+      return Status.EXCLUDED;
     }
-    return settled.computeIfAbsent(key, this::settledOn).anyPasses(id)
-        ? Fate.SETTLED
-        : Fate.WITHDRAWN;
+    if (!stands(record)) {
+      return Status.REPEAT;
+    }
+    if (isSpareCopy(record)) {
+      return Status.DUPLICATE;
+    }
+    return isLeftOut(record.series(), record.group()) || isRemoved(record)
+        ? Status.VOID
+        : Status.COUNTED;
   }
 
-  private Originals settledOn(Keys key) {
-    return supersededBy((writer, unit, series) ->
-        Fate.under(
-                scope.roster(),
-                writer,
-                unit,
-                key.isLike(IndexKeys.parse(series), DoubtRules.SECOND))
-            == Fate.SETTLED);
+  /** Whether its batch is void. */
+  boolean isLeftOut(byte[] series, Group group) {
+    return SheetReader.leavesOut(this, series, group, null);
   }
 
-  private Originals supersededBy(Superseder test) {
-    return new Originals(id -> linkOf(id, test));
+  /** Whether another record with its identity counts in its place. */
+  boolean isSpareCopy(Posting record) {
+    RecordId origin = originOf(record);
+    return origin != null
+        && anyWithIdentity(
+            record.series(),
+            origin,
+            one -> !one.has(Trait.COPY) || source.idOrder().compare(one.spot(), record.spot()) < 0);
   }
 
-  private Originals.Link linkOf(RecordId id, Superseder test) {
-    byte[] prefix = IndexKeys.superseded(id);
-    RecordId original = null;
-    for (byte[] key = superseders.moveTo(prefix);
-        key != null && IndexKeys.startsWith(key, prefix);
-        key = superseders.step()) {
-      int strand = IndexKeys.strandAfter(prefix, key);
-      long position = IndexKeys.positionAfter(prefix, key);
-      byte[] value = superseders.value();
-      if (IndexKeys.isSuperseded(value)) {
-        original = position < scope.end(strand) ? IndexKeys.supersededId(value) : original;
-      } else if (position < scope.standingEnd(strand)
-          && (heedsSuspects || !scope.lacksCutOff(strand))
-          && test.passes(id.unit(), scope.unitOf(strand), value)
-          && !outranked(value, strand, position)) {
-        return new Originals.Link(true, null);
+  /** The record that counts for the name of this one, which is counted by itself. */
+  Spot holderOfNameOf(Posting record) {
+    if (!isMarked(record) || !sharesItsName(record)) {
+      return record.spot();
+    }
+    return Objects.requireNonNull(holderOf(record.series(), nameOf(record)));
+  }
+
+  /** The record that counts for a name, if one does. */
+  @Nullable Spot holderOf(byte[] series, String name) {
+    FactLabel label = FactLabel.ofName(series, name);
+    return tracer
+        .remembering(
+            label,
+            verdicts ->
+                verdicts
+                    .tracer
+                    .firstOnEachStrand(
+                        series,
+                        label,
+                        one ->
+                            verdicts.statusByItself(one) == Status.COUNTED
+                                && verdicts.sharesItsName(one))
+                    .stream()
+                    .min(source.idOrder()))
+        .orElse(null);
+  }
+
+  /** Whether a standing record of the series with that identity passes a test. */
+  boolean anyWithIdentity(byte[] series, RecordId identity, Predicate<Posting> test) {
+    Posting original = tracer.find(series, identity);
+    return (original != null
+            && !original.has(Trait.COPY)
+            && stands(original)
+            && test.test(original))
+        || anyCopyOf(series, identity, test);
+  }
+
+  /** Whether a standing copy of that record in the series passes a test. */
+  boolean anyCopyOf(byte[] series, RecordId origin, Predicate<Posting> test) {
+    return tracer.anyWithOrigin(series, origin, false, copy -> stands(copy) && test.test(copy));
+  }
+
+  boolean isSuperseded(Posting record) {
+    return isSuperseded(record, (_, _) -> true);
+  }
+
+  /**
+   * Whether a record is superseded, or the report that it restates.
+   *
+   * @param such whether to heed a superseder of what that unit wrote
+   */
+  boolean isSuperseded(Posting record, BiPredicate<Superseder, Long> such) {
+    long unit = scope.unitOf(record.strand());
+    if (anySuperseding(record, by -> such.test(by, unit))) {
+      return true;
+    }
+    RecordId original = record.has(Trait.RESTATES) ? originalAt(record.spot()) : null;
+    while (original != null) {
+      long writer = original.unit();
+      if (tracer.anySuperseding(original, by -> such.test(by, writer))) {
+        return true;
       }
+      original = originalAt(tracer.find(original));
     }
-    return new Originals.Link(false, original);
+    return false;
   }
 
-  /** Whether a standing record of another branch has this one's request id and a lower id. */
-  boolean outranked(byte[] series, int strand, long position) {
-    return !outranked(series, strand, position, position + 1).isEmpty();
+  /** Whether a standing record that passes a test supersedes it, its origin or a copy. */
+  boolean anySuperseding(Posting record, Predicate<Superseder> test) {
+    if (tracer.anySuperseding(record.spot(), test)) {
+      return true;
+    }
+    if (!isMarked(record)) {
+      return false;
+    }
+    RecordId origin = originOf(record);
+    return (origin != null && tracer.anySuperseding(origin, test))
+        || (source.relations().hasKeys(IndexKeys.labelled(FactLabel.ofAnyOrigin(record.series())))
+            && anyCopyOf(
+                record.series(),
+                identityOf(record),
+                copy -> tracer.anySuperseding(copy.spot(), test)));
   }
 
-  /** The outranked records of a series in {@code [from, to)} of a strand: amounts by position. */
-  Map<Long, BigInteger> outranked(byte[] series, int strand, long from, long to) {
-    if (!scope.forked(strand)) {
-      return Map.of();
-    }
-    Map<Long, BigInteger> amounts = new HashMap<>();
-    byte[] prefix = IndexKeys.rivals(series);
-    for (byte[] key = rivals.moveTo(IndexKeys.spot(prefix, strand, to - 1));
-        key != null
-            && IndexKeys.startsWith(key, prefix)
-            && IndexKeys.strandAfter(prefix, key) == strand
-            && IndexKeys.positionAfter(prefix, key) >= from;
-        key = rivals.step()) {
-      Rival rival = Rival.decode(rivals.value());
-      if (rival.winnerPosition() < scope.standingEnd(IndexKeys.winnerStrandOf(key))) {
-        amounts.put(IndexKeys.positionAfter(prefix, key), rival.amount());
-      }
-    }
-    return amounts;
+  /** Whether others may bear on it. One that is not marked is alone with its name and identity. */
+  boolean isMarked(Posting record) {
+    long unit = scope.unitOf(record.strand());
+    return source.relations().isMarked(record.series(), unit, record.position(), record.position());
   }
 
-  @Override
-  public void close() {
-    superseders.close();
-    rivals.close();
+  @Nullable RecordId originOf(Posting record) {
+    return record.has(Trait.COPY) ? source.read(record.spot()).details().origin() : null;
+  }
+
+  RecordId identityOf(Posting record) {
+    RecordId origin = originOf(record);
+    return origin != null ? origin : source.idAt(record.spot());
+  }
+
+  String nameOf(Posting record) {
+    return record.has(Trait.NAMED) ? source.read(record.spot()).details().name() : "";
+  }
+
+  private boolean sharesItsName(Posting record) {
+    return record.has(Trait.NAMED)
+        && (record.isAdd() || (IndexKeys.opOf(record.series()) == Op.LOG && !isSuperseded(record)));
+  }
+
+  private boolean isRemoved(Posting record) {
+    return record.isAdd()
+        && isMarked(record)
+        && anySuperseding(
+            record, by -> by.removes() && Arrays.equals(by.series(), record.series()));
+  }
+
+  private @Nullable RecordId originalAt(@Nullable Spot spot) {
+    return spot == null ? null : Restatement.originalOf(source.read(spot));
   }
 }

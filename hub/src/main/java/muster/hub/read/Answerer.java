@@ -2,10 +2,12 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.hub.index.IndexBehindException;
+import muster.hub.index.OutdatedQueryException;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Encoder;
@@ -62,6 +64,8 @@ final class Answerer {
       return made;
     } catch (DamagedException e) {
       throw damaged();
+    } catch (OutdatedQueryException e) {
+      throw ApiException.badRequest(Objects.requireNonNull(e.getMessage()));
     }
   }
 

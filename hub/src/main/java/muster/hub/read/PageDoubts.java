@@ -12,12 +12,12 @@ import muster.hub.index.QueryIndex;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -33,14 +33,12 @@ final class PageDoubts {
   private final Frontier frontier;
   private final Roster roster;
   private final Names names;
-  private final Set<Long> lackingCutOff;
 
   PageDoubts(QueryIndex index, SharedProof proof) {
     this.index = index;
     this.frontier = proof.frontier();
     this.roster = proof.claim().roster();
     this.names = new Names(roster);
-    this.lackingCutOff = index.unitsLackingCutOff(frontier, roster);
   }
 
   /** One key has all its doubts on its first page. Otherwise a page has those of its own keys. */
@@ -51,12 +49,12 @@ final class PageDoubts {
     if (keys.exact()) {
       indexed = after == null ? onKey(keys) : Stream.empty();
     } else {
-      Query.Doubts doubts = new Query.Doubts(keys, FIRST_ROWS);
+      Query.Doubts doubts = new Query.Doubts(keys, FIRST_ROWS, DoubtRules.THIRD);
       Answer found =
           index.doubtsBetween(doubts, seriesAt(after), seriesAt(values.next()), frontier, roster);
       indexed = KeyDoubt.firstIn(found, keys, names).stream();
     }
-    Stream<KeyDoubt> onPage = Stream.concat(KeyDoubt.among(values).stream(), thefts(values));
+    Stream<KeyDoubt> onPage = KeyDoubt.among(values).stream();
     return listed(Stream.concat(indexed, cutShort(onPage, keys)));
   }
 
@@ -73,7 +71,7 @@ final class PageDoubts {
     for (Keys key : keys) {
       KeyDoubt onKind = KeyDoubt.more(Keys.all(key.kind()));
       if (!more.contains(onKind)) {
-        for (KeyDoubt doubt : Stream.concat(onKey(key), theftsOn(key)).toList()) {
+        for (KeyDoubt doubt : onKey(key).toList()) {
           if (named.size() < KeyDoubt.ROWS) {
             named.add(doubt);
           } else {
@@ -89,29 +87,14 @@ final class PageDoubts {
    * Look-alike keys that sort first could fill the list, so the key's own rows are asked for too.
    */
   private Stream<KeyDoubt> onKey(Keys key) {
-    Answer first = ask(new Query.Doubts(key, FIRST_ROWS));
+    Answer first = ask(new Query.Doubts(key, FIRST_ROWS, DoubtRules.THIRD));
     Stream<KeyDoubt> doubts = KeyDoubt.firstIn(first, key, names).stream();
     if (first.next() == null) {
       return doubts;
     }
     Place beforeOwn = new Place(new Series(key.kind(), key.text(), Op.SET), null);
-    Answer own = ask(new Query.Doubts(key, FIRST_ROWS.startingAfter(beforeOwn)));
+    Answer own = ask(new Query.Doubts(key, FIRST_ROWS.startingAfter(beforeOwn), DoubtRules.THIRD));
     return Stream.concat(KeyDoubt.in(own, key, names).stream(), doubts).distinct();
-  }
-
-  private Stream<KeyDoubt> theftsOn(Keys key) {
-    return lackingCutOff.isEmpty()
-        ? Stream.empty()
-        : thefts(ask(new Query.Values(key, Page.FIRST.abridging())));
-  }
-
-  private Stream<KeyDoubt> thefts(Answer values) {
-    return values.results().stream()
-        .flatMap(row ->
-            authorsOf(row)
-                .filter(lackingCutOff::contains)
-                .distinct()
-                .map(unit -> KeyDoubt.lackedCutOff(row.series(), names.unit(unit))));
   }
 
   /**
@@ -137,15 +120,5 @@ final class PageDoubts {
 
   private static @Nullable Series seriesAt(@Nullable Place place) {
     return place == null ? null : place.series();
-  }
-
-  private static Stream<Long> authorsOf(Result row) {
-    return switch (row) {
-      case Result.Sum sum -> sum.parts().stream().map(part -> part.unit());
-      case Result.Latest latest -> latest.mentions().stream().map(one -> one.id().unit());
-      case Result.Doubt doubt -> authorsOf(doubt.subject());
-      case Result.Log log -> log.reports().stream().map(report -> report.id().unit());
-      case Report report -> Stream.of(report.id().unit());
-    };
   }
 }

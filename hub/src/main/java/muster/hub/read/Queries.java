@@ -7,6 +7,7 @@ import muster.client.read.Question;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
@@ -32,7 +33,11 @@ final class Queries {
         case Question.OverruledOn(String kind, String key) ->
             new Query.Overruled(Keys.one(kind, key), page);
         case Question.DoubtsOn(String kind, String key) ->
-            new Query.Doubts(Keys.one(kind, key), page);
+            new Query.Doubts(Keys.one(kind, key), page, DoubtRules.THIRD);
+        case Question.FormerDoubtsOn(String kind, String key) ->
+            new Query.Doubts(Keys.one(kind, key), page, DoubtRules.SECOND);
+        case Question.SheetsOf(String kind, String text, boolean exact) ->
+            new Query.Sheets(new Keys(kind, text, exact), page);
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
         case Question.RequestedOn(String kind, String key, String unit, String requestId) ->

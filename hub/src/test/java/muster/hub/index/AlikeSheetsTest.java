@@ -14,6 +14,7 @@ import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.Test;
 
 /** The index must mark each sum that has alike sheets, in whatever order their rows reach it. */
 class AlikeSheetsTest {
-  private static final Query DOUBTS = new Query.Doubts(Keys.all("supply"), Page.FIRST);
+  private static final Query DOUBTS =
+      new Query.Doubts(Keys.all("supply"), Page.FIRST, DoubtRules.THIRD);
 
   @Test
   void theIndexFindsWhatTheMergeFinds() {

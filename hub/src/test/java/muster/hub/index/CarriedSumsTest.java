@@ -17,6 +17,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Carry;
 import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -53,13 +54,15 @@ class CarriedSumsTest {
       Index index = logs.index(new MemoryHome());
       IndexTest.catchUp(index, logs.holdings(cut(branches, roster(0))));
       for (int i = 0; i < 12; i++, reads++) {
-        Query query = new Query.Doubts(random.nextBoolean() ? KEY : Keys.all("road"), Page.FIRST);
+        Query query =
+            new Query.Doubts(
+                random.nextBoolean() ? KEY : Keys.all("road"), Page.FIRST, DoubtRules.THIRD);
         Cut at = someCut(HOLDERS - 1);
         IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
         inDoubt += at.merge(query).results().isEmpty() ? 0 : 1;
       }
     }
-    assertThat(inDoubt).isBetween(reads / 5, reads * 9 / 10);
+    assertThat(inDoubt).isBetween(reads / 5, reads * 19 / 20);
   }
 
   @Test
@@ -77,7 +80,7 @@ class CarriedSumsTest {
                 new Query.Values(Keys.all("road"), Page.FIRST),
                 new Query.History(KEY, Page.FIRST),
                 new Query.Overruled(KEY, Page.FIRST),
-                new Query.Doubts(KEY, Page.FIRST),
+                new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD),
                 new Query.Unit(logs.pick(units).id(), 2, Page.FIRST))) {
           IndexTest.assertPagesMatch(index, query, at, "seed " + seed);
         }

@@ -21,7 +21,11 @@ class FoldTest {
           BigInteger size = new BigInteger(bits, random);
           BigInteger amount = random.nextInt(10) < negativeTenths ? size.negate() : size;
           total = total.add(amount);
-          Postings.write(out, 3, position, false, new Postings.Added(position, amount, 1).encode());
+          Postings.write(
+              out,
+              new Group(3, 0, Group.NO_BATCH),
+              position,
+              new Postings.Added(position, amount, 1).encode());
         }
 
         Fold again = fold(fold(out.toByteArray()).encode());

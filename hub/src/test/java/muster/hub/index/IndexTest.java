@@ -20,6 +20,7 @@ import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubleCounts;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
@@ -310,14 +311,18 @@ class IndexTest {
 
   @Test
   void theDoubtsOfAPageDoNotVisitEachKeyOfAnImportThatWasUndone() {
-    int keys = 2_000;
+    assertThat(cursorMovesForDoubtsOfPages(4_000)).isLessThan(2 * cursorMovesForDoubtsOfPages(500));
+  }
+
+  private static int cursorMovesForDoubtsOfPages(int keys) {
+    int moves = 0;
     RandomLogs logs = new RandomLogs(0);
     List<FieldRecord> rows = sheet(keys, "", "1");
     List<FieldRecord> undone =
         Stream.concat(rows.stream(), sheet(keys, "undo:", "-1").stream()).toList();
     Cut held = logs.of(List.of(rows, undone));
     FlakyHome home = new FlakyHome();
-    Index index = new Index(home, new Tuning(1, 60, 60), IndexHelpers.NONE);
+    Index index = new Index(home, new Tuning(1, 60, 60, 8), IndexHelpers.NONE);
     catchUp(index, logs.holdings(held));
     Query.Values tenRows = new Query.Values(Keys.all("supply"), Page.first(10));
     Place first = ask(index, tenRows, held).next();
@@ -328,8 +333,9 @@ class IndexTest {
       Answer values = ask(index, page, held);
       home.cursorMoves = 0;
       assertThat(doubtsBeside(index, page, values, held)).isEmpty();
-      assertThat(home.cursorMoves).isLessThan(keys / 10);
+      moves += home.cursorMoves;
     }
+    return moves;
   }
 
   @Test
@@ -352,14 +358,17 @@ class IndexTest {
 
       assertThat(found)
           .as("seed %d", seed)
-          .isEqualTo(at.merge(new Query.Doubts(keys, Page.first(Page.MAX_LIMIT))).results());
+          .isEqualTo(
+              at.merge(new Query.Doubts(keys, Page.first(Page.MAX_LIMIT), DoubtRules.THIRD))
+                  .results());
       doubts += found.size();
     }
     assertThat(doubts).isGreaterThan(100);
   }
 
   private static List<Result> doubtsBeside(Index index, Query.Values page, Answer values, Cut at) {
-    Query.Doubts doubts = new Query.Doubts(page.keys(), Page.first(Page.MAX_LIMIT));
+    Query.Doubts doubts =
+        new Query.Doubts(page.keys(), Page.first(Page.MAX_LIMIT), DoubtRules.THIRD);
     Series after = page.page().after() == null ? null : page.page().after().series();
     Series last = values.next() == null ? null : values.next().series();
     return index
@@ -388,17 +397,20 @@ class IndexTest {
     return index.answer(query, at.frontier(), at.roster());
   }
 
-  /** Compares the first few pages. */
-  static void assertPagesMatch(Index index, Query first, Cut at, String label) {
+  /** Compares the first few pages, and returns their rows. */
+  static List<Result> assertPagesMatch(Index index, Query first, Cut at, String label) {
     Query query = first;
+    List<Result> rows = new ArrayList<>();
     for (int pages = 0; pages < 4; pages++) {
       Answer expected = at.merge(query);
       assertThat(ask(index, query, at)).as("%s, %s", label, query).isEqualTo(expected);
       assertThat(Answer.decode(expected.encode())).isEqualTo(expected);
+      rows.addAll(expected.results());
       if (expected.next() == null) {
-        return;
+        break;
       }
       query = query.with(query.page().startingAfter(expected.next()));
     }
+    return rows;
   }
 }

@@ -26,6 +26,7 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.CountTime;
 import muster.proof.merge.DoubleCounts;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
 import muster.proof.merge.NewestReport;
@@ -97,13 +98,25 @@ final class RandomLogs {
   private final List<RecordId> ids = new ArrayList<>();
   private final List<FieldRecord> written = new ArrayList<>();
   private final int keyCount;
+  private final RandomDetails details;
 
   private int leastBlobBytes;
 
   RandomLogs(long seed) {
+    this(seed, false);
+  }
+
+  /** Logs of {@link RandomDetails}. */
+  static RandomLogs withDetails(long seed) {
+    return new RandomLogs(seed, true);
+  }
+
+  private RandomLogs(long seed, boolean withDetails) {
     random = new Random(new Random(seed).nextLong());
+    details = withDetails ? new RandomDetails(random, ids, written) : null;
+    int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
     keyCount = 1 + random.nextInt(KEYS.size());
-    for (int i = 0; i < 2 * UNITS; i++) {
+    for (int i = 0; i < branchCount; i++) {
       long unit = ROSTER.units().get(i < UNITS ? i : random.nextInt(UNITS - 1)).id();
       List<Log> own = branches.stream().filter(log -> log.unit() == unit).toList();
       Log base = own.isEmpty() ? new Log(unit, List.of(), List.of()) : pick(own);
@@ -254,7 +267,7 @@ final class RandomLogs {
   Index index(StoreHome home) {
     Tuning tuning =
         new Tuning(
-            pick(List.of(1, 2_000, 10_000)), pick(List.of(1, 12, 60)), pick(List.of(1, 12, 60)));
+            pick(List.of(1, 2_000, 10_000)), pick(List.of(1, 12, 60)), pick(List.of(1, 12, 60)), 3);
     return new Index(home, tuning, IndexHelpers.NONE);
   }
 
@@ -265,7 +278,7 @@ final class RandomLogs {
       case 0 -> new Query.Unit(pick(branches).unit(), random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
-      case 3, 4 -> new Query.Doubts(keys, page);
+      case 3, 4 -> new Query.Doubts(keys, page, DoubtRules.THIRD);
       case 5 ->
           new Query.Newest(
               Keys.one(keys.kind(), keys.text()), random.nextInt(5), !keys.exact(), page);
@@ -288,7 +301,7 @@ final class RandomLogs {
     List<Hash> roots = new ArrayList<>(base.roots());
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     for (int i = 0; i < count; i++) {
-      records.add(next(records));
+      records.add(details == null ? next(records) : details.next(records));
       written.add(records.getLast());
       peaks = peaks.append(records.getLast().leafHash());
       roots.add(peaks.root());

@@ -115,7 +115,9 @@ class RocksIndexTest {
     try (ExecutorService threads = Executors.newCachedThreadPool();
         Index index =
             new Index(
-                new RocksHome(folder), new Tuning(500, 12, 12), IndexHelpers.writingOn(threads))) {
+                new RocksHome(folder),
+                new Tuning(500, 12, 12, 4),
+                IndexHelpers.writingOn(threads))) {
       for (int i = 1; i < deliveries.size(); i++) {
         catchUp(index, logs.holdings(deliveries.get(i - 1)));
         Holdings next = logs.holdings(deliveries.get(i));

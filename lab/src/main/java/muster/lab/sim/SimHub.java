@@ -57,7 +57,7 @@ final class SimHub extends Machine {
   record Program(Store store, Node node, Donor donor, Index index) {}
 
   /** So small that a few records fill an epoch, and old epochs are folded. */
-  private static final Tuning SMALL_INDEX = new Tuning(2_000, 12, 24);
+  private static final Tuning SMALL_INDEX = new Tuning(2_000, 12, 24, 4);
 
   final int id;
   final Liar liar;

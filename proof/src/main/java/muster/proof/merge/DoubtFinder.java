@@ -13,7 +13,7 @@ import muster.proof.merge.Report.Status;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one series gives a {@link Query.Doubts}. */
-final class DoubtFinder {
+public final class DoubtFinder {
   private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]+");
 
   private final Query.Doubts query;
@@ -31,7 +31,7 @@ final class DoubtFinder {
   }
 
   /** Whether a {@code set} value could be taken for a count of its key. */
-  static boolean isWholeNumber(Content content) {
+  public static boolean isWholeNumber(Content content) {
     return WHOLE_NUMBER.matcher(content.valueText()).matches();
   }
 

@@ -8,7 +8,7 @@ import muster.proof.log.RecordId;
 /** A candidate without its content, which a query for its unit's records can fetch. */
 public record Mention(RecordId id, long timeMillis) {
   /** The last in this order wins. */
-  static final Comparator<Mention> RANK =
+  public static final Comparator<Mention> RANK =
       Comparator.comparingLong(Mention::timeMillis).thenComparing(Mention::id);
 
   void write(Encoder out) {

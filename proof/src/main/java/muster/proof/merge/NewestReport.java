@@ -19,7 +19,7 @@ public final class NewestReport<T> {
   public static final String DECISION_KIND = "decision";
 
   /** Only this many of the newest records are looked at. */
-  private static final int MAX_RECORDS = 10_000;
+  public static final int MAX_RECORDS = 10_000;
 
   private final Comparator<T> oldestFirst;
   private final PriorityQueue<T> newest;

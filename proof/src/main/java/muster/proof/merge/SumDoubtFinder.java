@@ -13,9 +13,9 @@ import muster.proof.log.RecordRole;
 import muster.proof.scratch.ScratchTable;
 
 /** The causes of doubt that only a sum can have, and that name a record. */
-final class SumDoubtFinder {
+public final class SumDoubtFinder {
   /** With more candidates than this, a sum's counts are in doubt without being worked out. */
-  static final int MAX_COUNTS = 8;
+  public static final int MAX_COUNTS = 8;
 
   private final MergedSum merged;
   private final SeriesRecords sum;

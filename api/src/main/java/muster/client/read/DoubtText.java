@@ -1,0 +1,107 @@
+package muster.client.read;
+
+import muster.io.json.CanonicalJson;
+import muster.proof.log.Details;
+import muster.proof.log.Op;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+
+/** Says in words what a signed doubt is, and what settles it. */
+final class DoubtText {
+  private static final int SHOWN_CHARS = 60;
+  private static final String COUNT = "Settle it with `muster count`.";
+  private static final String RESOLVE = "Settle it with `muster resolve`.";
+
+  private DoubtText() {}
+
+  /** {@code keys} are those that were read. */
+  static String of(Result.Doubt doubt, Keys keys, Names names) {
+    Result subject = doubt.subject();
+    Series series = subject.series();
+    String settle = series.op() == Op.ADD ? COUNT : RESOLVE;
+    String it =
+        subject instanceof Report report
+            ? series.key() + ": " + record(report, names)
+            : series.key();
+    Details details = subject instanceof Report report ? report.details() : Details.NONE;
+    return switch (doubt.cause()) {
+      case REUSED_ID ->
+          "%s does not count, and the record that counts under its id%s says otherwise. %s"
+              .formatted(it, requestId(subject), settle);
+      case NAME_CONFLICT ->
+          "%s does not count, because a record with another value has its name %s. %s"
+              .formatted(it, CanonicalJson.string(details.name()), settle);
+      case ENTERED_TWICE ->
+          "%s may count twice, because it was also entered elsewhere under its id%s. %s"
+              .formatted(it, requestId(subject), settle);
+      case RIVAL_VERSIONS ->
+          "%s is a row of the sheet %s, of which rival versions differ on this key. Import the right one with --new-version."
+              .formatted(it, sheet(details));
+      case IMPORTED_TWICE ->
+          "%s may count twice, because another import may have the same rows. Undo one of them, or count the key with `muster count`."
+              .formatted(it);
+      case OLD_CORRECTION ->
+          "%s is a correction or an undo from before release 0.4, which may be out of date. %s"
+              .formatted(it, settle);
+      case RIVAL_COUNTS ->
+          "%s is a count that disagrees with another, and neither saw the other. %s"
+              .formatted(it, settle);
+      case CROSSED_COUNT ->
+          "%s came in after a count, which may have included it. %s".formatted(it, settle);
+      case LACKED_RECORDS ->
+          "%s is a count that covers records which this answer lacks. Ask again later; if they are lost, count again with `muster count`."
+              .formatted(it);
+      case OVERDRAWN -> it + " is below zero: more has been taken than was there. " + settle;
+      case TWO_OPS ->
+          "%s has both a number that was set and a sum. Say what is there with `muster count`."
+              .formatted(it);
+      case LACKED_CUT_OFF ->
+          "%s was written or superseded by a unit that is revoked at a record that this hub lacks, so a thief may have done that. If that lasts, the authority must revoke it again."
+              .formatted(it);
+      case HIDDEN_REPORT ->
+          "%s is hidden by a different report that is not dated later. %s".formatted(it, settle);
+      case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
+    };
+  }
+
+  static String lookAlike(Result row, Keys keys) {
+    Series other = row.series();
+    String says =
+        switch (row) {
+          case Result.Sum sum -> "adds up to " + sum.total();
+          case Result.Latest latest -> "says " + shown(latest.winner().content());
+          default -> other.op() == Op.ADD ? "has a sum that is in doubt" : "has a log";
+        };
+    return "Another key, %s, looks like %s and %s."
+        .formatted(
+            KeyDoubt.spelt(other.kind() + ":" + other.key()),
+            KeyDoubt.spelt(keys.kind() + ":" + keys.text()),
+            says);
+  }
+
+  /** Such as "u7 #12, 40,". */
+  static String record(Report report, Names names) {
+    return "%s #%d, %s,"
+        .formatted(names.unit(report.id().unit()), report.id().position(), shown(report.content()));
+  }
+
+  private static String requestId(Result subject) {
+    return subject instanceof Report report && !report.requestId().isEmpty()
+        ? " " + CanonicalJson.string(report.requestId())
+        : "";
+  }
+
+  private static String sheet(Details details) {
+    return CanonicalJson.string(details.row() == null ? "" : details.row().sheet());
+  }
+
+  private static String shown(Content content) {
+    String text = content.valueText();
+    return text.codePointCount(0, text.length()) <= SHOWN_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, SHOWN_CHARS)) + "...";
+  }
+}

@@ -1,0 +1,205 @@
+package muster.hub.index;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.OldImport;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Content;
+import muster.proof.merge.ImportTraits;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import muster.proof.merge.SheetChoice;
+import org.jspecify.annotations.Nullable;
+
+/** The doubts of one series that follow from the totals of its {@link ImportBatch}es. */
+final class BatchDoubts {
+  /** The totals of some groups, in which an opposite counts against a row. */
+  private final class Rows {
+    private @Nullable Spot first;
+    private @Nullable Spot last;
+    private @Nullable Spot firstOpposite;
+    private long count;
+    private BigInteger sum = BigInteger.ZERO;
+
+    void add(Subtotal some, boolean opposites) {
+      Spot lowest = new Spot(some.strand(), some.first());
+      Spot highest = new Spot(some.strand(), some.last());
+      if (opposites) {
+        firstOpposite = isBefore(firstOpposite, lowest) ? firstOpposite : lowest;
+      } else {
+        first = isBefore(first, lowest) ? first : lowest;
+        last = last == null || isBefore(last, highest) ? highest : last;
+      }
+      count += opposites ? -some.count() : some.count();
+      sum = sum.add(some.sum());
+    }
+
+    boolean isEven() {
+      return count == 0 && sum.signum() == 0;
+    }
+
+    /** What two versions of a sheet must agree in. */
+    List<Object> effect() {
+      FieldRecord record = source.read(Objects.requireNonNull(last));
+      return record.op() == Op.ADD ? List.of(sum) : List.of(count, Content.of(record, false));
+    }
+
+    private boolean isBefore(@Nullable Spot one, Spot other) {
+      return one != null && source.idOrder().compare(one, other) < 0;
+    }
+  }
+
+  private record Live(Spot first, @Nullable Spot firstOnTop, ImportTraits traits) {}
+
+  private final OpenSeries series;
+  private final QuerySource source;
+  private final OnTop onTop;
+  private final BiConsumer<Cause, Spot> found;
+
+  BatchDoubts(OpenSeries series, OnTop onTop, BiConsumer<Cause, Spot> found) {
+    this.series = series;
+    this.source = series.source();
+    this.onTop = onTop;
+    this.found = found;
+  }
+
+  /** Finds where another candidate of a sheet would give the series other rows. */
+  void findRivalVersions() {
+    List<Series> contested =
+        series.selector().groups().keySet().stream()
+            .map(this::sheetOf)
+            .filter(Objects::nonNull)
+            .distinct()
+            .filter(sheet -> !source.sheets().choice(sheet).rivals().isEmpty())
+            .toList();
+    if (contested.isEmpty()) {
+      return;
+    }
+    Map<Group, Subtotal> totals = series.selector().totalsByGroup(ByStatus.STANDING_ONCE);
+    for (Series sheet : contested) {
+      SheetChoice choice = source.sheets().choice(sheet);
+      Report current = Objects.requireNonNull(choice.current());
+      Rows ours = rowsOf(current, totals);
+      for (Report rival : choice.rivals()) {
+        Rows theirs = rowsOf(rival, totals);
+        Spot shown = theirs.first == null ? ours.first : theirs.first;
+        boolean agree =
+            ours.first != null && theirs.first != null && ours.effect().equals(theirs.effect());
+        if (shown != null && !agree && !(isCovered(current) && isCovered(rival)) && isOpen(shown)) {
+          found.accept(Cause.RIVAL_VERSIONS, shown);
+        }
+      }
+    }
+  }
+
+  /** Finds the imports in a sum that may overlap, and old undos that do not cancel theirs. */
+  void findImports() {
+    Map<Object, Rows> all = byImport(new OnTop(null));
+    Map<Object, Rows> added = onTop.count() == null ? all : byImport(onTop);
+    for (Rows rows : added.values()) {
+      if (rows.firstOpposite != null && !rows.isEven()) {
+        found.accept(Cause.OLD_CORRECTION, rows.firstOpposite);
+      }
+    }
+    Set<Long> hasUndo = new HashSet<>();
+    all.forEach((name, rows) -> {
+      if (name instanceof OldImport old && rows.firstOpposite != null) {
+        hasUndo.add(old.unit());
+      }
+    });
+    List<Live> live = new ArrayList<>();
+    all.forEach((name, rows) -> {
+      if (all.size() > 1 && rows.first != null && !rows.isEven()) {
+        Rows more = added.get(name);
+        live.add(
+            new Live(
+                rows.first, more == null ? null : more.first, traitsOf(name, rows.first, hasUndo)));
+      }
+    });
+    for (Live one : live) {
+      if (one.firstOnTop != null && live.stream().anyMatch(other -> overlap(one, other))) {
+        found.accept(Cause.IMPORTED_TWICE, one.firstOnTop);
+      }
+    }
+  }
+
+  private @Nullable Series sheetOf(Group group) {
+    return source.batchOf(group) instanceof ImportBatch.Part(SheetRow row)
+        ? SheetReader.seriesOf(series.series().kind(), row)
+        : null;
+  }
+
+  private Rows rowsOf(Report version, Map<Group, Subtotal> totals) {
+    Set<Hash> parts = Set.copyOf(SheetChoice.sheetOf(version).parts());
+    Rows rows = new Rows();
+    totals.forEach((group, some) -> {
+      if (source.batchOf(group) instanceof ImportBatch.Part(SheetRow row)
+          && row.sheet().equals(version.series().key())
+          && parts.contains(row.part())) {
+        rows.add(some, false);
+      }
+    });
+    return rows;
+  }
+
+  private boolean isCovered(Report sheetRecord) {
+    ListedLogs covers = onTop.covers();
+    return covers != null
+        && covers.has(
+            source.postingAt(Objects.requireNonNull(source.spotOf(sheetRecord.id()))),
+            source.verdicts());
+  }
+
+  private boolean isOpen(Spot row) {
+    return series.series().op() == Op.ADD || !source.verdicts().isSuperseded(source.postingAt(row));
+  }
+
+  /** By the series of a sheet, or by an {@link OldImport}. */
+  private Map<Object, Rows> byImport(OnTop adds) {
+    Map<Object, Rows> imports = new HashMap<>();
+    series
+        .selector()
+        .totalsByGroup(adds)
+        .forEach((group, some) -> {
+          Series sheet = sheetOf(group);
+          if (sheet != null) {
+            imports.computeIfAbsent(sheet, _ -> new Rows()).add(some, false);
+          } else if (source.batchOf(group) instanceof ImportBatch.Old old && old.role() != null) {
+            imports
+                .computeIfAbsent(old.of(), _ -> new Rows())
+                .add(some, old.role() == BatchName.Role.UNDO);
+          }
+        });
+    return imports;
+  }
+
+  private ImportTraits traitsOf(Object name, Spot first, Set<Long> hasUndo) {
+    if (name instanceof OldImport old) {
+      FieldRecord row = source.read(first);
+      BatchName batch = Objects.requireNonNull(BatchName.of(Op.ADD, row.requestId()));
+      return ImportTraits.of(batch, row, hasUndo.contains(old.unit()));
+    }
+    Report current = Objects.requireNonNull(source.sheets().choice((Series) name).current());
+    return ImportTraits.of(SheetChoice.sheetOf(current));
+  }
+
+  private boolean overlap(Live one, Live other) {
+    boolean together =
+        source.scope().ownerOf(one.first.strand()).branches().stream()
+            .anyMatch(
+                branch -> Span.include(branch, one.first) && Span.include(branch, other.first));
+    return !together && one.traits.mayOverlap(other.traits, other.firstOnTop != null);
+  }
+}

@@ -1,0 +1,60 @@
+package muster.hub.index;
+
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Subtraction;
+
+/** Something that records of one series may have in common, by which each finds the others. */
+record FactLabel(Bytes bytes) {
+  /** The first record that was indexed with a label, or the count that first included it. */
+  record First(boolean includer, RecordLink link) {
+    byte[] encode() {
+      return new Encoder(48).bool(includer).raw(link.encode()).toByteArray();
+    }
+
+    static First decode(byte[] bytes) {
+      Decoder in = new Decoder(bytes);
+      return new First(in.bool(), RecordLink.decode(in.raw(in.remaining())));
+    }
+  }
+
+  private static final int NAME = 0;
+  private static final int REQUEST_ID = 1;
+  private static final int IDENTITY = 2;
+  private static final int REF = 3;
+
+  static FactLabel ofName(byte[] series, String name) {
+    return of(start(series, NAME).text(name));
+  }
+
+  /** At any unit. */
+  static FactLabel ofRequestId(byte[] series, String requestId) {
+    return of(start(series, REQUEST_ID).text(requestId));
+  }
+
+  /** That of the copies of a record. The record itself does not have it. */
+  static FactLabel ofOrigin(byte[] series, RecordId origin) {
+    Encoder out = start(series, IDENTITY);
+    origin.write(out);
+    return of(out);
+  }
+
+  /** What all of those in a series start with. */
+  static FactLabel ofAnyOrigin(byte[] series) {
+    return of(start(series, IDENTITY));
+  }
+
+  static FactLabel ofRef(byte[] series, Subtraction taken) {
+    return of(start(series, REF).text(taken.ref()));
+  }
+
+  private static Encoder start(byte[] series, int type) {
+    return new Encoder(series.length + 48).raw(series).u8(type);
+  }
+
+  private static FactLabel of(Encoder out) {
+    return new FactLabel(Bytes.of(out.toByteArray()));
+  }
+}

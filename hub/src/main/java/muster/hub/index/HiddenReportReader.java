@@ -1,0 +1,130 @@
+package muster.hub.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import muster.hub.index.Selector.Range;
+import muster.hub.index.SetReader.Tip;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
+
+/** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
+final class HiddenReportReader {
+  /** The counted records that another unit supersedes, or a record of a key like their own. */
+  enum Settled implements Selection {
+    RECORDS;
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED);
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      Roster roster = verdicts.source().scope().roster();
+      return verdicts.isSuperseded(
+              record,
+              (by, writer) ->
+                  Fate.under(roster, writer, by.unit(), isLike(record.series(), by.series()))
+                      == Fate.SETTLED)
+          && verdicts.counts(record);
+    }
+
+    private static boolean isLike(byte[] series, byte[] other) {
+      if (Arrays.equals(series, other)) {
+        return true;
+      }
+      Series own = IndexKeys.parse(series);
+      return Keys.one(own.kind(), own.key()).isLike(IndexKeys.parse(other), DoubtRules.THIRD);
+    }
+  }
+
+  private final SetReader set;
+  private final QuerySource source;
+  private final Selector selector;
+  private final List<Spot> found = new ArrayList<>();
+
+  private HiddenReportReader(SetReader set) {
+    this.set = set;
+    this.source = set.series().source();
+    this.selector = set.series().selector();
+  }
+
+  static List<Spot> in(SetReader set) {
+    HiddenReportReader reader = new HiddenReportReader(set);
+    List<Tip> unsure = set.tips().stream().filter(reader::mayHide).toList();
+    // One walk serves a branch of each unit.
+    while (!unsure.isEmpty()) {
+      Set<Long> units = new HashSet<>();
+      Map<Boolean, List<Tip>> firsts =
+          unsure.stream()
+              .collect(Collectors.partitioningBy(tip -> units.add(tip.mention().id().unit())));
+      reader.search(Objects.requireNonNull(firsts.get(true)));
+      unsure = Objects.requireNonNull(firsts.get(false));
+    }
+    return reader.found;
+  }
+
+  private boolean mayHide(Tip tip) {
+    return source.verdicts().isSuperseded(tip.posting())
+        ? !Settled.RECORDS.includes(tip.posting(), source.verdicts())
+        : !tip.isNewest();
+  }
+
+  /** The tips are of different units. */
+  private void search(List<Tip> tips) {
+    Scope scope = source.scope();
+    Map<Integer, Long> ends = new HashMap<>();
+    for (Tip tip : tips) {
+      RecordId id = tip.mention().id();
+      Objects.requireNonNull(source.pathOf(new Entry(id.unit(), id.position() + 1, id.root())))
+          .forEach(span -> ends.put(span.strand(), span.end()));
+    }
+    IntToLongFunction to = strand -> ends.getOrDefault(strand, 0L);
+    Function<Subtotal, Long> unitOf = some -> scope.unitOf(some.strand());
+    Map<Long, Subtotal> settled = selector.totals(Settled.RECORDS, new Range(_ -> 0, to), unitOf);
+    IntToLongFunction from =
+        strand -> {
+          Subtotal some = ends.containsKey(strand) ? settled.get(scope.unitOf(strand)) : null;
+          return some == null ? 0 : some.last() + 1;
+        };
+    Map<Long, Subtotal> since =
+        selector.totals(ByStatus.COUNTED_AND_NOT_SUPERSEDED, new Range(from, to), unitOf);
+    for (Tip tip : tips) {
+      Subtotal some = since.get(tip.mention().id().unit());
+      if (some != null) {
+        noteIfHidden(spotBefore(tip, some.newest()), tip);
+      }
+    }
+  }
+
+  private Spot spotBefore(Tip tip, long position) {
+    long unit = tip.mention().id().unit();
+    Hash root = source.carrier(unit, tip.posting().strand()).rootAt(position + 1);
+    return Objects.requireNonNull(source.spotOf(new RecordId(unit, position, root)));
+  }
+
+  private void noteIfHidden(Spot newest, Tip last) {
+    Content said = Content.of(source.read(newest), false);
+    List<Tip> hiding =
+        source.verdicts().isSuperseded(last.posting()) ? set.candidates() : List.of(last);
+    if (hiding.stream().anyMatch(other -> !set.contentOf(other, false).equals(said))) {
+      found.add(newest);
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package muster.hub.index;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import muster.hub.index.Selection.Rule;
+import muster.proof.log.Count;
+import muster.proof.log.Entry;
+import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
+
+/**
+ * The entries that the count at a spot covers, or has checked, and which records lie within them.
+ * An entry that the frontier lacks passes for having its unit's positions below its size.
+ */
+record ListedLogs(Spot count, boolean checked) {
+  /** Where the records of a subtotal lie, leaving aside that a copy may lie there by its origin. */
+  enum Extent {
+    INSIDE,
+    OUTSIDE,
+    ACROSS;
+
+    static Extent of(Subtotal some, long end) {
+      return some.last() < end ? INSIDE : some.first() >= end ? OUTSIDE : ACROSS;
+    }
+
+    /** The rule for the records that lie within. Every copy is marked. */
+    Rule within() {
+      return switch (this) {
+        case INSIDE -> Rule.UNLESS_MARKED;
+        case OUTSIDE -> Rule.ONLY_IF_MARKED;
+        case ACROSS -> Rule.MIXED;
+      };
+    }
+
+    Rule beyond() {
+      return switch (this) {
+        case INSIDE -> Rule.NEVER;
+        case OUTSIDE -> Rule.UNLESS_MARKED;
+        case ACROSS -> Rule.MIXED;
+      };
+    }
+  }
+
+  private record IsHeld(Entry entry) implements Dependencies.Condition {
+    @Override
+    public boolean holdsIn(QuerySource source) {
+      return source.pathOf(entry) != null;
+    }
+  }
+
+  /** The entries by unit, as one read has them. A unit's are found when they are first needed. */
+  static final class Located {
+    private final Map<Long, List<Entry>> entries;
+    private final Map<Entry, List<Span>> paths = new HashMap<>();
+
+    Located(QuerySource source, ListedLogs logs) {
+      Count count = Objects.requireNonNull(source.read(logs.count).details().count());
+      entries =
+          (logs.checked ? count.checked() : count.covers())
+              .stream()
+                  .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
+                  .collect(Collectors.groupingBy(Entry::unit));
+    }
+
+    private List<Entry> of(long unit) {
+      return entries.getOrDefault(unit, List.of());
+    }
+  }
+
+  Extent extentOf(Subtotal some, Verdicts verdicts) {
+    long unit = verdicts.source().scope().unitOf(some.strand());
+    return Extent.of(some, Math.max(heldEnd(some.strand(), verdicts), lackedEnd(unit, verdicts)));
+  }
+
+  /** Whether the record or its origin lies within, or may. */
+  boolean has(Posting record, Verdicts verdicts) {
+    if (surelyHas(record.spot(), verdicts) || mayHave(record, verdicts)) {
+      return true;
+    }
+    RecordId origin = verdicts.originOf(record);
+    Spot original = origin == null ? null : verdicts.tracer().find(origin);
+    return original != null && surelyHas(original, verdicts);
+  }
+
+  /** Whether the record itself is in an entry that the frontier has. */
+  boolean surelyHas(Spot spot, Verdicts verdicts) {
+    return spot.position() < heldEnd(spot.strand(), verdicts);
+  }
+
+  /** Whether a lacked entry reaches past the position of the record, or of its origin. */
+  boolean mayHave(Posting record, Verdicts verdicts) {
+    RecordId origin = verdicts.originOf(record);
+    long unit = verdicts.source().scope().unitOf(record.strand());
+    return record.position() < lackedEnd(unit, verdicts)
+        || (origin != null && origin.position() < lackedEnd(origin.unit(), verdicts));
+  }
+
+  boolean lacksAny(Verdicts verdicts) {
+    return verdicts.source().locate(this).entries.keySet().stream()
+        .anyMatch(unit -> lackedEnd(unit, verdicts) > 0);
+  }
+
+  /** The size of the unit's longest entry that the frontier lacks, or 0. */
+  long lackedEnd(long unit, Verdicts verdicts) {
+    long end = 0;
+    for (Entry entry : verdicts.source().locate(this).of(unit)) {
+      end = verdicts.tracer().holds(new IsHeld(entry)) ? end : Math.max(end, entry.size());
+    }
+    return end;
+  }
+
+  private long heldEnd(int strand, Verdicts verdicts) {
+    QuerySource source = verdicts.source();
+    Located located = source.locate(this);
+    long end = 0;
+    for (Entry entry : located.of(source.scope().unitOf(strand))) {
+      if (verdicts.tracer().holds(new IsHeld(entry))) {
+        for (Span span :
+            located.paths.computeIfAbsent(
+                entry, _ -> Objects.requireNonNull(source.pathOf(entry)))) {
+          end = span.strand() == strand ? Math.max(end, span.end()) : end;
+        }
+      }
+    }
+    return end;
+  }
+}

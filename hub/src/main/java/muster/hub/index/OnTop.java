@@ -1,0 +1,107 @@
+package muster.hub.index;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The counted adds of a sum that come on top of its count.
+ *
+ * @param count null if it has none
+ */
+record OnTop(@Nullable Spot count) implements Selection {
+  private record NamedFact(Spot count, FactLabel name) {}
+
+  /** What the count covers. Null if there is none. */
+  @Nullable ListedLogs covers() {
+    return count == null ? null : new ListedLogs(count, false);
+  }
+
+  @Override
+  public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+    Rule counted =
+        all.group().has(Trait.COUNT) ? Rule.NEVER : ByStatus.COUNTED.ruleFor(series, all, verdicts);
+    ListedLogs covers = covers();
+    if (covers == null || counted == Rule.NEVER) {
+      return counted;
+    }
+    Rule beyond = covers.extentOf(all, verdicts).beyond();
+    return beyond == Rule.UNLESS_MARKED
+            || SheetReader.leavesOut(verdicts, series, all.group(), covers)
+        ? Rule.UNLESS_MARKED
+        : beyond;
+  }
+
+  @Override
+  public boolean includes(Posting record, Verdicts verdicts) {
+    return verdicts.counts(record) && !takesIn(record, verdicts);
+  }
+
+  /** Whether the count takes in the fact of a standing add. */
+  boolean takesIn(Posting add, Verdicts verdicts) {
+    ListedLogs covers = covers();
+    if (covers == null) {
+      return false;
+    }
+    if (!verdicts.isMarked(add)) {
+      return wasThere(add, covers, verdicts);
+    }
+    byte[] series = add.series();
+    if (!add.has(Trait.NAMED)) {
+      return verdicts.anyWithIdentity(
+          series,
+          verdicts.identityOf(add),
+          one -> one.isAdd() && !one.has(Trait.NAMED) && has(one, covers, verdicts));
+    }
+    FactLabel name = FactLabel.ofName(series, verdicts.nameOf(add));
+    return verdicts
+        .tracer()
+        .remembering(
+            new NamedFact(covers.count(), name),
+            own ->
+                Optional.of(covers.count())
+                    .filter(_ ->
+                        own.tracer()
+                            .anyWith(
+                                series,
+                                name,
+                                false,
+                                one -> own.stands(one) && has(one, covers, own))))
+        .isPresent();
+  }
+
+  /** Whether it lies within what the count covers, and its sheet had it then. */
+  static boolean wasThere(Posting add, ListedLogs covers, Verdicts verdicts) {
+    return covers.has(add, verdicts)
+        && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers);
+  }
+
+  private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
+    return wasThere(add, covers, verdicts) || isListed(add, covers, verdicts);
+  }
+
+  /** Whether a count includes it, or a repeat of it is covered. */
+  private static boolean isListed(Posting add, ListedLogs covers, Verdicts verdicts) {
+    QuerySource source = verdicts.source();
+    Tracer tracer = verdicts.tracer();
+    byte[] series = add.series();
+    Predicate<Posting> heeded =
+        other ->
+            (other.spot().equals(covers.count()) || covers.has(other, verdicts))
+                && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(other, verdicts);
+    Predicate<Posting> coveredRepeat =
+        other ->
+            source.scope().unitOf(other.strand()) == source.scope().unitOf(add.strand())
+                && !verdicts.stands(other)
+                && covers.has(other, verdicts);
+    RecordId origin = verdicts.originOf(add);
+    String requestId = source.read(add.spot()).requestId();
+    FactLabel byId = FactLabel.ofRequestId(series, requestId);
+    FactLabel byName = add.has(Trait.NAMED) ? FactLabel.ofName(series, verdicts.nameOf(add)) : byId;
+    return tracer.anyWith(series, byName, true, heeded)
+        || tracer.anyWithOrigin(series, source.idAt(add.spot()), true, heeded)
+        || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))
+        || (!requestId.isEmpty() && tracer.anyWith(series, byId, false, coveredRepeat));
+  }
+}

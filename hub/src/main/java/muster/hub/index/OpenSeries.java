@@ -1,0 +1,66 @@
+package muster.hub.index;
+
+import java.util.stream.Stream;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/** One series as one query reads it. It serves until the next is opened on the same view. */
+final class OpenSeries {
+  private final QuerySource source;
+  private final Series series;
+  private final byte[] key;
+  private final SeriesReader reader;
+  private final Selector selector;
+  private @Nullable Fold fold;
+
+  OpenSeries(QuerySource source, StoreView view, Series series) {
+    this.source = source;
+    this.series = series;
+    this.key = IndexKeys.series(series);
+    this.reader = source.store().read(view, key);
+    this.selector = new Selector(source, key, reader);
+  }
+
+  QuerySource source() {
+    return source;
+  }
+
+  Series series() {
+    return series;
+  }
+
+  byte[] key() {
+    return key;
+  }
+
+  SeriesReader reader() {
+    return reader;
+  }
+
+  Selector selector() {
+    return selector;
+  }
+
+  /** Of the records that are not excluded, but for repeats on their own branches. */
+  Fold fold() {
+    if (fold == null) {
+      fold = reader.fold(source.scope()::standingEnd, source.scope().epochGuess());
+    }
+    return fold;
+  }
+
+  /** Whether any record of that fold has one of these traits. Only for a sum. */
+  boolean hasAny(Trait... traits) {
+    return fold().tallies().stream()
+        .anyMatch(tally -> Stream.of(traits).anyMatch(tally.group()::has));
+  }
+
+  /** Whether any record of that fold is in a batch. Only for a sum. */
+  boolean hasBatches() {
+    return fold().tallies().stream().anyMatch(tally -> tally.group().batch() != Group.NO_BATCH);
+  }
+
+  boolean hasMarks() {
+    return source.relations().hasMarks(key);
+  }
+}

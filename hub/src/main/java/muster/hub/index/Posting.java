@@ -1,0 +1,55 @@
+package muster.hub.index;
+
+import java.math.BigInteger;
+import muster.proof.codec.Decoder;
+import muster.proof.log.Op;
+
+/**
+ * What the index knows of one record without reading it.
+ *
+ * @param timeMillis 0 unless it is a {@code set}, an {@code add} or a count, and no repeat
+ * @param amount 0 unless it is an {@code add}, and no repeat
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Posting(byte[] series, Group group, long position, long timeMillis, BigInteger amount) {
+  static Posting at(byte[] series, Postings walk) {
+    Op op = IndexKeys.opOf(series);
+    if (walk.repeat() || !Fold.serves(op)) {
+      return new Posting(series, walk.group(), walk.position(), 0, BigInteger.ZERO);
+    }
+    Decoder body = walk.body();
+    long millis = body.i64();
+    BigInteger amount =
+        op == Op.ADD ? new BigInteger(body.bytes(body.remaining())) : BigInteger.ZERO;
+    return new Posting(series, walk.group(), walk.position(), millis, amount);
+  }
+
+  /** That of a link under a {@link FactLabel}. */
+  static Posting of(byte[] series, RecordLink labelled) {
+    Postings walk = new Postings(labelled.detail(), 0);
+    walk.next();
+    return at(series, walk);
+  }
+
+  int strand() {
+    return group.strand();
+  }
+
+  Spot spot() {
+    return new Spot(strand(), position);
+  }
+
+  boolean has(Trait trait) {
+    return group.has(trait);
+  }
+
+  /** Whether its op is {@code add}, and not that of a count. */
+  boolean isAdd() {
+    return IndexKeys.opOf(series) == Op.ADD && !has(Trait.COUNT);
+  }
+
+  Subtotal subtotal() {
+    return new Subtotal(
+        group, position, position, 1, amount, timeMillis, timeMillis, timeMillis, position);
+  }
+}

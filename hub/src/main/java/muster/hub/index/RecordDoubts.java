@@ -1,0 +1,132 @@
+package muster.hub.index;
+
+import java.util.Arrays;
+import java.util.List;
+import muster.proof.log.OldImport;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.Content;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/** The selections of records that are in doubt for a cause that any op can have. */
+final class RecordDoubts {
+  private RecordDoubts() {}
+
+  /** For {@link Cause#REUSED_ID}. {@code covers} is null unless the series has a count. */
+  record ReusedId(@Nullable ListedLogs covers) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return covers == null
+          ? Rule.ONLY_IF_MARKED
+          : Rule.ONLY_IF_MARKED.and(covers.extentOf(all, verdicts).beyond());
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      if (verdicts.stands(record) || (covers != null && covers.has(record, verdicts))) {
+        return false;
+      }
+      boolean clashes =
+          record.has(Trait.REPEAT)
+              ? record.has(Trait.REUSES_ID)
+              : verdicts.tracer().isOutranked(record.spot(), RequestIds::differs);
+      if (!verdicts.isSuperseded(record)) {
+        return clashes;
+      }
+      Posting first = clashes ? null : firstUseOf(record, verdicts);
+      return first != null
+          && Arrays.equals(first.series(), record.series())
+          && !verdicts.isSuperseded(first);
+    }
+
+    private static Posting firstUseOf(Posting repeat, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      long unit = source.scope().unitOf(repeat.strand());
+      List<Spot> uses =
+          RequestIds.firstUses(source.store(), unit, source.read(repeat.spot()).requestId());
+      uses.forEach(use -> verdicts.tracer().note(new Slot(unit, use.position())));
+      return source.postingAt(
+          uses.stream()
+              .filter(use -> use.position() < source.scope().standingEnd(use.strand()))
+              .min(source.idOrder())
+              .orElseThrow());
+    }
+  }
+
+  /** For {@link Cause#NAME_CONFLICT}. */
+  record NameConflict(OnTop onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.NAMED)
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      if (verdicts.statusByItself(record) != Status.COUNTED) {
+        return false;
+      }
+      QuerySource source = verdicts.source();
+      Spot holder = verdicts.holderOfNameOf(record);
+      return !holder.equals(record.spot())
+          && !Content.of(source.read(holder), false)
+              .equals(Content.of(source.read(record.spot()), false))
+          && !onTop.takesIn(record, verdicts);
+    }
+  }
+
+  /** The standing records whose status a unit may have decided whose cut-off is lacking. */
+  enum OnSuspect implements Selection {
+    RECORDS;
+
+    private record OfSuspect(String kind, long unit, ImportBatch batch)
+        implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return switch (batch) {
+          case ImportBatch.Part(SheetRow row) ->
+              source.holds(new SuspectSheet(SheetReader.seriesOf(kind, row)));
+          case ImportBatch.Old(OldImport old, _) ->
+              SheetReader.anyReplacing(
+                  source, kind, unit, old, by -> source.scope().lacksCutOff(by.strand()));
+        };
+      }
+    }
+
+    private record SuspectSheet(Series sheet) implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return source.withSeries(sheet, open -> !open.selector().totals(RECORDS).isEmpty());
+      }
+    }
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return ByStatus.STANDING
+          .ruleFor(series, all, verdicts)
+          .and(isSuspect(series, all.group(), verdicts) ? Rule.UNLESS_MARKED : Rule.ONLY_IF_MARKED);
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      Scope scope = verdicts.source().scope();
+      return verdicts.stands(record)
+          && (isSuspect(record.series(), record.group(), verdicts)
+              || verdicts.anySuperseding(record, by -> scope.lacksCutOff(by.spot().strand())));
+    }
+
+    private static boolean isSuspect(byte[] series, Group group, Verdicts verdicts) {
+      Scope scope = verdicts.source().scope();
+      ImportBatch batch = verdicts.source().batchOf(group);
+      return scope.lacksCutOff(group.strand())
+          || (batch != null
+              && verdicts
+                  .tracer()
+                  .holds(
+                      new OfSuspect(
+                          IndexKeys.kindOf(series), scope.unitOf(group.strand()), batch)));
+    }
+  }
+}

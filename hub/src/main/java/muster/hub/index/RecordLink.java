@@ -1,0 +1,33 @@
+package muster.hub.index;
+
+import muster.hub.index.kv.OrderedStore.Pair;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+
+/**
+ * Names a record that bears on another, or on a label. The links under one prefix of keys are in
+ * order of strand and position.
+ *
+ * @param detail what more a reader needs of that record, which depends on the prefix
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record RecordLink(long unit, Spot spot, byte[] detail) {
+  Slot slot() {
+    return new Slot(unit, spot.position());
+  }
+
+  Pair under(byte[] prefix) {
+    return new Pair(IndexKeys.link(prefix, spot.strand(), spot.position()), encode());
+  }
+
+  byte[] encode() {
+    Encoder out = new Encoder(24 + detail.length).i64(unit);
+    return out.varint(spot.strand()).varint(spot.position()).raw(detail).toByteArray();
+  }
+
+  static RecordLink decode(byte[] bytes) {
+    Decoder in = new Decoder(bytes);
+    return new RecordLink(
+        in.i64(), new Spot(in.count(Integer.MAX_VALUE), in.varint()), in.raw(in.remaining()));
+  }
+}

@@ -1,0 +1,56 @@
+package muster.hub.index;
+
+/**
+ * Some of the records of a series that are not excluded. Equal selections share their {@link
+ * Judgements}, so one is a small value, and learns of the frontier only from the verdicts given.
+ */
+interface Selection {
+  /** What a selection makes of all the records of a subtotal. */
+  enum Rule {
+    NEVER,
+    /** It has none of them but for marked ones, which are judged. */
+    ONLY_IF_MARKED,
+    /** It has them all but for marked ones, which are judged. */
+    UNLESS_MARKED,
+    /** It takes a look at fewer at a time. A single record is judged. */
+    MIXED;
+
+    /** The rule for the records that both have. */
+    Rule and(Rule other) {
+      if (this == NEVER || other == NEVER) {
+        return NEVER;
+      }
+      if (this == ONLY_IF_MARKED || other == ONLY_IF_MARKED) {
+        return ONLY_IF_MARKED;
+      }
+      return this == MIXED || other == MIXED ? MIXED : UNLESS_MARKED;
+    }
+  }
+
+  Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts);
+
+  /** Asked only of a record of which the rule was not {@code NEVER}. */
+  boolean includes(Posting record, Verdicts verdicts);
+
+  /** Those of its records that have a trait. */
+  default Selection with(Trait trait) {
+    return new ByTrait(this, trait, true);
+  }
+
+  default Selection without(Trait trait) {
+    return new ByTrait(this, trait, false);
+  }
+
+  /** See {@link #with}. */
+  record ByTrait(Selection base, Trait trait, boolean wanted) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(trait) == wanted ? base.ruleFor(series, all, verdicts) : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return base.includes(record, verdicts);
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package muster.hub.index;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import muster.hub.index.Selection.Rule;
+import muster.proof.codec.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sums up and searches a {@link Selection} of one series. It looks into a stretch only if that has
+ * records to judge and no kept judgement, lies across an end of the range, or may hold what is
+ * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width.
+ */
+final class Selector {
+  /** The positions from {@code from} up to but not including {@code to}, by strand. */
+  record Range(IntToLongFunction from, IntToLongFunction to) {
+    private boolean overlaps(Subtotal some) {
+      long start = from.applyAsLong(some.strand());
+      long end = to.applyAsLong(some.strand());
+      return start < end && some.last() >= start && some.first() < end;
+    }
+
+    private boolean includes(Subtotal some) {
+      return some.first() >= from.applyAsLong(some.strand())
+          && some.last() < to.applyAsLong(some.strand());
+    }
+  }
+
+  /** The judgement of one group of a stretch, as its parts come in. */
+  private final class Draft {
+    /** Null if it is not to be kept. */
+    private final @Nullable Dependencies dependencies;
+
+    private final Verdicts verdicts;
+    private @Nullable Subtotal selected;
+
+    Draft(@Nullable Dependencies dependencies) {
+      this.dependencies = dependencies;
+      this.verdicts =
+          dependencies == null ? source.verdicts() : new Verdicts(source, scope, dependencies);
+    }
+
+    void add(@Nullable Subtotal more) {
+      selected = selected == null ? more : more == null ? selected : selected.plus(more);
+    }
+
+    void add(Judgements.Judgement judgement) {
+      add(judgement.selected());
+      if (dependencies != null) {
+        dependencies.addAll(judgement.dependencies());
+      }
+    }
+  }
+
+  private final QuerySource source;
+  private final Scope scope;
+  private final byte[] series;
+  private final SubtotalTree tree;
+  private @Nullable List<SeriesStretch> stretches;
+
+  /** It reads nothing until it is asked. */
+  Selector(QuerySource source, byte[] series, SeriesReader reader) {
+    this.source = source;
+    this.scope = source.scope();
+    this.series = series;
+    this.tree = reader.tree(source.store().tuning());
+  }
+
+  /** The groups that have records which are not excluded, each with its lowest position. */
+  Map<Group, Long> groups() {
+    return stretches().stream()
+        .flatMap(stretch -> stretch.subtotals().stream())
+        .filter(standing()::overlaps)
+        .collect(Collectors.toMap(Subtotal::group, Subtotal::first, Math::min));
+  }
+
+  /** What the selected records come to, by strand. */
+  Map<Integer, Subtotal> totals(Selection selection) {
+    return totals(selection, standing(), Subtotal::strand);
+  }
+
+  Map<Group, Subtotal> totalsByGroup(Selection selection) {
+    return totals(selection, standing(), Subtotal::group);
+  }
+
+  /** The range must have no excluded record. */
+  <K> Map<K, Subtotal> totals(Selection selection, Range range, Function<Subtotal, K> keyOf) {
+    Map<K, Subtotal> totals = new HashMap<>();
+    walk(
+        selection,
+        range,
+        some -> {
+          totals.merge(keyOf.apply(some), some, Subtotal::plus);
+          return false;
+        });
+    return totals;
+  }
+
+  /** The last selected record of each branch, each once, in id order. */
+  List<Spot> lastOnEachBranch(Selection selection) {
+    return lastOnEachBranch(selection, _ -> true);
+  }
+
+  /** The same for some units. */
+  List<Spot> lastOnEachBranch(Selection selection, LongPredicate units) {
+    IntToLongFunction ends =
+        strand ->
+            scope.end(strand) > 0 && units.test(scope.unitOf(strand))
+                ? scope.standingEnd(strand)
+                : 0;
+    Map<Integer, Subtotal> totals = totals(selection, new Range(_ -> 0, ends), Subtotal::strand);
+    Set<Spot> lasts = new TreeSet<>(source.idOrder());
+    for (long unit : totals.keySet().stream().map(scope::unitOf).distinct().toList()) {
+      for (List<Span> branch : Objects.requireNonNull(scope.unit(unit)).branches()) {
+        branch.stream()
+            .map(span -> lastIn(span, selection, totals.get(span.strand())))
+            .filter(Objects::nonNull)
+            .findFirst()
+            .ifPresent(lasts::add);
+      }
+    }
+    return List.copyOf(lasts);
+  }
+
+  /** The first selected records in id order from a slot on, at no more than so many slots. */
+  FirstSlots first(Selection selection, Slot from, int wanted) {
+    FirstSlots found = new FirstSlots(from, wanted);
+    walk(
+        selection,
+        some -> {
+          long unit = scope.unitOf(some.strand());
+          boolean promising = found.mayTake(unit, some.first(), some.last());
+          if (promising && some.count() == 1) {
+            found.add(new Slot(unit, some.first()), some.strand());
+          }
+          return promising;
+        });
+    return found;
+  }
+
+  /**
+   * Shows each selected record to the visitor, in some subtotal. If that has several records and
+   * the visitor returns true, it shows them again in smaller ones.
+   */
+  void walk(Selection selection, Predicate<Subtotal> visitor) {
+    walk(selection, standing(), visitor);
+  }
+
+  private void walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
+    Walk walk = new Walk(selection, range, visitor);
+    stretches().forEach(stretch -> walk.visit(stretch, _ -> true));
+  }
+
+  private @Nullable Spot lastIn(Span span, Selection selection, @Nullable Subtotal ofStrand) {
+    Subtotal last = ofStrand;
+    if (last != null && last.last() >= span.end()) {
+      Range below = new Range(_ -> 0, strand -> strand == span.strand() ? span.end() : 0);
+      last = totals(selection, below, Subtotal::strand).get(span.strand());
+    }
+    return last == null ? null : new Spot(span.strand(), last.last());
+  }
+
+  private Range standing() {
+    return new Range(_ -> 0, scope::standingEnd);
+  }
+
+  private List<SeriesStretch> stretches() {
+    if (stretches == null) {
+      stretches = tree.stretches();
+    }
+    return stretches;
+  }
+
+  private final class Walk {
+    private final Selection selection;
+    private final Range range;
+    private final Predicate<Subtotal> visitor;
+    private final Judgements judgements = source.store().judgements();
+    private final Judgements.Question question;
+
+    Walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
+      this.selection = selection;
+      this.range = range;
+      this.visitor = visitor;
+      this.question =
+          new Judgements.Question(
+              Bytes.of(series), selection, scope.roster().entry(), scope.lackingCutOff());
+    }
+
+    void visit(SeriesStretch stretch, Predicate<Group> groups) {
+      Map<Group, Draft> whole = new HashMap<>();
+      Set<Group> opened = new HashSet<>();
+      for (Subtotal all : stretch.subtotals()) {
+        if (!groups.test(all.group()) || !range.overlaps(all)) {
+          continue;
+        }
+        if (range.includes(all)) {
+          whole.put(all.group(), new Draft(null));
+        } else if (ruleFor(all, source.verdicts()) != Rule.NEVER) {
+          opened.add(all.group());
+        }
+      }
+      judge(stretch, whole);
+      whole.forEach((group, draft) -> {
+        if (draft.selected != null && visitor.test(draft.selected) && draft.selected.count() > 1) {
+          opened.add(group);
+        }
+      });
+      if (!opened.isEmpty()) {
+        stretch.parts(opened).forEach(part -> visit(part, opened::contains));
+      }
+    }
+
+    /** Adds each of these groups of the stretch to its draft. */
+    private void judge(SeriesStretch stretch, Map<Group, Draft> drafts) {
+      Map<Group, Draft> unknown = new HashMap<>();
+      for (Subtotal all : stretch.subtotals()) {
+        Draft draft = drafts.get(all.group());
+        if (draft != null && !addAtOnce(stretch, all, draft)) {
+          unknown.put(all.group(), new Draft(new Dependencies()));
+        }
+      }
+      if (unknown.isEmpty()) {
+        return;
+      }
+      stretch.parts(unknown.keySet()).forEach(part -> judge(part, unknown));
+      for (Subtotal all : stretch.subtotals()) {
+        Draft made = unknown.get(all.group());
+        if (made != null) {
+          Dependencies.Frozen dependencies = Objects.requireNonNull(made.dependencies).at(scope);
+          var judgement = new Judgements.Judgement(made.selected, dependencies, source.since());
+          judgements.put(question, all, judgement);
+          Objects.requireNonNull(drafts.get(all.group())).add(judgement);
+        }
+      }
+    }
+
+    /** Returns false if it takes a look at the parts. */
+    private boolean addAtOnce(SeriesStretch stretch, Subtotal all, Draft draft) {
+      if (draft.dependencies != null) {
+        draft.dependencies.add(scope.unitOf(all.strand()), all.first(), all.last());
+      }
+      Rule rule = ruleFor(all, draft.verdicts);
+      if (rule == Rule.NEVER || (rule != Rule.MIXED && !isMarked(all))) {
+        draft.add(rule == Rule.UNLESS_MARKED ? all : null);
+        return true;
+      }
+      if (stretch instanceof SeriesStretch.Single(Posting record)) {
+        draft.add(selection.includes(record, draft.verdicts) ? all : null);
+        return true;
+      }
+      Judgements.Judgement known = judgements.get(question, all, source);
+      if (known != null) {
+        draft.add(known);
+      }
+      return known != null;
+    }
+
+    private Rule ruleFor(Subtotal all, Verdicts verdicts) {
+      return selection.ruleFor(series, all, verdicts);
+    }
+
+    private boolean isMarked(Subtotal all) {
+      long unit = scope.unitOf(all.strand());
+      return source.relations().mayBeMarked(series, unit, all.first(), all.last());
+    }
+  }
+}

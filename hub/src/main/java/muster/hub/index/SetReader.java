@@ -1,0 +1,107 @@
+package muster.hub.index;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Content;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.SetRow;
+import org.jspecify.annotations.Nullable;
+
+/** One {@code set} value. Its fold serves, unless a unit has forked or its last does not count. */
+final class SetReader {
+  /**
+   * The last counted record of one branch.
+   *
+   * @param content null unless the fold has it
+   * @param isNewest whether it is known that no record before it on its branch has a later time
+   */
+  record Tip(Mention mention, Posting posting, @Nullable Content content, boolean isNewest) {}
+
+  private final OpenSeries set;
+  private final QuerySource source;
+  private final List<Tip> tips;
+
+  SetReader(OpenSeries set) {
+    this.set = set;
+    this.source = set.source();
+    this.tips = findTips();
+  }
+
+  OpenSeries series() {
+    return set;
+  }
+
+  /** In id order. */
+  List<Tip> tips() {
+    return tips;
+  }
+
+  List<Tip> candidates() {
+    return tips.stream().filter(tip -> !source.verdicts().isSuperseded(tip.posting())).toList();
+  }
+
+  /** The tips that another unit supersedes. */
+  List<Tip> overruled() {
+    return tips.stream()
+        .filter(
+            tip -> source.verdicts().isSuperseded(tip.posting(), (by, unit) -> by.unit() != unit))
+        .toList();
+  }
+
+  /** The row with these tips as its candidates. */
+  Result.Latest row(List<Tip> shown, Query query) {
+    List<Mention> mentions = shown.stream().map(Tip::mention).toList();
+    Comparator<Mention> byId = Comparator.comparing(Mention::id);
+    return SetRow.answering(
+        query,
+        set.series(),
+        mentions,
+        mention ->
+            contentOf(
+                shown.get(Collections.binarySearch(mentions, mention, byId)),
+                query.page().blobs()));
+  }
+
+  Content contentOf(Tip tip, boolean blobs) {
+    return tip.content() != null && !blobs
+        ? tip.content()
+        : Content.of(source.read(tip.posting().spot()), blobs);
+  }
+
+  private List<Tip> findTips() {
+    List<Tip> found = new ArrayList<>(set.fold().tallies().size());
+    Set<Long> unsure = new HashSet<>();
+    for (Fold.Tally tally : set.fold().inUnitOrder(source.scope())) {
+      long unit = source.scope().unitOf(tally.strand());
+      Postings.Assigned last = tally.assigned();
+      Posting posting =
+          new Posting(
+              set.key(), tally.group(), tally.position(), last.timeMillis(), BigInteger.ZERO);
+      if (source.scope().isAlone(tally.strand()) && source.verdicts().counts(posting)) {
+        Mention mention =
+            new Mention(new RecordId(unit, tally.position(), last.root()), last.timeMillis());
+        found.add(
+            new Tip(mention, posting, last.content(), tally.newestMillis() <= last.timeMillis()));
+      } else {
+        unsure.add(unit);
+      }
+    }
+    if (!unsure.isEmpty()) {
+      for (Spot last : set.selector().lastOnEachBranch(ByStatus.COUNTED, unsure::contains)) {
+        Posting posting = source.postingAt(last);
+        found.add(
+            new Tip(new Mention(source.idAt(last), posting.timeMillis()), posting, null, false));
+      }
+      found.sort(Comparator.comparing(tip -> tip.mention().id()));
+    }
+    return found;
+  }
+}

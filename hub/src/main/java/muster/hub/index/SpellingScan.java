@@ -1,0 +1,55 @@
+package muster.hub.index;
+
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
+import org.jspecify.annotations.Nullable;
+
+/** Names, in order, the series that one key and those that look like it may have values in. */
+final class SpellingScan implements AutoCloseable {
+  private final Keys key;
+  private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
+  private final byte[] prefix;
+  private final Seeker stored;
+  private byte[] from = {};
+
+  SpellingScan(BufferedStore store, Keys key) {
+    this.key = key;
+    String kind = Spelling.fold(key.kind());
+    String text = Spelling.fold(key.text());
+    prefix = IndexKeys.spellings(kind, text);
+    for (Op op : Op.OF_VALUES) {
+      ahead.add(IndexKeys.series(new Series(kind, text, op)));
+    }
+    ahead.addAll(store.unstoredSpellings(prefix));
+    // Only now, so that it has every spelling that memory no longer had.
+    stored = new Seeker(store.cursor());
+  }
+
+  @Nullable Series next() {
+    while (true) {
+      byte[] found = stored.moveTo(IndexKeys.spelling(prefix, from));
+      if (found != null && IndexKeys.startsWith(found, prefix)) {
+        ahead.add(Arrays.copyOfRange(found, prefix.length, found.length));
+      }
+      byte[] next = ahead.pollFirst();
+      if (next == null) {
+        return null;
+      }
+      from = IndexKeys.pastSeries(next);
+      Series series = IndexKeys.parse(next);
+      if (series.op() != Op.SHEET && (key.contains(series) || key.resembles(series))) {
+        return series;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    stored.close();
+  }
+}

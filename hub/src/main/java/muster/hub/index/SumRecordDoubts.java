@@ -1,0 +1,174 @@
+package muster.hub.index;
+
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import muster.hub.index.ListedLogs.Extent;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.OldTakes;
+import muster.proof.merge.Subtraction;
+import muster.protocol.replica.Branch;
+
+/** The selections behind the causes of doubt that only a sum can have. */
+final class SumRecordDoubts {
+  private SumRecordDoubts() {}
+
+  /** For {@link Cause#ENTERED_TWICE}. */
+  record EnteredTwice(OnTop onTop) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return mayBeEnteredTwice(all.group(), verdicts)
+          ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      boolean twice =
+          record.has(Trait.OLD_TAKE)
+              ? isRetaken(record, verdicts)
+              : isAtAnotherUnit(record, verdicts);
+      return twice && onTop.includes(record, verdicts);
+    }
+
+    private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {
+      return !group.has(Trait.COUNT)
+          && !group.has(Trait.ZERO)
+          && !group.has(Trait.OLD_CORRECTION)
+          && !(verdicts.source().batchOf(group) instanceof ImportBatch.Old old
+              && old.role() != null);
+    }
+
+    private static boolean isAtAnotherUnit(Posting record, Verdicts verdicts) {
+      Scope scope = verdicts.source().scope();
+      String requestId = verdicts.source().read(record.spot()).requestId();
+      Predicate<Posting> same =
+          other ->
+              scope.unitOf(other.strand()) != scope.unitOf(record.strand())
+                  && other.amount().equals(record.amount())
+                  && !(other.has(Trait.NAMED) && record.has(Trait.NAMED))
+                  && mayBeEnteredTwice(other.group(), verdicts)
+                  && verdicts.counts(other);
+      return !requestId.isEmpty()
+          && verdicts
+              .tracer()
+              .anyWith(
+                  record.series(), FactLabel.ofRequestId(record.series(), requestId), false, same);
+    }
+
+    private static boolean isRetaken(Posting take, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      long unit = source.scope().unitOf(take.strand());
+      Branch branch = source.carrier(unit, take.strand());
+      FieldRecord record = source.read(take.spot());
+      String oldTakeId =
+          OldTakes.from(record, take.position(), at -> branch.read(at, at + 1, 1).getFirst())
+              .next(record);
+      Subtraction taken = Subtraction.of(unit, Op.ADD, "", oldTakeId);
+      return taken != null
+          && verdicts
+              .tracer()
+              .anyWith(
+                  take.series(),
+                  FactLabel.ofRef(take.series(), taken),
+                  false,
+                  other -> !other.spot().equals(take.spot()) && verdicts.counts(other));
+    }
+  }
+
+  /**
+   * For {@link Cause#CROSSED_COUNT}.
+   *
+   * @param lostRow whether any record is among the {@link LostRows}
+   */
+  record Crossing(Spot count, long countedMillis, boolean lostRow) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      Rule onTop = new OnTop(count).ruleFor(series, all, verdicts);
+      if (onTop == Rule.NEVER || all.group().has(Trait.ZERO)) {
+        return onTop.and(Rule.ONLY_IF_MARKED);
+      }
+      if (replacesLostRow(all.group(), verdicts)) {
+        return onTop;
+      }
+      Extent checked = checked().extentOf(all, verdicts);
+      if (all.oldestMillis() > countedMillis || checked == Extent.INSIDE) {
+        return onTop.and(Rule.ONLY_IF_MARKED);
+      }
+      return onTop
+          .and(checked.beyond())
+          .and(all.newestMillis() <= countedMillis ? Rule.UNLESS_MARKED : Rule.MIXED);
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      boolean crosses =
+          record.has(Trait.ZERO)
+              ? record.has(Trait.CANCEL) && corrects(record, verdicts)
+              : replacesLostRow(record.group(), verdicts)
+                  || (record.timeMillis() <= countedMillis && !checked().has(record, verdicts))
+                  || corrects(record, verdicts);
+      return crosses && new OnTop(count).includes(record, verdicts);
+    }
+
+    private ListedLogs checked() {
+      return new ListedLogs(count, true);
+    }
+
+    private boolean replacesLostRow(Group group, Verdicts verdicts) {
+      return lostRow && verdicts.source().batchOf(group) instanceof ImportBatch.Part;
+    }
+
+    /** Whether it supersedes an add that the count takes in. */
+    private boolean corrects(Posting record, Verdicts verdicts) {
+      byte[] series = record.series();
+      Predicate<Posting> takenIn = add -> add.isAdd() && new OnTop(count).takesIn(add, verdicts);
+      for (RecordId id : verdicts.source().read(record.spot()).supersedes()) {
+        Posting listed = verdicts.tracer().find(series, id);
+        RecordId origin =
+            listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
+        if (verdicts.anyWithIdentity(series, id, takenIn)
+            || (origin != null && verdicts.anyWithIdentity(series, origin, takenIn))) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** The rows that a sheet or an old import has dropped since a count, and nothing repeats. */
+  record LostRows(ListedLogs covers) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      Group group = all.group();
+      boolean dropped =
+          Stream.of(Trait.REPEAT, Trait.COUNT, Trait.ZERO).noneMatch(group::has)
+              && verdicts.isLeftOut(series, group)
+              && !SheetReader.leavesOut(verdicts, series, group, covers);
+      return dropped ? covers.extentOf(all, verdicts).within() : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return verdicts.stands(record)
+          && covers.has(record, verdicts)
+          && (!record.has(Trait.NAMED)
+              || verdicts.holderOf(record.series(), verdicts.nameOf(record)) == null);
+    }
+  }
+
+  /** The standing records that a covered entry which the frontier lacks may have. */
+  record MaybeCovered(ListedLogs covers) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      long end = covers.lackedEnd(verdicts.source().scope().unitOf(all.strand()), verdicts);
+      return ByStatus.STANDING.ruleFor(series, all, verdicts).and(Extent.of(all, end).within());
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return verdicts.stands(record) && covers.mayHave(record, verdicts);
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package muster.hub.index;
+
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
+
+/**
+ * A record that supersedes another.
+ *
+ * @param removes whether it takes the adds of its series that it supersedes out of the sum
+ */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+record Superseder(long unit, Spot spot, boolean removes, byte[] series) {
+  /** The detail of its {@link RecordLink}. */
+  static byte[] encode(byte[] series, FieldRecord record) {
+    boolean removes =
+        record.op() == Op.ADD
+            && (!record.details().name().isEmpty() || record.details().role() == RecordRole.CANCEL);
+    return new Encoder(1 + series.length).bool(removes).raw(series).toByteArray();
+  }
+
+  static Superseder of(RecordLink link) {
+    Decoder in = new Decoder(link.detail());
+    return new Superseder(link.unit(), link.spot(), in.bool(), in.raw(in.remaining()));
+  }
+}

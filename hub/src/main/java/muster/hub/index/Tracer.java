@@ -1,0 +1,172 @@
+package muster.hub.index;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import muster.proof.log.RecordId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows {@link RecordLink}s at a frontier, and notes each record that it looks at as a
+ * dependency.
+ */
+final class Tracer {
+  /** What was found for a key earlier in the read, and what that rests on. */
+  record Finding(Optional<Spot> found, Dependencies.Frozen dependencies) {}
+
+  private final QuerySource source;
+  private final Scope scope;
+  private final @Nullable Dependencies dependencies;
+
+  Tracer(QuerySource source, Scope scope, @Nullable Dependencies dependencies) {
+    this.source = source;
+    this.scope = scope;
+    this.dependencies = dependencies;
+  }
+
+  boolean holds(Dependencies.Condition condition) {
+    boolean holds = source.holds(condition);
+    if (dependencies != null) {
+      dependencies.add(condition, holds);
+    }
+    return holds;
+  }
+
+  /** Searches once in a read for each key, since any number of records may share a name. */
+  Optional<Spot> remembering(Object key, Function<Verdicts, Optional<Spot>> search) {
+    Finding finding =
+        source
+            .findings()
+            .get(
+                key,
+                () -> {
+                  Dependencies own = new Dependencies();
+                  Optional<Spot> found = search.apply(new Verdicts(source, scope, own));
+                  return new Finding(found, own.at(scope));
+                });
+    if (dependencies != null) {
+      dependencies.addAll(finding.dependencies());
+    }
+    return finding.found();
+  }
+
+  /** For a record of the frontier that is its branch's first with its request id, or has none. */
+  boolean stands(Spot spot) {
+    note(source.slotOf(spot));
+    return spot.position() < scope.standingEnd(spot.strand()) && !isOutranked(spot, _ -> true);
+  }
+
+  /** Whether a record of another branch takes its request id, and its link passes a test. */
+  boolean isOutranked(Spot spot, Predicate<RecordLink> test) {
+    return scope.forked(spot.strand()) && any(IndexKeys.rivals(spot), test);
+  }
+
+  /** Null if the frontier lacks that record. */
+  @Nullable Spot find(RecordId id) {
+    note(Slot.of(id));
+    return source.spotOf(id);
+  }
+
+  /** The same, or if it is in another series. */
+  @Nullable Posting find(byte[] series, RecordId id) {
+    Spot spot = find(id);
+    Posting found = spot == null ? null : source.postingAt(spot);
+    return found != null && Arrays.equals(found.series(), series) ? found : null;
+  }
+
+  /** Whether a standing record that passes a test lists the id of this one. */
+  boolean anySuperseding(Spot spot, Predicate<Superseder> test) {
+    note(source.slotOf(spot));
+    return source.relations().hasKeys(IndexKeys.superseded(source.slotOf(spot)))
+        && anySuperseding(source.idAt(spot), test);
+  }
+
+  boolean anySuperseding(RecordId id, Predicate<Superseder> test) {
+    note(Slot.of(id));
+    return any(
+        IndexKeys.superseded(id), link -> test.test(Superseder.of(link)) && stands(link.spot()));
+  }
+
+  /**
+   * Whether a copy of that record passes a test, and is not excluded.
+   *
+   * @param includers whether to look instead at the counts that include the record
+   */
+  boolean anyWithOrigin(
+      byte[] series, RecordId origin, boolean includers, Predicate<Posting> test) {
+    note(Slot.of(origin));
+    return any(
+        IndexKeys.labelled(FactLabel.ofOrigin(series, origin), includers),
+        link -> test.test(Posting.of(series, link)));
+  }
+
+  /** The same for any other label. */
+  boolean anyWith(byte[] series, FactLabel label, boolean includers, Predicate<Posting> test) {
+    return !with(series, label, includers, test, 1).isEmpty();
+  }
+
+  /** Each strand's first record with a label that passes a test, and is not excluded. */
+  List<Spot> firstOnEachStrand(byte[] series, FactLabel label, Predicate<Posting> test) {
+    return with(series, label, false, test, Integer.MAX_VALUE);
+  }
+
+  /** Whether a link under a prefix passes a test, and names a record that is not excluded. */
+  boolean any(byte[] prefix, Predicate<RecordLink> test) {
+    return !firstOnEachStrand(prefix, test, 1).isEmpty();
+  }
+
+  /** A new record with a label touches the first that had it, so that one is always noted. */
+  private List<Spot> with(
+      byte[] series, FactLabel label, boolean includers, Predicate<Posting> test, int limit) {
+    byte[] stored = source.store().uses(IndexKeys.firstWith(label));
+    if (stored == null) {
+      return List.of();
+    }
+    FactLabel.First first = FactLabel.First.decode(stored);
+    note(first.link().slot());
+    Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
+    byte[] prefix = IndexKeys.labelled(label, includers);
+    if (source.relations().hasKeys(prefix)) {
+      return firstOnEachStrand(prefix, wanted, limit);
+    }
+    return first.includer() == includers && isWithin(first.link()) && wanted.test(first.link())
+        ? List.of(first.link().spot())
+        : List.of();
+  }
+
+  private List<Spot> firstOnEachStrand(byte[] prefix, Predicate<RecordLink> test, int limit) {
+    List<Spot> found = new ArrayList<>(0);
+    RecordLink link = source.relations().next(prefix, 0, 0);
+    while (link != null) {
+      note(link.slot());
+      Spot spot = link.spot();
+      boolean within = isWithin(link);
+      boolean passes = within && test.test(link);
+      if (passes) {
+        found.add(spot);
+      }
+      if (found.size() == limit) {
+        break;
+      }
+      link =
+          within && !passes
+              ? source.relations().next(prefix, spot.strand(), spot.position() + 1)
+              : source.relations().next(prefix, spot.strand() + 1, 0);
+    }
+    return found;
+  }
+
+  private boolean isWithin(RecordLink link) {
+    return link.spot().position() < scope.standingEnd(link.spot().strand());
+  }
+
+  /** A kept verdict is for one roster, so a unit that it lacks can change nothing. */
+  void note(Slot slot) {
+    if (dependencies != null && scope.roster().unit(slot.unit()) != null) {
+      dependencies.add(slot.unit(), slot.position(), slot.position());
+    }
+  }
+}

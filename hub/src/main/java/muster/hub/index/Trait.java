@@ -1,0 +1,60 @@
+package muster.hub.index;
+
+import java.math.BigInteger;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Restatement;
+
+/** What is true of a record at every frontier. A posting has its traits as bits. */
+enum Trait {
+  /** Its request id came earlier on its own branch, so it counts at no frontier. */
+  REPEAT,
+  /** A repeat that differs from the first use of its id. */
+  REUSES_ID,
+  NAMED,
+  /** It adds 0. */
+  ZERO,
+  /** A take of any release. */
+  TAKE,
+  COUNT,
+  CANCEL,
+  /** A take that release 0.2 wrote, with no request id. */
+  OLD_TAKE,
+  COPY,
+  /** A {@link Restatement}. */
+  RESTATES,
+  /** What {@code resolve} added to a sum in version 1. */
+  OLD_CORRECTION;
+
+  @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
+  int bit() {
+    return 1 << ordinal();
+  }
+
+  boolean in(int traits) {
+    return (traits & bit()) != 0;
+  }
+
+  /** All but those of a repeat. */
+  static int of(FieldRecord record, boolean oldTake) {
+    Details details = record.details();
+    int traits = details.name().isEmpty() ? 0 : NAMED.bit();
+    traits |= details.origin() == null ? 0 : COPY.bit();
+    traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
+    if (record.op() != Op.ADD) {
+      return record.op() == Op.COUNT ? traits | COUNT.bit() : traits;
+    }
+    BatchName batch = record.hasSpelledId() ? BatchName.of(Op.ADD, record.requestId()) : null;
+    BatchName.Role spelled = batch == null ? null : batch.role();
+    boolean take = oldTake || details.role() == RecordRole.TAKE || spelled == BatchName.Role.TAKE;
+    return traits
+        | (new BigInteger(record.valueText()).signum() == 0 ? ZERO.bit() : 0)
+        | (oldTake ? OLD_TAKE.bit() : 0)
+        | (take ? TAKE.bit() : 0)
+        | (details.role() == RecordRole.CANCEL ? CANCEL.bit() : 0)
+        | (spelled == BatchName.Role.CORRECTION ? OLD_CORRECTION.bit() : 0);
+  }
+}

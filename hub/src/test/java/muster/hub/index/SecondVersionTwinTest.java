@@ -1,0 +1,118 @@
+package muster.hub.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Cause;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
+import org.junit.jupiter.api.Test;
+
+/** Holds the index to the merge on names, sheets, counts and copies, with forks and revocations. */
+class SecondVersionTwinTest {
+  private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 60);
+  private static final Keys KEY = Keys.one(RandomDetails.KIND, "a");
+  private static final Keys KIND = Keys.all(RandomDetails.KIND);
+
+  private final Set<Cause> causes = EnumSet.noneOf(Cause.class);
+
+  /**
+   * The same questions come again as the logs grow, so what the index has kept must not go stale.
+   */
+  @Test
+  void theIndexAnswersAsTheMergeDoesWhileRecordsArrive() {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      RandomLogs logs = RandomLogs.withDetails(seed);
+      Index index = logs.index(new MemoryHome());
+      Roster roster = logs.revocations(seed % 3).getLast();
+      for (Cut held : logs.deliveries(10)) {
+        IndexTest.catchUp(index, logs.holdings(held));
+        Cut at = new Cut(held.logs(), roster);
+        compare(index, new Query.Values(KIND, Page.FIRST), at, seed);
+        compare(index, new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD), at, seed);
+        compare(index, query(logs), new Cut(logs.below(held).logs(), roster), seed);
+        compare(index, query(logs), logs.below(held), seed);
+      }
+    }
+    assertThat(causes).containsExactlyInAnyOrder(Cause.values());
+  }
+
+  /** Each step changes one record's worth, which is where a kept verdict is most easily wrong. */
+  @Test
+  void andWhenTheyArriveOneAtATime() {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 2; seed++) {
+      RandomLogs logs = RandomLogs.withDetails(seed);
+      Index index = logs.index(new MemoryHome());
+      boolean ahead = seed % 2 == 0;
+      Cut at = logs.below(logs.all());
+      for (int step = 0; step < 25; step++) {
+        at = logs.grown(at);
+        IndexTest.catchUp(index, logs.holdings(ahead ? logs.all() : at));
+
+        compare(index, new Query.Values(KEY, Page.FIRST), at, seed);
+        compare(index, new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD), at, seed);
+      }
+    }
+  }
+
+  @Test
+  void aReaderOfTheLastReleaseIsToldOfNoDoubtOnlyIfNeitherRulesFindOne() {
+    int answered = 0;
+    int refused = 0;
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + 3 * SEEDS; seed++) {
+      RandomLogs logs = seed % 4 == 0 ? new RandomLogs(seed) : RandomLogs.withDetails(seed);
+      Index index = logs.index(new MemoryHome());
+      IndexTest.catchUp(index, logs.holdings(logs.all()));
+      Query former = new Query.Doubts(KEY, Page.FIRST, DoubtRules.SECOND);
+      for (int size : new int[] {1, 2, 3, 5, 8}) {
+        Cut at = logs.upTo(size);
+        try {
+          Answer answer = index.answer(former, at.frontier(), at.roster());
+          assertThat(answer).as("seed %d", seed).isEqualTo(at.merge(former));
+          assertThat(at.merge(new Query.Doubts(KEY, Page.FIRST, DoubtRules.THIRD)).results())
+              .isEmpty();
+          answered++;
+        } catch (OutdatedQueryException e) {
+          assertThat(e).hasMessageContaining("Upgrade");
+          refused++;
+        }
+      }
+    }
+    assertThat(List.of(answered, refused)).allMatch(count -> count > SEEDS);
+  }
+
+  private void compare(Index index, Query query, Cut at, int seed) {
+    for (Result row : IndexTest.assertPagesMatch(index, query, at, "seed " + seed)) {
+      if (row instanceof Result.Doubt doubt) {
+        causes.add(doubt.cause());
+      }
+    }
+  }
+
+  private static Query query(RandomLogs logs) {
+    Keys keys = logs.pick(List.of(KEY, KEY, KIND, Keys.one(RandomDetails.KIND, "A")));
+    Page page = new Page(logs.pick(List.of(3, 40, 1000, 1000)), logs.random.nextInt(4) == 0, null);
+    long unit = logs.pick(logs.all().logs()).unit();
+    return switch (logs.random.nextInt(12)) {
+      case 0 -> new Query.Unit(unit, logs.random.nextInt(60), page);
+      case 1 -> new Query.History(keys, page);
+      case 2 -> new Query.Overruled(keys, page);
+      case 3 -> new Query.Contested(keys, page);
+      case 4 -> new Query.Sheets(keys, page);
+      case 5 -> new Query.Requested(keys, unit, "WB-" + logs.random.nextInt(4), page);
+      case 6, 7 -> new Query.Newest(KEY, logs.random.nextInt(400), logs.random.nextBoolean(), page);
+      case 8 -> new Query.Values(keys, page);
+      default -> new Query.Doubts(keys, page, DoubtRules.THIRD);
+    };
+  }
+}
