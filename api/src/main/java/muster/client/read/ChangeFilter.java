@@ -28,11 +28,13 @@ public record ChangeFilter(
     return new ChangeFilter(kind, key, prefix, unit, records, blobs);
   }
 
-  /** Whether the record has the kind and the key. */
-  public boolean matches(FieldRecord record) {
-    return (kind == null || kind.equals(record.kind()))
-        && (key == null || key.equals(record.key()))
-        && (prefix == null || record.key().startsWith(prefix));
+  /** Whether it narrows the keys of its kind. */
+  public boolean narrowsKeys() {
+    return key != null || prefix != null;
+  }
+
+  public boolean hasKey(String other) {
+    return (key == null || key.equals(other)) && (prefix == null || other.startsWith(prefix));
   }
 
   void addTo(Map<String, @Nullable Object> parameters) {

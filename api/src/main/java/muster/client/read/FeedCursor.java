@@ -55,8 +55,17 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
     if (cluster != clusterId.w0()) {
       return this;
     }
-    long salt = SALTS.nextLong(1, 1L << Integer.SIZE);
-    return at(new FeedCursor(cluster ^ salt, 1, List.of()), clusterId, frontier);
+    return withSalt(newSalt(), clusterId, frontier);
+  }
+
+  /** This cursor, which is at that frontier, with one from {@link #newSalt} in place of its own. */
+  public FeedCursor withSalt(long salt, Hash clusterId, Frontier frontier) {
+    long salted = clusterId.w0() ^ salt;
+    return salted == cluster ? this : at(new FeedCursor(salted, 1, List.of()), clusterId, frontier);
+  }
+
+  public static long newSalt() {
+    return SALTS.nextLong(1, 1L << Integer.SIZE);
   }
 
   private static FeedCursor at(FeedCursor start, Hash cluster, Frontier frontier) {

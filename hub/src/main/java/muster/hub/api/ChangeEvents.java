@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.client.read.ApiException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,27 +16,32 @@ import org.jspecify.annotations.Nullable;
 
 /** One follower's server-sent events: each is a page of changes, with its cursor as the id. */
 final class ChangeEvents implements Reply.EventSource {
-  private static final Duration POLL = Duration.ofMillis(500);
 
-  /** With nothing new, an empty page this often renews the label and shows that the hub lives. */
-  private static final Duration HEARTBEAT = Duration.ofSeconds(10);
+  /** After this long, even an empty page is sent. It renews the label and shows that the hub lives. */
+  private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
   /** For a fresh proof. A follower connects again after 30 s of silence. */
   private static final Duration FIRST_WAIT = Duration.ofSeconds(20);
 
   private static final Duration LATER_WAIT = Duration.ofSeconds(3);
 
+  /** Refuses once the follower may read no more. */
+  interface TokenCheck {
+    void run() throws ApiException;
+  }
+
   private final Feed feed;
+  private final TokenCheck token;
   private ReadOptions options;
   private @Nullable Changes first;
-  private String cursor = "";
   private String sentStatus = "";
   private boolean more;
 
   /** Reads the first page at once, so that a bad request is refused with its HTTP status. */
-  ChangeEvents(Feed feed, Start start, ReadOptions firstOptions)
+  ChangeEvents(Feed feed, Start start, ReadOptions firstOptions, TokenCheck token)
       throws IOException, InterruptedException {
     this.feed = feed;
+    this.token = token;
     this.first = feed.page(start, waitingAtMost(FIRST_WAIT, firstOptions));
     this.options = waitingAtMost(LATER_WAIT, firstOptions);
   }
@@ -51,9 +57,10 @@ final class ChangeEvents implements Reply.EventSource {
     boolean wasBehind = more;
     long startNanos = System.nanoTime();
     while (true) {
-      Changes page = poll();
+      Changes page = first != null ? first : feed.next(options);
+      first = null;
+      token.run();
       Reading reading = page.reading();
-      cursor = Objects.requireNonNull(reading.cursor());
       more = page.more();
       options = options.after(reading);
       if (!reading.results().isEmpty()
@@ -62,21 +69,8 @@ final class ChangeEvents implements Reply.EventSource {
           || !reading.status().equals(sentStatus)
           || System.nanoTime() - startNanos >= HEARTBEAT.toNanos()) {
         sentStatus = reading.status();
-        return Responses.event("id: " + cursor, page.withCursor(null));
+        return Responses.event("id: " + reading.cursor(), page.withCursor(null));
       }
     }
-  }
-
-  private Changes poll() throws IOException, InterruptedException {
-    Changes page = first;
-    first = null;
-    if (page != null) {
-      return page;
-    }
-    Caller.await(() -> {
-      Thread.sleep(more ? Duration.ZERO : POLL);
-      return true;
-    });
-    return feed.page(new Start.AtCursor(FeedCursor.parse(cursor)), options);
   }
 }

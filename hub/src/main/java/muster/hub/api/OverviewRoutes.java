@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.hub.read.Subscription;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -31,9 +32,6 @@ public final class OverviewRoutes {
 
   private final Supplier<Overview> overview;
 
-  /** Apart from those of queries, so that no number of dashboards can keep a dispatcher waiting. */
-  private final ReadLimiter turns = ReadLimiter.ofFollowers(ApiServer.MAX_CONNECTIONS);
-
   public OverviewRoutes(Supplier<Overview> overview) {
     this.overview = overview;
   }
@@ -54,38 +52,32 @@ public final class OverviewRoutes {
   }
 
   private Reply page(Request request) throws IOException, InterruptedException {
-    return turns.take(() ->
-        Reply.json(feed(request).page(start(request), ReadParameters.options(request, null))));
+    return Reply.json(feed(request).page(start(request), ReadParameters.options(request, null)));
   }
 
   private Reply stream(Request request) throws IOException, InterruptedException {
-    Overview.Feed feed = feed(request);
     return new Reply.Events(
         new ChangeEvents(
-            (start, options) ->
-                turns.take(() -> {
-                  Changes page = feed.page(start, options);
-                  request.checkTokenAgain();
-                  return page;
-                }),
+            feed(request),
             start(request),
-            ReadParameters.options(request, null)));
+            ReadParameters.options(request, null),
+            request::checkTokenAgain));
   }
 
   private Overview.Feed feed(Request request) throws ApiException {
-    ChangeFilter filter = filter(request);
-    return overview.get().feed(filter, request.kinds()::includes);
+    List<String> granted = request.kinds() instanceof Kinds.Only(List<String> names) ? names : null;
+    Subscription subscription = new Subscription(request.tokenName(), granted, filter(request));
+    return overview.get().feed(subscription);
   }
 
   private Reply kinds(Request request) throws IOException, InterruptedException {
-    return turns.take(() ->
-        Reply.json(
-            overview
-                .get()
-                .kinds(
-                    request.kinds()::includes,
-                    request.text("cursor"),
-                    ReadParameters.options(request, null))));
+    return Reply.json(
+        overview
+            .get()
+            .kinds(
+                request.kinds()::includes,
+                request.text("cursor"),
+                ReadParameters.options(request, null)));
   }
 
   private static ChangeFilter filter(Request request) throws ApiException {

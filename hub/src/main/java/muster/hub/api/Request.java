@@ -22,7 +22,7 @@ public final class Request {
   private final Map<String, List<String>> parameters;
   private final @Nullable String lastEventId;
   private final byte[] body;
-  private final Kinds kinds;
+  private final Grant grant;
   private final TokenCheck check;
 
   Request(
@@ -30,19 +30,23 @@ public final class Request {
       Map<String, List<String>> parameters,
       @Nullable String lastEventId,
       byte[] body,
-      Kinds kinds,
+      Grant grant,
       TokenCheck check) {
     this.path = path;
     this.parameters = parameters;
     this.lastEventId = lastEventId;
     this.body = body;
-    this.kinds = kinds;
+    this.grant = grant;
     this.check = check;
   }
 
   /** What the token may read, for a route with {@link Disclosure#GRANTED_KINDS}. */
   public Kinds kinds() {
-    return kinds;
+    return grant.kinds();
+  }
+
+  String tokenName() {
+    return grant.name();
   }
 
   /**

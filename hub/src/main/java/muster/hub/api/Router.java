@@ -83,7 +83,7 @@ final class Router {
               target.parameters(),
               lastEventId,
               body,
-              grant.kinds(),
+              grant,
               again -> admit(grantOf(authorization), route, again));
       admit(grant, route, request);
       Reply reply = route.handler().handle(request);

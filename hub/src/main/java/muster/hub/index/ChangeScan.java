@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import muster.proof.roster.ReleaseLevel;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -28,7 +30,8 @@ import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds one page of the records that a frontier has beyond a cursor, by reading only those.
+ * Finds one page of the records that a frontier has beyond a cursor, by reading only those that
+ * bear on what the follower wants. It passes the others by their {@link Outlines}.
  *
  * <p>A frontier that lacks a prefix of the cursor cannot tell where its own branch parts from it.
  * It holds that log back until the prefix arrives, since a guess could repeat records or skip them.
@@ -40,6 +43,8 @@ public final class ChangeScan {
   private static final int MAX_READ_RECORDS = 50_000;
 
   private static final int MAX_READ_BYTES = 32 << 20;
+  private static final int MAX_PASSED_RECORDS = 1_000_000;
+
   private static final int BATCH_BYTES = 256 << 10;
 
   /** A prefix of the cursor, on a branch that has it. */
@@ -62,11 +67,13 @@ public final class ChangeScan {
    * What the records of a page cannot show.
    *
    * @param anyHasRivals whether one of these request ids is also used on another branch
+   * @param changesEarlier whether one of these records counts in another's place, or is counted and
+   *     adds nothing
    * @param wasNeverSaved whether a unit's log of this size, which the frontier lacks, would have
    *     come by now if it had been saved
    */
   public record Hindsight(
-      Predicate<List<UnitsId>> anyHasRivals, BiPredicate<Long, Long> wasNeverSaved) {}
+      Predicate<List<UnitsId>> anyHasRivals, Predicate<List<HeldRecord>> changesEarlier, BiPredicate<Long, Long> wasNeverSaved) {}
 
   /** A request id of one unit. */
   public record UnitsId(long unit, String requestId) {}
@@ -74,32 +81,34 @@ public final class ChangeScan {
   private final Holdings held;
   private final FeedCursor cursor;
   private final List<List<Prefix>> logs;
-  private final Predicate<FieldRecord> wanted;
+  private final Outlines outlines;
+  private final Interest interest;
   private final LongPredicate wantedUnits;
   private final int limit;
   private final List<HeldRecord> records = new ArrayList<>();
+
+  /** Of units that are not wanted, those that may count in place of a record that is. */
+  private final List<HeldRecord> rivals = new ArrayList<>();
 
   /** Those that were read below the end of a branch that the cursor has passed. */
   private final List<UnitsId> lowIds = new ArrayList<>();
 
   private final Map<Long, Long> heldBack = new LinkedHashMap<>();
   private long pageBytes;
+  private long passedRecords;
   private long readRecords;
   private long readBytes;
   private boolean more;
   private boolean readAgain;
 
   public ChangeScan(
-      Holdings held,
-      FeedCursor cursor,
-      Predicate<FieldRecord> wanted,
-      LongPredicate wantedUnits,
-      int limit) {
-    this.wantedUnits = wantedUnits;
+      Holdings held, Outlines outlines, FeedCursor cursor, Interest interest, int limit) {
+    this.outlines = outlines;
+    this.interest = interest;
+    this.wantedUnits = interest.units();
     this.held = held;
     this.cursor = cursor;
     this.logs = new ArrayList<>(cursor.logs());
-    this.wanted = wanted;
     this.limit = limit;
   }
 
@@ -142,6 +151,8 @@ public final class ChangeScan {
             && units.stream().anyMatch(unit -> lacksPassed(frontier, unit.id()));
     // Of two records with one id the lower counts, so each displaces any listed use of it.
     readAgain = readAgain || hindsight.anyHasRivals().test(lowIds) || hasPassedUnsaved(hindsight);
+    rivals.addAll(records);
+    readAgain = readAgain || hindsight.changesEarlier().test(rivals);
     FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs);
     return new Found(
         records,
@@ -242,58 +253,116 @@ public final class ChangeScan {
 
   /** Returns the position that it got to. Some branch has been passed up to {@code passedSize}. */
   private long read(Branch branch, long from, long to, long passedSize) {
+    long position = take(branch, from, Math.clamp(passedSize, from, to), passedSize);
+    Outlines.Log log = outlines.of(branch);
+    boolean unitIsWanted = wantedUnits.test(branch.unit());
+    while (position < to && !full()) {
+      Outline outline = log.at(branch, position, to, held, this::count);
+      long start = position;
+      long end = Math.min(to, outline.to);
+      BitSet wanted = outline.readBy(interest, unitIsWanted, start);
+      // Each outline is used once it is made, or a page that it filled would get nowhere.
+      do {
+        int first = wanted.nextSetBit((int) (position - start));
+        position =
+            first < 0 || start + first >= end
+                ? end
+                : take(branch, start + first, Math.min(end, start + wanted.nextClearBit(first)), 0);
+      } while (position < end && !isPageFull());
+      passedRecords += position - start;
+    }
+    more |= position < to;
+    return position;
+  }
+
+  /** Reads a range for as long as the page has room, and returns the position that it got to. */
+  private long take(Branch branch, long from, long to, long passedSize) {
     Iterator<FieldRecord> batch = Collections.emptyIterator();
     long position = from;
-    for (; position < to && !full(); position++) {
+    for (; position < to && !(position < passedSize ? full() : isPageFull()); position++) {
       if (!batch.hasNext()) {
         batch = branch.read(position, to, BATCH_BYTES).iterator();
       }
       FieldRecord record = batch.next();
-      readRecords++;
-      readBytes += record.encodedSize();
-      if (wantedUnits.test(branch.unit()) && wanted.test(record)) {
-        records.add(
-            new HeldRecord(
-                new RecordId(branch.unit(), position, branch.rootAt(position + 1)), record));
-        pageBytes += record.encodedSize();
-      } else if (!readAgain) {
-        readAgain = record.supersedes().stream().anyMatch(this::isWanted);
-      }
+      count(record);
+      consider(record, branch, position);
       if (position < passedSize && !record.requestId().isEmpty()) {
         lowIds.add(new UnitsId(branch.unit(), record.requestId()));
       }
     }
-    more |= position < to;
     return position;
+  }
+
+  private void count(FieldRecord record) {
+    readRecords++;
+    readBytes += record.encodedSize();
+  }
+
+  private void consider(FieldRecord record, Branch branch, long position) {
+    boolean matches = interest.matches(record);
+    boolean listed = matches && wantedUnits.test(branch.unit());
+    if (listed || (matches && !isPlain(record))) {
+      RecordId id = new RecordId(branch.unit(), position, branch.rootAt(position + 1));
+      (listed ? records : rivals).add(new HeldRecord(id, record));
+      pageBytes += record.encodedSize();
+    }
+    readAgain =
+        readAgain
+            || (revises(record) && interest.isTouchedBy(record))
+            || record.supersedes().stream().anyMatch(id -> isWithdrawn(id, record, listed));
+  }
+
+  /** Whether a record bears on no other, but by superseding it or by its request id. */
+  static boolean isPlain(FieldRecord record) {
+    return !revises(record) && record.details().name().isEmpty();
+  }
+
+  private static boolean revises(FieldRecord record) {
+    return record.op() == Op.COUNT || record.op() == Op.SHEET || record.details().origin() != null;
+  }
+
+  /**
+   * Whether superseding a record changes what the follower shows, unnoticed. It does notice when a
+   * listed record supersedes a plain report, and then queries that key.
+   */
+  private boolean isWithdrawn(RecordId id, FieldRecord by, boolean isListed) {
+    int ordinal = held.ordinalOf(id.unit());
+    if (ordinal <= 0) {
+      return false;
+    }
+    FieldRecord target = Outlines.find(held, id);
+    boolean unnoticed = !isListed && wantedUnits.test(id.unit());
+    if (target == null) {
+      // A copy of it may have been listed.
+      return (unnoticed && mayHavePassed(ordinal, id))
+          || (held.roster().allows(ReleaseLevel.V0_4) && interest.kinds().test(by.kind()));
+    }
+    count(target);
+    boolean leavesSum = target.op() == Op.ADD && by.op() == Op.ADD && by.version() > 1;
+    boolean mayHaveCopy = held.roster().units().get(ordinal - 1).revoked();
+    return interest.isTouchedBy(target)
+        && (unnoticed || leavesSum || mayHaveCopy || !isPlain(target));
   }
 
   /**
    * A record that this hub lacks may have been listed by another, if the cursor is past its place
    * on a branch that this hub lacks too.
    */
-  private boolean isWanted(RecordId id) {
-    int ordinal = held.ordinalOf(id.unit());
-    if (ordinal <= 0 || !wantedUnits.test(id.unit())) {
-      return false;
-    }
-    Branch branch =
-        id.position() < held.sizeAt(ordinal)
-            ? held.branchWith(new Entry(id.unit(), id.position() + 1, id.root()))
-            : null;
-    if (branch == null) {
-      return ordinal < logs.size()
-          && logs.get(ordinal).stream()
-              .filter(prefix -> prefix.size() > id.position())
-              .anyMatch(
-                  prefix -> held.branchesAt(ordinal).stream().noneMatch(own -> isOn(prefix, own)));
-    }
-    readRecords++;
-    return wanted.test(branch.read(id.position(), id.position() + 1, 1).getFirst());
+  private boolean mayHavePassed(int ordinal, RecordId id) {
+    return ordinal < logs.size()
+        && logs.get(ordinal).stream()
+            .filter(prefix -> prefix.size() > id.position())
+            .anyMatch(
+                prefix -> held.branchesAt(ordinal).stream().noneMatch(own -> isOn(prefix, own)));
+  }
+
+  private boolean isPageFull() {
+    return records.size() >= limit || pageBytes >= Page.FULL_BYTES;
   }
 
   private boolean full() {
-    return records.size() >= limit
-        || pageBytes >= Page.FULL_BYTES
+    return isPageFull()
+        || passedRecords >= MAX_PASSED_RECORDS
         || readRecords >= MAX_READ_RECORDS
         || readBytes >= MAX_READ_BYTES;
   }

@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import muster.hub.index.Outlines;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -35,7 +37,7 @@ import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /** What a dashboard asks beside queries: the records since a cursor, and the kinds. Thread-safe. */
-public final class Overview {
+public final class Overview implements AutoCloseable {
   /** Where a follower starts. */
   public sealed interface Start {
     /** At the frontier of the first page, which is then empty. */
@@ -50,25 +52,31 @@ public final class Overview {
     record AtCursor(FeedCursor cursor) implements Start {}
   }
 
-  /** One follower's pages. */
+  /** One follower's pages, for one thread. */
   public interface Feed {
     Changes page(Start start, ReadOptions options) throws IOException, InterruptedException;
+
+    /** Waits until there may be news, or for some seconds, and gives the page after the last. */
+    Changes next(ReadOptions options) throws IOException, InterruptedException;
   }
 
   private static final int KINDS_ON_A_PAGE = 1_000;
 
-  /** A record that one hub has listed is as a rule at the others well within this. */
-  private static final Duration TIME_TO_SAVE = Duration.ofSeconds(3);
+  /** For a stream that is not up to date with the hub, or waits to be fresh. */
+  private static final Duration POLL = Duration.ofMillis(500);
 
-  /** By the unit and size of a log that was held back. */
-  private final BoundedCache<Map.Entry<Long, Long>, Moment> firstMissed =
-      new BoundedCache<>(1 << 14);
+  private final FeedTurns turns = new FeedTurns();
+
+  /** Whether the last page was slow, for followers who ask for one at a time. */
+  private final BoundedCache<Subscription, Boolean> lastWasSlow = new BoundedCache<>(1 << 12);
 
   private final Supplier<Moment> clock;
   private final ReadService service;
   private final ProofPicker picker;
   private final Answerer answerer;
   private final QueryIndex index;
+  private final FeedPages pages;
+  private final FeedWatch watch;
 
   Overview(
       ReadService service,
@@ -81,23 +89,98 @@ public final class Overview {
     this.picker = picker;
     this.answerer = answerer;
     this.index = index;
+    Outlines outlines = new Outlines();
+    this.pages = new FeedPages(index, outlines, turns, clock);
+    this.watch = new FeedWatch(service, outlines);
   }
 
-  /** The changes of the kinds that the reader may see. Fresh means as of this call, on any page. */
-  public Feed feed(ChangeFilter filter, Predicate<String> kinds) {
-    Moment asked = clock.get();
-    return (start, options) ->
-        service.asFarAsIndexed(
-            options,
-            asked,
-            basis -> {
-              answerer.requireIndexed(basis.proof());
-              try {
-                return changes(filter, kinds, cursorOf(start, basis.proof()), basis);
-              } catch (DamagedException e) {
-                throw Answerer.damaged();
-              }
-            });
+  /** Fresh means as of this call, on any page. */
+  public Feed feed(Subscription subscription) {
+    return new FollowedFeed(subscription);
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+  }
+
+  private final class FollowedFeed implements Feed {
+    private final Subscription subscription;
+    private final Moment asked = clock.get();
+    private String cursor = "";
+    private boolean more;
+    private boolean slow;
+    private boolean listed;
+    private boolean complete;
+    private long maxAgeMillis;
+
+    /** The proof whose whole frontier the last page reached, unless it only stood in for another. */
+    private @Nullable SharedProof reached;
+
+    FollowedFeed(Subscription subscription) {
+      this.subscription = subscription;
+    }
+
+    @Override
+    public Changes page(Start start, ReadOptions options) throws IOException, InterruptedException {
+      slow = start instanceof Start.Beginning || Boolean.TRUE.equals(lastWasSlow.get(subscription));
+      Changes page =
+          turns.take(
+              slow,
+              () ->
+                  service.asFarAsIndexed(
+                      options, asked, basis -> after(cursorOf(start, basis.proof()).text(), basis)));
+      lastWasSlow.put(subscription, slow);
+      return page;
+    }
+
+    @Override
+    public Changes next(ReadOptions options) throws IOException, InterruptedException {
+      Optional<SharedProof> offered = awaitNews(options);
+      return turns.take(
+          slow,
+          () ->
+              offered.isPresent() && (options.maxAge() == null || isComplete(offered.get()))
+                  ? service.asFarAsIndexed(
+                      new Basis(offered.get(), maxAgeMillis, null), basis -> after(cursor, basis))
+                  : service.asFarAsIndexed(options, asked, basis -> after(cursor, basis)));
+    }
+
+    private Optional<SharedProof> awaitNews(ReadOptions options) throws InterruptedException {
+      if (reached != null && options.fresh() == null) {
+        return watch.await(subscription, reached, listed, proof -> isComplete(proof) != complete);
+      }
+      return Caller.await(() -> {
+        Thread.sleep(more ? Duration.ZERO : POLL);
+        return Optional.empty();
+      });
+    }
+
+    private boolean isComplete(SharedProof proof) {
+      return service.isComplete(proof, maxAgeMillis);
+    }
+
+    private Changes after(String from, Basis basis) throws ApiException {
+      SharedProof proof = basis.proof();
+      answerer.requireIndexed(proof);
+      FeedPages.Made page;
+      try {
+        page = pages.after(from, subscription, proof, service.state().view().holdings());
+      } catch (DamagedException e) {
+        throw Answerer.damaged();
+      }
+      Reading label = label(basis, page.heldBack());
+      cursor = page.cursor();
+      more = page.more();
+      slow = page.slow();
+      listed = !page.results().isEmpty();
+      complete = label.complete();
+      maxAgeMillis = basis.maxAgeMillis();
+      boolean whole = !more && page.heldBack().isEmpty();
+      reached = whole && proof.choice() == SharedProof.Choice.NEWEST ? proof : null;
+      return new Changes(
+          label.withPage(page.results(), cursor).withDoubts(page.doubts()), more, page.readAgain());
+    }
   }
 
   /**
@@ -105,6 +188,11 @@ public final class Overview {
    * last.
    */
   public Reading kinds(Predicate<String> kinds, @Nullable String after, ReadOptions options)
+      throws IOException, InterruptedException {
+    return turns.take(false, () -> pageOfKinds(kinds, after, options));
+  }
+
+  private Reading pageOfKinds(Predicate<String> kinds, @Nullable String after, ReadOptions options)
       throws ApiException, InterruptedException {
     if (after != null && after.getBytes(UTF_8).length > FieldRecord.MAX_KIND_BYTES) {
       throw ApiException.badRequest("That is no cursor. Pass the one from the page before, as is.");
@@ -128,46 +216,6 @@ public final class Overview {
               .withPage(
                   page, found.size() > KINDS_ON_A_PAGE ? found.get(KINDS_ON_A_PAGE - 1) : null);
         });
-  }
-
-  private Changes changes(
-      ChangeFilter filter, Predicate<String> kinds, FeedCursor cursor, Basis basis)
-      throws ApiException {
-    Frontier frontier = basis.proof().frontier();
-    Roster roster = basis.proof().claim().roster();
-    Long onlyUnit = filter.unit() == null ? null : new Names(roster).idOf(filter.unit());
-    ChangeScan.Found found =
-        new ChangeScan(
-                service.state().view().holdings(),
-                cursor,
-                record -> filter.matches(record) && kinds.test(record.kind()),
-                unit -> onlyUnit == null || unit == onlyUnit,
-                filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-            .upTo(frontier, roster, hindsightAt(basis.proof()));
-    ResultJson json = new ResultJson(roster, true);
-    List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
-    List<JsonNode> results =
-        reports.stream()
-            .<JsonNode>map(report -> new POJONode(new WrittenJson(json.utf8(report))))
-            .toList();
-    return new Changes(
-        label(basis, found.heldBack())
-            .withPage(results, found.next().text())
-            .withDoubts(new PageDoubts(index, basis.proof()).ofChanges(reports)),
-        found.more(),
-        found.readAgain());
-  }
-
-  private ChangeScan.Hindsight hindsightAt(SharedProof proof) {
-    return new ChangeScan.Hindsight(
-        ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
-        (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
-  }
-
-  /** Whether this hub has all that was saved well after it first missed that much of the log. */
-  private boolean wasNeverSaved(long unit, long size, @Nullable Moment asOf) {
-    Moment missed = firstMissed.get(Map.entry(unit, size), clock);
-    return asOf != null && asOf.monotonicNanos() - missed.monotonicNanos() > TIME_TO_SAVE.toNanos();
   }
 
   /** A page that holds a log back may lack saved records, however current the copy is. */

@@ -32,13 +32,25 @@ public final class ReadLimiter {
     void close();
   }
 
-  private final Semaphore free;
+  private static final class Permits extends Semaphore {
+    private static final long serialVersionUID = 1;
+
+    Permits(int permits) {
+      super(permits, true);
+    }
+
+    void reduce() {
+      reducePermits(1);
+    }
+  }
+
+  private final Permits free;
   private final int maxInLine;
   private final AtomicInteger inLine = new AtomicInteger();
   private final AtomicLong refused = new AtomicLong();
 
   ReadLimiter(int atOnce, int maxInLine) {
-    this.free = new Semaphore(atOnce, true);
+    this.free = new Permits(atOnce);
     this.maxInLine = maxInLine;
   }
 
@@ -49,11 +61,26 @@ public final class ReadLimiter {
   }
 
   /**
-   * For those who follow changes: a quarter of the cores, up to two, and a place in line for each.
+   * For those who follow changes: a quarter of the cores, up to two. Each connection has a place in
+   * line.
    */
-  public static ReadLimiter ofFollowers(int followers) {
+  static ReadLimiter ofFollowers() {
     return new ReadLimiter(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2), followers);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 2), Integer.MAX_VALUE);
+  }
+
+  /** Whether this thread has one of its turns. */
+  boolean isHeld() {
+    return free.equals(HELD.get());
+  }
+
+  void addTurn() {
+    free.release();
+  }
+
+  /** Takes back one that was added, as soon as it is free. */
+  void removeTurn() {
+    free.reduce();
   }
 
   /** Runs a read when its turn comes, unless the line is full. */

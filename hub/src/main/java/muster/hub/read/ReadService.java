@@ -192,6 +192,37 @@ public final class ReadService implements Reads, AutoCloseable {
     }
   }
 
+  /** The same at a proof that the caller has chosen. */
+  <T> T asFarAsIndexed(Basis basis, ReadAt<T> read) throws ApiException, InterruptedException {
+    try {
+      return orOlder(basis, read);
+    } catch (IndexBehindException e) {
+      throw noAnswerYet(e);
+    }
+  }
+
+  /** The newest proof, once the index has reached it or is not worth waiting for. */
+  SharedProof newestIndexed() throws InterruptedException {
+    SharedProof proof = desk.newest();
+    answerer.awaitIndexed(proof);
+    return proof;
+  }
+
+  /** Makes later reads show at least as much as this proof. */
+  void adopt(SharedProof proof) {
+    common.adopt(proof);
+  }
+
+  boolean isComplete(SharedProof proof, long maxAgeMillis) {
+    Published state = desk.published();
+    return state != null && proof.claim().completeAt(clock.get(), maxAgeMillis, state.view());
+  }
+
+  private static ApiException noAnswerYet(IndexBehindException cause) {
+    return new ApiException(
+        503, "No answer yet: " + cause.getMessage() + ". Try again soon, or ask another hub.");
+  }
+
   private <T> T read(ReadOptions options, Moment asked, @Nullable Cursor cursor, ReadAt<T> read)
       throws ApiException, InterruptedException, ProofPicker.Lacking {
     try {
@@ -202,8 +233,7 @@ public final class ReadService implements Reads, AutoCloseable {
       boolean fixed = cursor != null || options.at() != null || options.proof() != null;
       return fixed ? read.at(basis) : orOlder(basis, read);
     } catch (IndexBehindException e) {
-      throw new ApiException(
-          503, "No answer yet: " + e.getMessage() + ". Try again soon, or ask another hub.");
+      throw noAnswerYet(e);
     }
   }
 
@@ -281,6 +311,7 @@ public final class ReadService implements Reads, AutoCloseable {
   /** Close the API server first, since no read is answered after this. */
   @Override
   public void close() {
+    overview.close();
     common.close();
     desk.close();
   }

@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.hub.read.Overview.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -27,12 +28,20 @@ class ChangeEventsTest {
     List<Duration> waits = new ArrayList<>();
     ChangeEvents events =
         new ChangeEvents(
-            (_, options) -> {
-              waits.add(options.fresh());
-              return new Changes(page.withPage(List.of(), page.cursor()), true, true);
+            new Feed() {
+              @Override
+              public Changes page(Start start, ReadOptions options) {
+                return next(options);
+              }
+
+              @Override
+              public Changes next(ReadOptions options) {
+                waits.add(options.fresh());
+                return new Changes(page.withPage(List.of(), page.cursor()), true, true);
+              }
             },
             new Start.Now(),
-            ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH));
+            ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH), () -> {});
 
     for (int i = 0; i < 3; i++) {
       events.next().release();

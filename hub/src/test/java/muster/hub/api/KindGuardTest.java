@@ -78,7 +78,7 @@ class KindGuardTest {
 
   private void ask(Grant grant, String kind) throws ApiException {
     var request =
-        new Request("/", Map.of("kind", List.of(kind)), null, new byte[0], grant.kinds(), _ -> {});
+        new Request("/", Map.of("kind", List.of(kind)), null, new byte[0], grant, _ -> {});
     guard.admit(grant, Disclosure.NAMED_KIND, request);
   }
 

@@ -1,5 +1,13 @@
 package muster.hub.index;
 
+import muster.proof.log.SheetVersion;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.protocol.replica.Branch;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -26,7 +34,11 @@ import org.junit.jupiter.api.Test;
 class ChangeScanTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
   private static final ChangeScan.Hindsight NO_NEWS =
-      new ChangeScan.Hindsight(_ -> false, (_, _) -> false);
+      new ChangeScan.Hindsight(_ -> false, _ -> false, (_, _) -> false);
+  private static final Interest ALL = new Interest(_ -> true, null, _ -> true);
+
+  private final Outlines outlines = new Outlines();
+  private final Map<FieldRecord, Integer> read = new HashMap<>();
 
   @Test
   void everyRecordIsListedOnceAndAfterThoseBeforeIt() {
@@ -34,6 +46,7 @@ class ChangeScanTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       RandomLogs logs = new RandomLogs(seed);
       List<Cut> hubs = logs.deliveries(10);
+      Outlines shared = new Outlines();
       FeedCursor cursor = FeedCursor.start(Hash.ZERO);
       List<RecordId> listed = new ArrayList<>();
       boolean more = true;
@@ -42,7 +55,7 @@ class ChangeScanTest {
         Cut at = page < 30 ? new Cut(logs.below(held).logs(), held.roster()) : held;
         var found =
             new ChangeScan(
-                    logs.holdings(held), cursor, _ -> true, _ -> true, 1 + logs.random.nextInt(20))
+                    logs.holdings(held), shared, cursor, ALL, 1 + logs.random.nextInt(20))
                 .upTo(at.frontier(), at.roster(), NO_NEWS);
         found.records().forEach(record -> listed.add(record.id()));
         cursor = FeedCursor.parse(found.next().text());
@@ -81,12 +94,12 @@ class ChangeScanTest {
         .as("as a hub of 0.2 needs it")
         .isEqualTo(passed.roster().cluster().w0());
     FeedCursor cursor =
-        new ChangeScan(logs.holdings(passed), made, _ -> true, _ -> true, 10)
+        new ChangeScan(logs.holdings(passed), outlines, made, ALL, 10)
             .upTo(passed.frontier(), passed.roster(), NO_NEWS)
             .next();
 
     var found =
-        new ChangeScan(logs.holdings(other), cursor, _ -> true, _ -> true, 10)
+        new ChangeScan(logs.holdings(other), outlines, cursor, ALL, 10)
             .upTo(other.frontier(), other.roster(), NO_NEWS);
 
     assertThat(found.heldBack()).containsOnlyKeys(first.unit());
@@ -102,7 +115,7 @@ class ChangeScanTest {
     FeedCursor cursor = FeedCursor.at(all.roster().cluster(), ahead.frontier());
 
     var found =
-        new ChangeScan(logs.holdings(behind), cursor, _ -> true, _ -> true, 20)
+        new ChangeScan(logs.holdings(behind), outlines, cursor, ALL, 20)
             .upTo(behind.frontier(), behind.roster(), NO_NEWS);
 
     assertThat(found.records()).anyMatch(listed -> listed.record().op() == Op.LOG);
@@ -125,7 +138,7 @@ class ChangeScanTest {
         new Cut(List.of(new RandomLogs.Log(log.unit(), List.of(note), log.roots())), one.roster());
 
     var found =
-        new ChangeScan(logs.holdings(at), FeedCursor.start(Hash.ZERO), _ -> false, _ -> true, 10)
+        new ChangeScan(logs.holdings(at), outlines, FeedCursor.start(Hash.ZERO), new Interest(_ -> false, null, _ -> true), 10)
             .upTo(at.frontier(), at.roster(), NO_NEWS);
 
     assertThat(found.more()).isFalse();
@@ -137,17 +150,136 @@ class ChangeScanTest {
     RandomLogs logs = new RandomLogs(1);
     Cut now = logs.ofSizes(500, 3);
     Cut before = new Cut(List.of(now.logs().getFirst().first(498)), now.roster());
-    List<FieldRecord> read = new ArrayList<>();
+    FeedCursor cursor = FeedCursor.at(now.roster().cluster(), before.frontier());
 
-    new ChangeScan(
-            logs.holdings(now),
-            FeedCursor.at(now.roster().cluster(), before.frontier()),
-            read::add,
-            _ -> true,
-            1_000)
+    var found = scan(logs, now, cursor, ALL);
+
+    assertThat(found.records()).hasSize(5);
+    assertThat(read).containsOnlyKeys(found.records().stream().map(HeldRecord::record).toList());
+  }
+
+  @Test
+  void aRecordThatNobodyWantsIsReadOnceForAllFollowers() {
+    RandomLogs logs = new RandomLogs(1);
+    List<FieldRecord> busy = IntStream.range(0, 900).mapToObj(n -> add("supply", n)).toList();
+    FieldRecord closure = add("road", 1);
+    Cut now = logs.of(List.of(busy, List.of(closure)));
+
+    for (int follower = 0; follower < 100; follower++) {
+      Cut before = new Cut(List.of(now.logs().getFirst().first(1 + follower)), now.roster());
+      FeedCursor cursor = FeedCursor.at(now.roster().cluster(), before.frontier());
+      Interest interest = follower % 2 == 0 ? ofKey("road", "key 1") : ofKey("supply", "other");
+      assertThat(scan(logs, now, cursor, interest).records()).hasSize(1 - follower % 2);
+    }
+
+    assertThat(read.remove(closure)).isEqualTo(1 + 50);
+    assertThat(read.values()).hasSize(899).containsOnly(1);
+  }
+
+  @Test
+  void followersWhoShareOutlinesGetJustTheRecordsThatTheyWant() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomLogs logs = new RandomLogs(seed);
+      Outlines shared = new Outlines();
+      Cut all = logs.all();
+      List<HeldRecord> every = follow(logs, List.of(all), new Outlines(), ALL);
+      for (int follower = 0; follower < 10; follower++) {
+        HeldRecord one = logs.pick(every);
+        Interest interest =
+            new Interest(
+                one.record().kind()::equals,
+                follower % 2 == 0 ? null : (_, key) -> key.equals(one.record().key()),
+                follower % 3 == 0 ? unit -> unit == one.id().unit() : _ -> true);
+        assertThat(follow(logs, List.of(logs.below(all), logs.below(all), all), shared, interest))
+            .as("seed %d", seed)
+            .containsExactlyInAnyOrderElementsOf(
+                every.stream()
+                    .filter(held -> interest.matches(held.record()))
+                    .filter(held -> interest.units().test(held.id().unit()))
+                    .toList());
+      }
+    }
+  }
+
+  @Test
+  void whatChangesASumOtherThanByAddingHasItsFollowersReadAgain() {
+    FieldRecord first = add("supply", 1);
+    RandomLogs logs = new RandomLogs(1);
+    RandomLogs.Log log = logs.of(List.of(List.of(first))).logs().getFirst();
+    RecordId id = new RecordId(log.unit(), 0, log.roots().getFirst());
+    var version = new SheetVersion(Hash.ZERO, List.of(), List.of(), List.of(), false, List.of());
+    var count = new Count(List.of(), List.of(), List.of(), List.of());
+    Map<FieldRecord, Boolean> readsAgain =
+        Map.of(
+            add("supply", 1), false,
+            record("supply", "ledger", Op.SHEET, List.of(), Details.NONE.withSheet(version)), true,
+            record("road", "ledger", Op.SHEET, List.of(), Details.NONE.withSheet(version)), false,
+            record("supply", "key 1", Op.COUNT, List.of(), Details.NONE.withCount(count)), true,
+            record("supply", "key 2", Op.COUNT, List.of(), Details.NONE.withCount(count)), false,
+            record("supply", "key 1", Op.ADD, List.of(id), Details.NONE.withName("WB-1")), true,
+            first.copyOf(id), true);
+
+    readsAgain.forEach((next, expected) -> {
+      Cut now = logs.of(List.of(List.of(first), List.of(next)));
+      FeedCursor cursor = FeedCursor.at(now.roster().cluster(), new Cut(List.of(log), now.roster()).frontier());
+      assertThat(scan(logs, now, cursor, ofKey("supply", "key 1")).readAgain())
+          .as("%s", next)
+          .isEqualTo(expected);
+    });
+  }
+
+  private static List<HeldRecord> follow(
+      RandomLogs logs, List<Cut> frontiers, Outlines outlines, Interest interest) {
+    List<HeldRecord> listed = new ArrayList<>();
+    FeedCursor cursor = FeedCursor.start(Hash.ZERO);
+    for (Cut at : frontiers) {
+      ChangeScan.Found found;
+      do {
+        found =
+            new ChangeScan(
+                    logs.holdings(logs.all()), outlines, cursor, interest, 1 + logs.random.nextInt(9))
+                .upTo(at.frontier(), at.roster(), NO_NEWS);
+        listed.addAll(found.records());
+        cursor = found.next();
+      } while (found.more());
+    }
+    return listed;
+  }
+
+  /** Notes in {@link #read} how often each record is read. */
+  private ChangeScan.Found scan(RandomLogs logs, Cut now, FeedCursor cursor, Interest interest) {
+    Holdings held = logs.holdings(now);
+    List<Branch> counting =
+        held.logs().stream().skip(1).flatMap(List::stream).map(this::counting).toList();
+    return new ChangeScan(held.with(counting), outlines, cursor, interest, 1_000)
         .upTo(now.frontier(), now.roster(), NO_NEWS);
+  }
 
-    assertThat(read).hasSize(5);
+  private Branch counting(Branch real) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(real, arguments);
+          if (method.getName().equals("read")) {
+            ((List<?>) result).forEach(record -> read.merge((FieldRecord) record, 1, Integer::sum));
+          }
+          return result;
+        };
+    return (Branch)
+        Proxy.newProxyInstance(
+            Branch.class.getClassLoader(), new Class<?>[] {Branch.class}, handler);
+  }
+
+  private static Interest ofKey(String kind, String wanted) {
+    return new Interest(kind::equals, (_, key) -> key.equals(wanted), _ -> true);
+  }
+
+  private static FieldRecord add(String kind, int key) {
+    return record(kind, "key " + key, Op.ADD, List.of(), Details.NONE);
+  }
+
+  private static FieldRecord record(
+      String kind, String key, Op op, List<RecordId> supersedes, Details details) {
+    return FieldRecord.of(kind, key, op, 0, "", supersedes, new byte[] {'1'}, new byte[0], details);
   }
 
   @Test
@@ -162,9 +294,7 @@ class ChangeScanTest {
       var found =
           new ChangeScan(
                   held,
-                  FeedCursor.start(Hash.ZERO),
-                  record -> record.kind().equals("road"),
-                  _ -> true,
+                  new Outlines(), FeedCursor.start(Hash.ZERO), new Interest("road"::equals, null, _ -> true),
                   Page.MAX_LIMIT)
               .upTo(at.frontier(), at.roster(), NO_NEWS);
       List<Result> reports =

@@ -70,6 +70,7 @@ class FollowerModelTest {
     private final Index index;
     private final Keys keys;
     private final Set<Series> toQuery = new HashSet<>();
+    private final Outlines outlines = new Outlines();
     private Shown shown = new Shown();
     private FeedCursor cursor;
     private int readsAgain;
@@ -87,13 +88,16 @@ class FollowerModelTest {
     boolean readPage(Cut hub) {
       var hindsight =
           new ChangeScan.Hindsight(
-              ids -> ask(hub, source -> source.anyHasRivals(ids)), (_, _) -> false);
+              ids -> ask(hub, source -> source.anyHasRivals(ids)), _ -> false, (_, _) -> false);
       var page =
           new ChangeScan(
                   logs.holdings(hub),
+                  outlines,
                   cursor,
-                  record -> keys.contains(Series.of(record)),
-                  _ -> true,
+                  new Interest(
+                      keys.kind()::equals,
+                      (kind, key) -> keys.contains(new Series(kind, key, Op.SET)),
+                      _ -> true),
                   1 + logs.random.nextInt(4))
               .upTo(hub.frontier(), hub.roster(), hindsight);
       if (page.readAgain()) {

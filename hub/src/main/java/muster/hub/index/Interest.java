@@ -1,0 +1,29 @@
+package muster.hub.index;
+
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which records a follower wants.
+ *
+ * @param keys null for every key
+ */
+public record Interest(Predicate<String> kinds, @Nullable KeyTest keys, LongPredicate units) {
+  /** Is asked only about kinds that are wanted. */
+  public interface KeyTest {
+    boolean test(String kind, String key);
+  }
+
+  /** Whether the record has a wanted kind and key, whoever wrote it. */
+  boolean matches(FieldRecord record) {
+    return kinds.test(record.kind()) && (keys == null || keys.test(record.kind(), record.key()));
+  }
+
+  /** The same, but a sheet bears on every key of its kind. */
+  boolean isTouchedBy(FieldRecord record) {
+    return record.op() == Op.SHEET ? kinds.test(record.kind()) : matches(record);
+  }
+}

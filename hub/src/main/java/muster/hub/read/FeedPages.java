@@ -1,0 +1,149 @@
+package muster.hub.read;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import muster.client.read.ApiException;
+import muster.client.read.ChangeFilter;
+import muster.client.read.FeedCursor;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Names;
+import muster.client.read.ResultJson;
+import muster.hub.index.ChangeScan;
+import muster.hub.index.Interest;
+import muster.hub.index.Outlines;
+import muster.hub.index.QueryIndex;
+import muster.proof.cache.BoundedCache;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.roster.Roster;
+import muster.protocol.Moment;
+import muster.protocol.view.Holdings;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes pages of changes, without their labels. Followers with one token get one salt, so those who
+ * reach a frontier together have the same cursor, and from then on share each page. Thread-safe.
+ */
+final class FeedPages {
+  /** A record that one hub has listed is as a rule at the others well within this. */
+  private static final Duration TIME_TO_SAVE = Duration.ofSeconds(3);
+
+  /**
+   * One page.
+   *
+   * @param heldBack as in {@link ChangeScan.Found}
+   * @param slow whether it took long to make
+   */
+  record Made(
+      List<JsonNode> results,
+      List<KeyDoubt> doubts,
+      String cursor,
+      boolean more,
+      boolean readAgain,
+      Map<Long, Long> heldBack,
+      boolean slow,
+      long heldBytes) {}
+
+  private record Asked(Subscription subscription, String cursor, Hash frontier) {}
+
+  private final BoundedCache<Asked, Made> made = new BoundedCache<>(12 << 20, Made::heldBytes);
+  private final BoundedCache<String, Long> salts = new BoundedCache<>(1 << 14);
+
+  /** By the unit and size of a log that was held back. */
+  private final BoundedCache<Map.Entry<Long, Long>, Moment> firstMissed =
+      new BoundedCache<>(1 << 14);
+
+  private final QueryIndex index;
+  private final Outlines outlines;
+  private final FeedTurns turns;
+  private final Supplier<Moment> clock;
+
+  FeedPages(QueryIndex index, Outlines outlines, FeedTurns turns, Supplier<Moment> clock) {
+    this.index = index;
+    this.outlines = outlines;
+    this.turns = turns;
+    this.clock = clock;
+  }
+
+  /** The page beyond a cursor, up to a proof that is indexed and held. */
+  Made after(String cursor, Subscription subscription, SharedProof proof, Holdings held)
+      throws ApiException {
+    Asked asked = new Asked(subscription, cursor, proof.frontier().root());
+    Made page = made.get(asked);
+    if (page == null) {
+      try (FeedTurns.Work work = turns.begin()) {
+        page = make(asked, proof, held, work);
+      }
+      if (page.heldBack().isEmpty()) {
+        made.put(asked, page);
+      }
+    }
+    return page;
+  }
+
+  private Made make(Asked asked, SharedProof proof, Holdings held, FeedTurns.Work work)
+      throws ApiException {
+    Frontier frontier = proof.frontier();
+    Roster roster = proof.claim().roster();
+    ChangeFilter filter = asked.subscription.filter();
+    ChangeScan.Found found =
+        new ChangeScan(
+                held,
+                outlines,
+                FeedCursor.parse(asked.cursor),
+                interestOf(asked.subscription, roster),
+                filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
+            .upTo(frontier, roster, hindsightAt(proof));
+    FeedCursor next = found.next();
+    if (!found.more() && found.heldBack().isEmpty()) {
+      long salt = salts.get(asked.subscription.token(), FeedCursor::newSalt);
+      next = next.withSalt(salt, roster.cluster(), frontier);
+    }
+    String cursor = next.text();
+    List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
+    ResultJson json = new ResultJson(roster, true);
+    List<byte[]> rows = reports.stream().map(json::utf8).toList();
+    List<KeyDoubt> doubts =
+        reports.isEmpty() ? List.of() : new PageDoubts(index, proof).ofChanges(reports);
+    return new Made(
+        rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
+        doubts,
+        cursor,
+        found.more(),
+        found.readAgain(),
+        found.heldBack(),
+        work.isSlow(),
+        1024L * (1 + doubts.size())
+            + asked.cursor.length()
+            + cursor.length()
+            + rows.stream().mapToLong(row -> 64 + row.length).sum());
+  }
+
+  private static Interest interestOf(Subscription subscription, Roster roster) throws ApiException {
+    ChangeFilter filter = subscription.filter();
+    Long onlyUnit = filter.unit() == null ? null : new Names(roster).idOf(filter.unit());
+    return new Interest(
+        subscription::hasKind,
+        filter.narrowsKeys() ? (_, key) -> filter.hasKey(key) : null,
+        unit -> onlyUnit == null || unit == onlyUnit);
+  }
+
+  private ChangeScan.Hindsight hindsightAt(SharedProof proof) {
+    return new ChangeScan.Hindsight(
+        ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
+        records -> records.stream().anyMatch(held -> !held.record().details().name().isEmpty()),
+        (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
+  }
+
+  /** Whether this hub has all that was saved well after it first missed that much of the log. */
+  private boolean wasNeverSaved(long unit, long size, @Nullable Moment asOf) {
+    Moment missed = firstMissed.get(Map.entry(unit, size), clock);
+    return asOf != null && asOf.monotonicNanos() - missed.monotonicNanos() > TIME_TO_SAVE.toNanos();
+  }
+}

@@ -1,0 +1,18 @@
+package muster.hub.read;
+
+import java.util.List;
+import muster.client.read.ChangeFilter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a follower asks for, and what its token allows. Equal ones get the same pages.
+ *
+ * @param token the token's name
+ * @param grantedKinds null for every kind
+ */
+public record Subscription(String token, @Nullable List<String> grantedKinds, ChangeFilter filter) {
+  boolean hasKind(String kind) {
+    return (filter.kind() == null || filter.kind().equals(kind))
+        && (grantedKinds == null || grantedKinds.contains(kind));
+  }
+}
