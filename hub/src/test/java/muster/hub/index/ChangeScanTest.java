@@ -190,7 +190,7 @@ class ChangeScanTest {
                 one.record().kind()::equals,
                 follower % 2 == 0 ? null : (_, key) -> key.equals(one.record().key()),
                 follower % 3 == 0 ? unit -> unit == one.id().unit() : _ -> true);
-        assertThat(follow(logs, List.of(logs.below(all), logs.below(all), all), shared, interest))
+        assertThat(follow(logs, List.of(new Cut(logs.below(all).logs(), all.roster()), all), shared, interest))
             .as("seed %d", seed)
             .containsExactlyInAnyOrderElementsOf(
                 every.stream()
