@@ -1,7 +1,6 @@
 package muster.client.read;
 
 import java.util.Map;
-import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,12 @@
 package muster.hub.api;
 
-import muster.client.read.ApiException;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
+import muster.client.read.ApiException;
 import muster.client.read.Changes;
-import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.hub.read.Caller;
 import muster.hub.read.Overview.Feed;
 import muster.hub.read.Overview.Start;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** One follower's server-sent events: each is a page of changes, with its cursor as the id. */
 final class ChangeEvents implements Reply.EventSource {
 
-  /** After this long, even an empty page is sent. It renews the label and shows that the hub lives. */
+  /**
+   * After this long, even an empty page is sent. It renews the label and shows that the hub lives.
+   */
   private static final Duration HEARTBEAT = Duration.ofSeconds(5);
 
   /** For a fresh proof. A follower connects again after 30 s of silence. */

@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import muster.hub.read.Subscription;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -8,11 +7,10 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
-import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.hub.read.Overview;
 import muster.hub.read.Overview.Start;
-import muster.hub.read.ReadLimiter;
+import muster.hub.read.Subscription;
 import muster.proof.codec.MalformedException;
 
 /** Changes, as pages and as a stream, and the list of kinds. */

@@ -1,8 +1,7 @@
 package muster.hub.index;
 
-import muster.proof.roster.ReleaseLevel;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,6 +21,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
@@ -73,7 +73,9 @@ public final class ChangeScan {
    *     come by now if it had been saved
    */
   public record Hindsight(
-      Predicate<List<UnitsId>> anyHasRivals, Predicate<List<HeldRecord>> changesEarlier, BiPredicate<Long, Long> wasNeverSaved) {}
+      Predicate<List<UnitsId>> anyHasRivals,
+      Predicate<List<HeldRecord>> changesEarlier,
+      BiPredicate<Long, Long> wasNeverSaved) {}
 
   /** A request id of one unit. */
   public record UnitsId(long unit, String requestId) {}

@@ -1,37 +1,29 @@
 package muster.hub.read;
 
-import muster.hub.index.Outlines;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
-import muster.client.read.ChangeFilter;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.client.read.ResultJson;
 import muster.client.read.Words;
-import muster.hub.index.ChangeScan;
+import muster.hub.index.Outlines;
 import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Frontier;
-import muster.proof.merge.Page;
-import muster.proof.merge.Report;
-import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +106,9 @@ public final class Overview implements AutoCloseable {
     private boolean complete;
     private long maxAgeMillis;
 
-    /** The proof whose whole frontier the last page reached, unless it only stood in for another. */
+    /**
+     * The proof whose whole frontier the last page reached, unless it only stood in for another.
+     */
     private @Nullable SharedProof reached;
 
     FollowedFeed(Subscription subscription) {
@@ -129,7 +123,9 @@ public final class Overview implements AutoCloseable {
               slow,
               () ->
                   service.asFarAsIndexed(
-                      options, asked, basis -> after(cursorOf(start, basis.proof()).text(), basis)));
+                      options,
+                      asked,
+                      basis -> after(cursorOf(start, basis.proof()).text(), basis)));
       lastWasSlow.put(subscription, slow);
       return page;
     }

@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import muster.hub.read.Overview.Feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.hub.read.Overview.Feed;
 import muster.hub.read.Overview.Start;
 import muster.proof.crypto.Hash;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,8 @@ class ChangeEventsTest {
               }
             },
             new Start.Now(),
-            ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH), () -> {});
+            ReadOptions.RECENT.withFresh(ReadOptions.MAX_FRESH),
+            () -> {});
 
     for (int i = 0; i < 3; i++) {
       events.next().release();

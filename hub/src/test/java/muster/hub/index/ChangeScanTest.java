@@ -1,31 +1,31 @@
 package muster.hub.index;
 
-import muster.proof.log.SheetVersion;
-import muster.proof.log.Count;
-import muster.proof.log.Details;
-import muster.protocol.replica.Branch;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.util.HashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import muster.client.read.FeedCursor;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -54,8 +54,7 @@ class ChangeScanTest {
         Cut held = page < 30 ? logs.pick(hubs) : logs.all();
         Cut at = page < 30 ? new Cut(logs.below(held).logs(), held.roster()) : held;
         var found =
-            new ChangeScan(
-                    logs.holdings(held), shared, cursor, ALL, 1 + logs.random.nextInt(20))
+            new ChangeScan(logs.holdings(held), shared, cursor, ALL, 1 + logs.random.nextInt(20))
                 .upTo(at.frontier(), at.roster(), NO_NEWS);
         found.records().forEach(record -> listed.add(record.id()));
         cursor = FeedCursor.parse(found.next().text());
@@ -138,7 +137,12 @@ class ChangeScanTest {
         new Cut(List.of(new RandomLogs.Log(log.unit(), List.of(note), log.roots())), one.roster());
 
     var found =
-        new ChangeScan(logs.holdings(at), outlines, FeedCursor.start(Hash.ZERO), new Interest(_ -> false, null, _ -> true), 10)
+        new ChangeScan(
+                logs.holdings(at),
+                outlines,
+                FeedCursor.start(Hash.ZERO),
+                new Interest(_ -> false, null, _ -> true),
+                10)
             .upTo(at.frontier(), at.roster(), NO_NEWS);
 
     assertThat(found.more()).isFalse();
@@ -190,7 +194,12 @@ class ChangeScanTest {
                 one.record().kind()::equals,
                 follower % 2 == 0 ? null : (_, key) -> key.equals(one.record().key()),
                 follower % 3 == 0 ? unit -> unit == one.id().unit() : _ -> true);
-        assertThat(follow(logs, List.of(new Cut(logs.below(all).logs(), all.roster()), all), shared, interest))
+        assertThat(
+                follow(
+                    logs,
+                    List.of(new Cut(logs.below(all).logs(), all.roster()), all),
+                    shared,
+                    interest))
             .as("seed %d", seed)
             .containsExactlyInAnyOrderElementsOf(
                 every.stream()
@@ -221,7 +230,8 @@ class ChangeScanTest {
 
     readsAgain.forEach((next, expected) -> {
       Cut now = logs.of(List.of(List.of(first), List.of(next)));
-      FeedCursor cursor = FeedCursor.at(now.roster().cluster(), new Cut(List.of(log), now.roster()).frontier());
+      FeedCursor cursor =
+          FeedCursor.at(now.roster().cluster(), new Cut(List.of(log), now.roster()).frontier());
       assertThat(scan(logs, now, cursor, ofKey("supply", "key 1")).readAgain())
           .as("%s", next)
           .isEqualTo(expected);
@@ -237,7 +247,11 @@ class ChangeScanTest {
       do {
         found =
             new ChangeScan(
-                    logs.holdings(logs.all()), outlines, cursor, interest, 1 + logs.random.nextInt(9))
+                    logs.holdings(logs.all()),
+                    outlines,
+                    cursor,
+                    interest,
+                    1 + logs.random.nextInt(9))
                 .upTo(at.frontier(), at.roster(), NO_NEWS);
         listed.addAll(found.records());
         cursor = found.next();
@@ -294,7 +308,9 @@ class ChangeScanTest {
       var found =
           new ChangeScan(
                   held,
-                  new Outlines(), FeedCursor.start(Hash.ZERO), new Interest("road"::equals, null, _ -> true),
+                  new Outlines(),
+                  FeedCursor.start(Hash.ZERO),
+                  new Interest("road"::equals, null, _ -> true),
                   Page.MAX_LIMIT)
               .upTo(at.frontier(), at.roster(), NO_NEWS);
       List<Result> reports =
