@@ -21,7 +21,7 @@ final class Outline {
     OF_ANY_KIND
   }
 
-  private static final Reach[] REACHES = Reach.values();
+  private static final List<Reach> REACHES = List.of(Reach.values());
 
   /** One packs an item's offset, reach and kind, and the other is the end of its key. */
   private static final int ITEM_INTS = 2;
@@ -65,7 +65,7 @@ final class Outline {
       int offset = (int) (from - position) + (items[at] & ((1 << REACH_SHIFT) - 1));
       boolean ofKind = wantedKinds.get(items[at] >>> KIND_SHIFT);
       if (offset >= 0
-          && switch (REACHES[items[at] >>> REACH_SHIFT & 3]) {
+          && switch (REACHES.get((items[at] >>> REACH_SHIFT) & 3)) {
             case OF_ITS_UNIT -> ofKind && unitIsWanted && hasKey(interest, at);
             case OF_ANY_UNIT -> ofKind && hasKey(interest, at);
             case OF_ANY_KEY -> ofKind;
@@ -133,7 +133,9 @@ final class Outline {
         items = Arrays.copyOf(items, 2 * used + 8 * ITEM_INTS);
       }
       items[used++] =
-          (int) (to - from) | reach.ordinal() << REACH_SHIFT | kinds.indexOf(kind) << KIND_SHIFT;
+          (int) (to - from)
+              | (REACHES.indexOf(reach) << REACH_SHIFT)
+              | (kinds.indexOf(kind) << KIND_SHIFT);
       items[used++] = keys.append(key).length();
     }
   }
