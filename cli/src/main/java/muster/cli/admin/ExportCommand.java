@@ -62,13 +62,13 @@ public final class ExportCommand implements Callable<Integer> {
       return exportUnit();
     }
     TransferFiles.requireReplaceable(file);
-    Frontier replaced = TransferFiles.isOne(file) ? frontierOf(file) : null;
+    Frontier replaced = TransferFiles.isOne(file) ? TransferFiles.frontierOf(file) : null;
     if (replaced != null && since != null) {
       throw CommandFailure.badInput(
           "An export with --since would replace " + file + ", and leave out records that it has.",
           "Give -o another name.");
     }
-    Frontier known = since == null ? null : frontierOf(since);
+    Frontier known = since == null ? null : TransferFiles.frontierOf(since);
     boolean chained = since != null && TransferFiles.isOne(since);
     Exported done;
     try (NewFile target = new NewFile(file)) {
@@ -109,19 +109,10 @@ public final class ExportCommand implements Callable<Integer> {
     }
     output.result(
         new Exported(
-            file.toString(), records, Files.size(file), frontierOf(file).root().hex(), false),
+            file.toString(), records, Files.size(file), TransferFiles.frontierOf(file).root().hex(), false),
         "Wrote %s: %s, saved or not. It is not encrypted. Give it to a hub with `muster ingest`."
             .formatted(file, Words.count(records, "record")));
     return Exit.DONE;
-  }
-
-  private Frontier frontierOf(Path earlier) throws IOException {
-    if (!TransferFiles.isOne(earlier)) {
-      return ProofFiles.frontierOf(earlier);
-    }
-    try (TransferReader reader = TransferFiles.open(earlier)) {
-      return reader.frontier();
-    }
   }
 
   /**

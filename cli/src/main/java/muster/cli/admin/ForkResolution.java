@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.roster.ReleaseLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,8 @@ public final class ForkResolution {
     this.kept = kept;
     this.tips = tips;
     this.carrying = kept;
+    // Hubs may have stored records of a level that only another branch has turned on.
+    carry(new RosterChange.SetRelease(ReleaseLevel.highestOf(tips)));
     for (Roster tip : tips) {
       // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
       carryCutOffs(tip);
@@ -41,7 +44,7 @@ public final class ForkResolution {
     }
   }
 
-  /** The other branches' revocations, and their enrolments that give each unit the same id. */
+  /** The other branches' level and revocations, and enrolments that give each unit the same id. */
   public List<RosterChange> carried() {
     return List.copyOf(carried);
   }

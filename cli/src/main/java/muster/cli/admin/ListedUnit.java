@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.log.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,30 +29,60 @@ import org.jspecify.annotations.Nullable;
 
 /** One unit's records as a hub lists them: live, or in a proof file that was carried over. */
 interface ListedUnit {
-  /** Passes on the records from that position, in order. */
-  void forEach(long from, Consumer<Report> action) throws IOException;
+  /** The ends of the log's branches. */
+  List<Entry> branches();
 
-  /** Null if no source lists the unit. */
+  /** The first position that is listed. */
+  long from();
+
+  /** Passes on those of the records {@code [from, to)} that are listed, in order. */
+  void forEach(long from, long to, Consumer<Report> action) throws IOException;
+
+  /** A hub lists all that it holds, and is asked only for the pages that are wanted. */
+  record AtHub(Path hub, UnitInfo unit, List<Entry> branches) implements ListedUnit {
+    @Override
+    public long from() {
+      return 0;
+    }
+
+    @Override
+    public void forEach(long from, long to, Consumer<Report> action) throws IOException {
+      Hubs.use(
+          hub, client -> page(client, Question.ofUnit(nameAt(client, unit), from), to, unit, action));
+    }
+  }
+
+  /** A file may start and end anywhere in the log. */
+  record InFile(List<Attested> pages, UnitInfo unit, List<Entry> branches, long from)
+      implements ListedUnit {
+    @Override
+    public void forEach(long first, long to, Consumer<Report> action) {
+      pages.stream()
+          .flatMap(page -> reports(page.answer().toArray(), unit))
+          .dropWhile(report -> report.id().position() < first)
+          .takeWhile(report -> report.id().position() < to)
+          .forEach(action);
+    }
+  }
+
+  /** Null if no source lists the unit. Of several files, it takes the one that starts earliest. */
   static @Nullable ListedUnit find(Sources sources, Hash cluster, UnitInfo unit)
       throws IOException {
     Path hub = sources.hub();
     if (hub != null) {
-      return (from, action) ->
-          Hubs.use(
-              hub,
-              client -> page(client, Question.ofUnit(nameAt(client, unit), from), unit, action));
+      return new AtHub(hub, unit, Hubs.use(hub, HubClient::frontier).entriesOf(unit.id()));
     }
+    ListedUnit best = null;
     for (ProofFile proof : sources.proofs(cluster)) {
-      List<Attested> pages = proof.reads();
-      if (pages.stream().allMatch(page -> listsFromStart(page, unit))) {
-        return (from, action) ->
-            pages.stream()
-                .flatMap(page -> reports(page.answer().toArray(), unit))
-                .filter(report -> report.id().position() >= from)
-                .forEach(action);
+      Query.Unit first = queryOf(proof.reads().getFirst(), unit);
+      if (first != null
+          && proof.reads().stream().allMatch(page -> queryOf(page, unit) != null)
+          && (best == null || first.from() < best.from())) {
+        List<Entry> branches = proof.proof().frontier().entriesOf(unit.id());
+        best = new InFile(proof.reads(), unit, branches, first.from());
       }
     }
-    return null;
+    return best;
   }
 
   /** The hub may be behind on the roster, and one of 0.1 knows no {@code NAME@ORDINAL}. */
@@ -68,7 +99,7 @@ interface ListedUnit {
         "The hub cannot list the unit's records.", "Try again, or ask another hub.");
   }
 
-  private static Reading page(HubClient hub, Question first, UnitInfo unit, Consumer<Report> action)
+  private static Reading page(HubClient hub, Question first, long to, UnitInfo unit, Consumer<Report> action)
       throws IOException {
     Question question = first.withLimit(Page.MAX_LIMIT).canonicalOnly();
     while (true) {
@@ -80,17 +111,13 @@ interface ListedUnit {
           || queryOf(evidence.attested(), unit) == null) {
         throw cannotList();
       }
-      reports(evidence.answer(), unit).forEach(action);
-      if (reading.cursor() == null) {
+      List<Report> listed = reports(evidence.answer(), unit).toList();
+      listed.stream().filter(report -> report.id().position() < to).forEach(action);
+      if (reading.cursor() == null || listed.stream().anyMatch(r -> r.id().position() >= to)) {
         return reading;
       }
       question = question.withCursor(reading.cursor());
     }
-  }
-
-  private static boolean listsFromStart(Attested page, UnitInfo unit) {
-    Query.Unit query = queryOf(page, unit);
-    return query != null && query.from() == 0;
   }
 
   /** Null unless the page lists that unit. */

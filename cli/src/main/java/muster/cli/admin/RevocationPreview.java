@@ -15,8 +15,13 @@ import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
-/** What a cut-off would do to merged values, worked out from the unit's own records. */
+/**
+ * What a cut-off would do to merged values, worked out from the unit's own records near it. A thief
+ * chooses how long the log is, so only a bounded part is read.
+ */
 final class RevocationPreview {
+  private static final int MAX_READ_BEFORE = 5_000;
+  private static final int MAX_READ_AFTER = 50_000;
   private static final int MAX_VALUES = 200;
   private static final int MAX_VALUE_CHARS = 80;
 
@@ -34,16 +39,30 @@ final class RevocationPreview {
   private long restored;
   private long unlisted;
   private long superseding;
-  private long lastPosition = -1;
-  private boolean forked;
+  private final boolean forked;
+  private final boolean readFromStart;
+  private long readTo;
+  private final long unread;
 
   RevocationPreview(ListedUnit records, UnitInfo unit, Entry cutOff) throws IOException {
     this.cutOff = cutOff;
+    this.forked = records.branches().size() > 1;
     long keep = cutOff.size();
+    long size = records.branches().stream().mapToLong(Entry::size).max().orElse(0);
     // An earlier cut-off may be corrected upward, which brings records back.
-    long from = unit.cutOff() == null ? keep : Math.min(keep, unit.cutOff().size());
-    records.forEach(Math.max(0, from - 1), this::weigh);
-    records.forEach(0, this::hear);
+    long earlier = unit.cutOff() == null ? size : unit.cutOff().size();
+    long changedFrom = Math.min(keep, earlier);
+    long changedTo = Math.min(size, Math.max(keep, earlier));
+    long from = Math.max(records.from(), changedFrom);
+    long to = Math.min(changedTo, from + MAX_READ_AFTER);
+    readTo = from;
+    records.forEach(Math.max(0, from - 1), to, this::weigh);
+    unread = from - changedFrom + Math.max(0, changedTo - readTo);
+    long heardFrom = Math.max(records.from(), from - MAX_READ_BEFORE);
+    readFromStart = heardFrom == 0;
+    if (effects.keySet().stream().anyMatch(series -> series.op() == Op.SET)) {
+      records.forEach(heardFrom, to, this::hear);
+    }
   }
 
   List<String> lines() {
@@ -58,6 +77,11 @@ final class RevocationPreview {
     if (unlisted > 0) {
       lines.add("  and " + Words.count(unlisted, "record") + " of other keys.");
     }
+    if (unread > 0) {
+      lines.add(
+          "Another %s would change too. Those were not read, and are left out of all the above."
+              .formatted(Words.count(unread, "record")));
+    }
     if (superseding > 0) {
       lines.add(superseding + " of them settle or replace other records, which would count again.");
     }
@@ -70,6 +94,7 @@ final class RevocationPreview {
   }
 
   private void weigh(Report report) {
+    readTo = Math.max(readTo, report.id().position() + 1);
     int change = (countsThen(report) ? 1 : 0) - (countsNow(report) ? 1 : 0);
     if (change == 0) {
       return;
@@ -91,8 +116,6 @@ final class RevocationPreview {
 
   /** Finds the unit's last word on each value that changes. */
   private void hear(Report report) {
-    forked |= report.id().position() == lastPosition;
-    lastPosition = report.id().position();
     Effect effect = effects.get(report.series());
     if (effect != null && report.series().op() == Op.SET) {
       String value = report.content().valueText();
@@ -114,7 +137,8 @@ final class RevocationPreview {
     return within && report.status() != Report.Status.REPEAT;
   }
 
-  private static String text(Op op, Effect effect) {
+  private String text(Op op, Effect effect) {
+    String none = readFromStart ? "nothing" : "nothing, or what it said further back";
     return switch (op) {
       case ADD, COUNT -> "the total changes by %+d".formatted(effect.sumChange);
       case LOG, SHEET ->
@@ -123,8 +147,8 @@ final class RevocationPreview {
       case SET ->
           "this unit says %s, and would say %s"
               .formatted(
-                  Objects.requireNonNullElse(effect.wordNow, "nothing"),
-                  Objects.requireNonNullElse(effect.wordThen, "nothing"));
+                  Objects.requireNonNullElse(effect.wordNow, none),
+                  Objects.requireNonNullElse(effect.wordThen, none));
     };
   }
 }

@@ -22,9 +22,11 @@ import picocli.CommandLine.Parameters;
     description = {
       "Revoke a unit, or correct its cut-off, and show the values that change.",
       "Its records come from --hub, or from --seen with the file of `muster query HUB --unit NAME"
-          + " -o FILE`."
+          + " -o FILE`. Of a long log, list only the part around the cut-off, with --from and --to."
     })
 final class RosterRevoke extends SigningCommand {
+  private static final int LISTED_AROUND = 1_000;
+
   @Parameters(index = "1", paramLabel = "UNIT", description = "The unit's name.")
   private String name;
 
@@ -67,11 +69,11 @@ final class RosterRevoke extends SigningCommand {
           "Give a --keep of at most " + unit.cutOff().size() + ".");
     }
     ListedUnit records = ListedUnit.find(sources, own.cluster(), unit);
-    if (records == null) {
+    if (records == null || records.from() > Math.max(0, keep - 1)) {
       throw CommandFailure.badInput(
           "The records of " + name + " are needed, to fix the cut-off and to show its effect.",
-          "Give --hub HUB. Offline, give --seen with the file of `muster query HUB --unit %s -o FILE`."
-              .formatted(name));
+          "Give --hub HUB. Offline, give --seen with the file of `muster query HUB --unit %s --from %d --to %d -o FILE`."
+              .formatted(name, Math.max(0, keep - LISTED_AROUND), Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
     }
     Entry cutOff = cutOff(records, unit, keep);
     List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());
@@ -102,8 +104,9 @@ final class RosterRevoke extends SigningCommand {
     List<Report> last = new ArrayList<>();
     records.forEach(
         size - 1,
+        size,
         report -> {
-          if (report.id().position() == size - 1 && report.id().root().hex().startsWith(root)) {
+          if (report.id().root().hex().startsWith(root)) {
             last.add(report);
           }
         });
@@ -111,7 +114,7 @@ final class RosterRevoke extends SigningCommand {
       throw CommandFailure.badInput(
           "%s has no record at position %d%s."
               .formatted(name, size - 1, root.isEmpty() ? "" : " with that root"),
-          "Give a smaller --keep, or use a hub that holds more.");
+          "Give a smaller --keep, or use a hub or a listing that has more.");
     }
     if (last.size() > 1) {
       throw CommandFailure.badInput(

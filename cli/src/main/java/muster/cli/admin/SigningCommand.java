@@ -75,7 +75,17 @@ abstract class SigningCommand implements Callable<Integer> {
       List<String> notes = new ArrayList<>(draft.notes());
       Path hub = sources.hub();
       if (hub != null) {
-        Hubs.use(hub, client -> SubmissionCheck.objection(client, next)).ifPresent(notes::add);
+        boolean needsHubs =
+            next.quorum().epoch() > draft.base().quorum().epoch() || next.release() != draft.base().release();
+        notes.addAll(
+            Hubs.use(
+                hub,
+                client -> {
+                  if (needsHubs && !dryRun) {
+                    SubmissionCheck.requireBeforeSigning(client, next);
+                  }
+                  return SubmissionCheck.notes(client, next);
+                }));
       }
       if (!dryRun) {
         sign(authority, next);

@@ -1,5 +1,8 @@
 package muster.cli.admin;
 
+import muster.client.read.Words;
+import org.jspecify.annotations.Nullable;
+import muster.proof.roster.ReleaseLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +24,17 @@ import muster.proof.roster.Roster;
 final class SubmissionCheck {
   private static final Duration POLL = Duration.ofMillis(100);
 
+  /** A hub that has just started needs a moment to find the others. */
+  private static final Duration SIGNING_PATIENCE = Duration.ofSeconds(5);
+
+  private static final String HAND_OVER_ADVICE =
+      "Bring hubs back, make room on full ones, or use a hub that reaches more. If they are gone for"
+          + " good, sign the change with --force. If it is signed already, add `muster roster set"
+          + " AUTHDIR --force --hub HUB -o CHANGE`, and submit that.";
+
+  /** Why too few hubs are in reach for a change, and what to do about it. */
+  private record Lack(String text, String advice) {}
+
   private SubmissionCheck() {}
 
   /** {@code held} is the branches of the roster that the hub has. */
@@ -41,10 +55,10 @@ final class SubmissionCheck {
           file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
           "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
     }
+    requireEnoughHubs(client, held, roster, wait, "submitted");
     int epoch = sharedEpoch(held, roster);
-    if (roster.lastForcedEpoch() <= epoch) {
-      requireHandOvers(client, held, roster, wait);
-    } else if (roster.quorum(epoch).hubs().containsAll(roster.quorum().hubs())) {
+    if (roster.lastForcedEpoch() > epoch
+        && roster.quorum(epoch).hubs().containsAll(roster.quorum().hubs())) {
       requireOneNotLost(
           client.status(), namesAt(held, roster, roster.quorum().hubs()), "It was not submitted.");
     }
@@ -59,33 +73,104 @@ final class SubmissionCheck {
     }
   }
 
-  /** Refuses unforced changes of hubs unless enough hubs come into reach in time. */
-  private static void requireHandOvers(
-      HubClient client, List<Roster> held, Roster change, Duration wait) throws IOException {
+  /**
+   * The roster is a log, so a signed change that has to wait holds up every later one, such as a
+   * revocation.
+   */
+  static void requireBeforeSigning(HubClient client, Roster change) throws IOException {
+    requireEnoughHubs(client, heldAt(client), change, SIGNING_PATIENCE, "signed");
+  }
+
+  /** What the operator should know before the change is submitted at that hub. */
+  static List<String> notes(HubClient client, Roster change) throws IOException {
+    List<Roster> held = heldAt(client);
+    Optional<Lack> lack = lack(client, held, change);
+    if (lack.isPresent()) {
+      return List.of(
+          lack.get().text() + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+    }
+    return leftOut(client, held, change);
+  }
+
+  /** Names the hubs that a new level would shut out. */
+  static List<String> leftOut(HubClient client, List<Roster> held, Roster change)
+      throws IOException {
+    if (!raisesRelease(held, change)) {
+      return List.of();
+    }
+    List<String> others = new ArrayList<>(namesAt(held, change, presentQuorum(held, change).hubs()));
+    others.removeAll(upgradedHubs(client.status(), change.release()));
+    return others.isEmpty()
+        ? List.of()
+        : List.of(
+            "Not seen to work on release %s: %s. A hub counts as down until it does."
+                .formatted(change.release().text(), Words.some(others)));
+  }
+
+  private static List<Roster> heldAt(HubClient client) throws IOException {
+    return client.roster().stream().map(SignedRoster::roster).toList();
+  }
+
+  /** Refuses an unforced change unless the hubs that it needs come into reach in time. */
+  private static void requireEnoughHubs(
+      HubClient client, List<Roster> held, Roster change, Duration wait, String step)
+      throws IOException {
     long startNanos = System.nanoTime();
-    for (var lack = shortfall(client, held, change);
-        lack.isPresent();
-        lack = shortfall(client, held, change)) {
+    for (var lack = lack(client, held, change); lack.isPresent(); lack = lack(client, held, change)) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
-            lack.get() + " It would stop both saving and proving, so it was not submitted.",
-            "Bring hubs back, make room on full ones, or submit at a hub that reaches more. If they"
-                + " are gone for good, add `muster roster set AUTHDIR --force --hub HUB -o CHANGE`,"
-                + " and submit that.");
+            lack.get().text() + " It would stop saving or proving, so it was not " + step + ".",
+            lack.get().advice());
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
   }
 
-  /** What {@link #require} would say of the hand-over now. */
-  static Optional<String> objection(HubClient client, Roster change) throws IOException {
-    List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();
-    return change.lastForcedEpoch() > sharedEpoch(held, change)
+  private static Optional<Lack> lack(HubClient client, List<Roster> held, Roster change)
+      throws IOException {
+    if (change.lastForcedEpoch() > sharedEpoch(held, change)) {
+      return Optional.empty();
+    }
+    Optional<String> handOver = shortfall(client, held, change);
+    if (handOver.isPresent() || !raisesRelease(held, change)) {
+      return handOver.map(text -> new Lack(text, HAND_OVER_ADVICE));
+    }
+    Quorum quorum = presentQuorum(held, change);
+    int needed = Math.max(quorum.receipts(), quorum.witnesses());
+    int upgraded = upgradedHubs(client.status(), change.release()).size();
+    return upgraded >= needed
         ? Optional.empty()
-        : shortfall(client, held, change)
-            .map(lack ->
-                lack
-                    + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+        : Optional.of(
+            new Lack(
+                "Turning on release %s needs %s at work on it. Only %d are in reach."
+                    .formatted(change.release().text(), Words.count(needed, "hub"), upgraded),
+                "Upgrade or start the other hubs first. `muster status HUB` shows what each runs."));
+  }
+
+  private static boolean raisesRelease(List<Roster> held, Roster change) {
+    return !ReleaseLevel.highestOf(held).includes(change.release());
+  }
+
+  private static Quorum presentQuorum(List<Roster> held, Roster change) {
+    return change.quorum(sharedEpoch(held, change));
+  }
+
+  /** Those that save and prove now, and would go on at that level. */
+  private static List<String> upgradedHubs(HubStatus status, ReleaseLevel level) {
+    List<String> hubs = new ArrayList<>();
+    if (!status.uncounted() && worksAt(status.version(), level)) {
+      hubs.add(status.hub());
+    }
+    status.peers().stream()
+        .filter(peer -> !peer.uncounted() && worksAt(peer.version(), level))
+        .forEach(peer -> hubs.add(peer.name()));
+    hubs.retainAll(status.writableHubs());
+    return hubs;
+  }
+
+  private static boolean worksAt(@Nullable String version, ReleaseLevel level) {
+    ReleaseLevel newest = version == null ? null : ReleaseLevel.ofVersion(version);
+    return newest != null && newest.includes(level);
   }
 
   /** The last epoch of the change that the hub has already. */

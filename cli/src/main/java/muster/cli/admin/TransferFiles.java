@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import muster.cli.read.ProofFiles;
+import muster.proof.log.Frontier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +56,16 @@ final class TransferFiles {
       return SignedRoster.readFrom(reader);
     } catch (MalformedException e) {
       throw unusable(file, e.getMessage());
+    }
+  }
+
+  /** What an export or a proof lists. */
+  static Frontier frontierOf(Path file) throws IOException {
+    if (!isOne(file)) {
+      return ProofFiles.frontierOf(file);
+    }
+    try (TransferReader reader = open(file)) {
+      return reader.frontier();
     }
   }
 

@@ -194,6 +194,9 @@ public final class QueryCommand implements Callable<Integer> {
         listing.add(Objects.requireNonNull(page.evidence()));
       }
       for (JsonNode listed : page.results()) {
+        if (subject.endsBefore(listed)) {
+          return;
+        }
         JsonNode result =
             question.subject() instanceof Question.ContestedKeys
                 ? OmittedCandidates.wholeValue(listed, page, client, question.blobs())
@@ -268,7 +271,7 @@ public final class QueryCommand implements Callable<Integer> {
       if (evidenceBytes > MAX_PROVED_ANSWER_BYTES) {
         throw CommandFailure.failed(
             "The answer is over 64 MiB, too long for one proof file.",
-            "Narrow it with --key, --prefix or --from, or leave out -o.");
+            "Narrow it with --key, --prefix, --from or --to, or leave out -o.");
       }
     }
   }

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.cli.CommandFailure;
@@ -37,6 +38,9 @@ final class SubjectOptions {
   @Option(names = "--from", paramLabel = "SEQ", description = "With --unit: the first position.")
   private @Nullable Long from;
 
+  @Option(names = "--to", paramLabel = "SEQ", description = "With --unit: stop before this position.")
+  private @Nullable Long to;
+
   @Option(
       names = "--contested",
       description = "List contested keys, of one kind or all, each with two reports that disagree.")
@@ -48,6 +52,11 @@ final class SubjectOptions {
 
   long from() {
     return Objects.requireNonNullElse(from, 0L);
+  }
+
+  /** Whether a unit's listing has come to where it is to stop. */
+  boolean endsBefore(JsonNode record) {
+    return to != null && record.path("seq").longValue() >= to;
   }
 
   boolean listsUnit() {
@@ -65,9 +74,9 @@ final class SubjectOptions {
 
   /** The same records, as changes. */
   ChangeFilter filter(boolean blobs) {
-    if (contested || candidate != null) {
+    if (contested || candidate != null || to != null) {
       throw CommandFailure.badInput(
-          "Changes are records, so --contested and --candidate cannot be followed.",
+          "Changes are records, so --contested, --candidate and --to cannot be followed.",
           "Leave them out.");
     }
     if (!isEmpty()) {
@@ -78,10 +87,13 @@ final class SubjectOptions {
 
   private boolean namesNothing() {
     return !history
-        && Stream.of(kind, key, prefix, candidate, unit, from).allMatch(Objects::isNull);
+        && Stream.of(kind, key, prefix, candidate, unit, from, to).allMatch(Objects::isNull);
   }
 
   Question.Subject subject(boolean proved) {
+    if (to != null && unit == null) {
+      throw CommandFailure.badInput("--to goes with --unit.", "");
+    }
     if (contested) {
       if (kind == null
           || key != null

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.cli.admin.ExportVerification;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,12 +36,12 @@ import picocli.CommandLine.Parameters;
 /** {@code muster verify}. */
 @Command(
     name = "verify",
-    description = "Check a proof, and any decisions in it. Offline unless --audit is given.")
+    description = "Check a proof and any decisions in it, or an export. Offline unless --audit is given.")
 public final class VerifyCommand implements Callable<Integer> {
   /** The verdicts on the file and on any reply to a challenge. */
   private record Audited(Verdict.Valid file, Verdict.@Nullable Valid reply) {}
 
-  @Parameters(paramLabel = "FILE", description = "What `prove -o` or `query -o` wrote.")
+  @Parameters(paramLabel = "FILE", description = "What `prove -o`, `query -o` or `export` wrote.")
   private Path path;
 
   @Option(
@@ -83,6 +84,14 @@ public final class VerifyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (ExportVerification.appliesTo(path)) {
+      if (pin || maxAge != null || hub != null || full) {
+        throw CommandFailure.badInput(
+            path + " is an export or a change, and those options are for proofs.",
+            "Give only --trust, and any --since that it was made with.");
+      }
+      return ExportVerification.run(path, trust().cluster(), since, output);
+    }
     if ((full && hub == null) || (since != null && !full)) {
       throw CommandFailure.badInput(
           "--full needs --audit, and --since needs --full.", "Add --audit HUB --full.");

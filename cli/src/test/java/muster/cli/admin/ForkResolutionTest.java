@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import muster.proof.roster.ReleaseLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,6 +45,19 @@ class ForkResolutionTest {
 
     assertThat(cutOff(resolution)).isEqualTo(stands);
     assertThat(resolution.losesRecords()).isFalse();
+  }
+
+  @Test
+  void aLevelThatOnlyTheOtherBranchHasIsKept() {
+    var hub = new RosterChange.NewHub("h0", "", newKey(), "host", 1);
+    var genesis = new RosterChange.Genesis(newKey(), Hash.ZERO, 1, List.of(hub), 0, 0);
+    Roster old = Roster.of(List.of(genesis.toRecord(0, ReleaseLevel.V0_3)));
+    var turnOn = new RosterChange.SetRelease(ReleaseLevel.V0_4);
+    Roster upgraded = old.apply(turnOn.toRecord(0));
+    Roster rival = old.apply(new RosterChange.SetMaxAge(2).toRecord(0));
+
+    assertThat(new ForkResolution(rival, List.of(rival, upgraded)).carried()).containsExactly(turnOn);
+    assertThat(new ForkResolution(upgraded, List.of(rival, upgraded)).carried()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package muster.cli.admin;
 
+import muster.proof.merge.Page;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -35,13 +37,54 @@ class SigningTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/hand-over-refused-after-signing.md")
-  void aHandOverThatMustWaitHoldsUpNoLaterRevocation() throws IOException {
+  void aHandOverThatMustWaitIsNotSignedAndSoHoldsUpNoRevocation() throws IOException {
     site.start("h0");
-    site.sign("retire-hub", "h2").exitedWith(0);
-    site.sign("revoke", "u1", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
 
+    var refused = site.sign("retire-hub", "h2", "--hub", site.dir("h0"));
+
+    assertThat(refused.exitedWith(1).err()).contains("Only 1 and 1 are in reach", "not signed");
+    assertThat(rosterSize()).isEqualTo(2);
+    site.sign("revoke", "u1", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
     muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(3);
+  }
+
+  @Test
+  void aRevocationNeedsOnlyTheRecordsAroundItsCutOff() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray()).exitedWith(0);
+    Path listing = root.resolve("listing");
+    var listed =
+        muster("query", site.dir("h0"), "--unit=u0", "--from=99", "--to=101", "--fresh=60s", "--json", "-o", listing);
+    assertThat(listed.exitedWith(0).json().findValuesAsText("seq")).containsExactly("99", "100");
+    site.stop("h0", "h1");
+
+    assertThat(site.sign("revoke", "u0", "--seen", listing, "--keep", 99).exitedWith(2).err())
+        .contains("--from 0 --to 1099");
+    long read = Page.MAX_LIMIT - 1;
+    assertThat(site.sign("revoke", "u0", "--seen", listing, "--keep", 100).exitedWith(0).out())
+        .contains("the total changes by -" + read, "Another %,d records".formatted(29_900 - read));
+    site.start("h0", "h1").submit("h0").exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(100);
+  }
+
+  @Test
+  void aRevocationAsksAHubForNoRecordFarBeforeItsCutOff() throws IOException {
+    site.start("h0", "h1").add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray()).exitedWith(0);
+    site.total("h0");
+    List<String> queries = new CopyOnWriteArrayList<>();
+    ApiProxy.Route route =
+        request -> {
+          if (request.getPath().equals("/v1/query")) {
+            queries.add(request.getQuery());
+          }
+          return site.dir("h0");
+        };
+
+    try (var proxy = new ApiProxy(root, route)) {
+      var ran = site.sign("revoke", "u0", "--keep", 29_990, "--hub", proxy.access);
+      assertThat(ran.exitedWith(0).out()).contains("the total changes by -10");
+    }
+
+    assertThat(queries).isNotEmpty().allMatch(query -> query.contains("from=29989"));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package muster.hub.transfer;
 
+import muster.proof.tree.Peaks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -53,7 +54,8 @@ public final class Exporter {
     PatientReader reader = new PatientReader(branch, RUN_BYTES);
     for (long from = start; from < branch.size(); ) {
       Run run = reader.runAt(from);
-      file.add(run);
+      // With the peaks, the file can be checked without the one that it follows.
+      file.add(from == start && start > 0 ? run.withBefore(Peaks.of(branch, start)) : run);
       from = run.end();
     }
   }

@@ -31,8 +31,7 @@ final class PatientReader {
       try {
         return Donor.run(branch, from, branch.size(), runBytes);
       } catch (DamagedException rot) {
-        if (System.nanoTime() - startNanos > PATIENCE.toNanos()
-            || Thread.currentThread().isInterrupted()) {
+        if (!mayWait(startNanos)) {
           throw rot;
         }
         searchOn();
@@ -40,10 +39,19 @@ final class PatientReader {
     }
   }
 
+  /** Whether a wait for good copies that began then may go on. */
+  static boolean mayWait(long startNanos) {
+    return System.nanoTime() - startNanos <= PATIENCE.toNanos() && !Thread.currentThread().isInterrupted();
+  }
+
+  static void pause() {
+    LockSupport.parkNanos(PAUSE.toNanos());
+  }
+
   /** Spends the wait on finding later rot, so that the hub fetches many copies at once. */
   private void searchOn() {
     if (searchedTo == branch.size()) {
-      LockSupport.parkNanos(PAUSE.toNanos());
+      pause();
       return;
     }
     try {

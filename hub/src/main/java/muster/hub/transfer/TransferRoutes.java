@@ -72,14 +72,25 @@ public final class TransferRoutes {
   }
 
   private Reply export(@Nullable Frontier since) throws ApiException {
-    HubView view = view();
-    if (view.damaged()) {
-      throw new ApiException(
-          503,
-          "This hub has damaged records. Try again once it has mended them, or export from another hub.");
-    }
+    HubView view = mendedView();
     return new Reply.Streamed(
         out -> new Exporter(view.holdings(), out).addRecordsBeyond(since).finish());
+  }
+
+  /** Rot that is found just before an export is mended as soon as any that it finds itself. */
+  private HubView mendedView() throws ApiException {
+    long startNanos = System.nanoTime();
+    for (HubView view = view(); ; view = view()) {
+      if (!view.damaged()) {
+        return view;
+      }
+      if (!PatientReader.mayWait(startNanos)) {
+        throw new ApiException(
+            503,
+            "This hub has damaged records. Try again once it has mended them, or export from another hub.");
+      }
+      PatientReader.pause();
+    }
   }
 
   private Reply ingest(Request request) throws ApiException {

@@ -1,5 +1,6 @@
 package muster.io.transfer;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -35,12 +36,14 @@ public record SignedRoster(Roster roster, Seal seal) {
     return of(file.cluster(), runs);
   }
 
-  /** Passes on the runs of those branches, one at a time. */
-  public static void readRuns(TransferReader file, Consumer<Run> action) throws IOException {
-    for (Run run = file.next(); run != null && run.unit() == UnitId.ROSTER; run = file.next()) {
+  /** Passes on the runs of those branches, one at a time, and returns the run that follows. */
+  public static @Nullable Run readRuns(TransferReader file, Consumer<Run> action) throws IOException {
+    Run run;
+    while ((run = file.next()) != null && run.unit() == UnitId.ROSTER) {
       MalformedException.require(file.bytesRead() <= MAX_BYTES, "its roster is over 64 MiB");
       action.accept(run);
     }
+    return run;
   }
 
   /**
