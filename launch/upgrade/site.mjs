@@ -15,7 +15,7 @@ export const NEW = realpathSync(new URL('../../.build/current/bin/muster', impor
 const PATIENCE_MILLIS = 120_000;
 
 export async function eventually(check) {
-  for (const deadline = Date.now() + PATIENCE_MILLIS; ; await sleep(500)) {
+  for (const deadline = Date.now() + PATIENCE_MILLIS; ; await sleep(200)) {
     try {
       return await check();
     } catch (failure) {
@@ -28,12 +28,12 @@ export class Site {
   folder = mkdtempSync(`${tmpdir()}/muster-upgrade-`);
   #running = new Map();
 
-  /** Made by the old release, with no node running. The test's end removes it. */
-  static async create(test, options) {
+  /** Made by that release, with no node running. The test's end removes it. */
+  static async create(test, options, release = OLD) {
     const site = new Site();
     test.after(() => site.#remove());
     const port = await freePorts(Number(process.env.BASE_PORT ?? 17100), 8);
-    site.run(OLD, `init c ${options} --base-port=${port}`);
+    site.run(release, `init c ${options} --base-port=${port}`);
     return Object.assign(site, { port });
   }
 
@@ -66,10 +66,34 @@ export class Site {
     return JSON.parse(this.run(release, `${command} --json`, options).stdout);
   }
 
+  status(hub) {
+    return this.#get(hub, '/v1/status');
+  }
+
+  /** The results on every page of a complete answer. */
+  async wholeAnswer(hub, question) {
+    const path = `/v1/query?${question}&limit=10000`;
+    let page = await this.#get(hub, `${path}&fresh_ms=60000`);
+    assert.equal(page.status, 'complete');
+    const results = page.results;
+    while (page.cursor) {
+      page = await this.#get(hub, `${path}&cursor=${encodeURIComponent(page.cursor)}`);
+      results.push(...page.results);
+    }
+    return results;
+  }
+
+  async #get(hub, path) {
+    const { url, token } = JSON.parse(this.read(`${hub}/api.json`));
+    const reply = await fetch(url + path, { headers: { authorization: `Bearer ${token}`, connection: 'close' } });
+    assert.ok(reply.ok, `${hub} ${path} gave ${reply.status}`);
+    return reply.json();
+  }
+
   /** Starts `hub` or `unit` on a folder, and waits until it serves. */
-  async start(release, role, node) {
+  async start(release, role, node, ...options) {
     const log = openSync(`${this.folder}/${node}.log`, 'a');
-    const child = spawn(release, [role, node], { cwd: this.folder, stdio: ['ignore', 'pipe', log] });
+    const child = spawn(release, [role, node, ...options], { cwd: this.folder, stdio: ['ignore', 'pipe', log] });
     this.#running.set(node, child);
     await Promise.race([once(child.stdout, 'data'), once(child, 'exit')]);
     assert.equal(child.exitCode, null, `${node} did not start`);

@@ -5,9 +5,11 @@ export const hub = (i) => `c/hubs/h${i}`;
 export const unit = (i) => `c/units/u${i}`;
 export const TRUST = '--trust=c/trust.json';
 export const DECIDE = `decide ${unit(7)} --fresh=60s --require=road:R12:state=open`;
+export const TURN_ON = 'set c/authority --release=0.4';
 export const NOT_YET = { exits: [3] };
 
 export const water = (value, id) => ({ kind: 'supply', key: 'water', op: 'add', value, id });
+export const named = (value, name) => ({ ...water(value), name });
 export const road = (state) => ({ kind: 'road', key: 'R12', op: 'set', value: { state } });
 
 export const append = (site, release, node, ...records) => site.run(release, `append ${node} --wait=60s`, { records });

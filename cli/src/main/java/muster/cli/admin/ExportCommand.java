@@ -12,7 +12,6 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
-import muster.cli.read.ProofFiles;
 import muster.client.read.Words;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
@@ -109,7 +108,11 @@ public final class ExportCommand implements Callable<Integer> {
     }
     output.result(
         new Exported(
-            file.toString(), records, Files.size(file), TransferFiles.frontierOf(file).root().hex(), false),
+            file.toString(),
+            records,
+            Files.size(file),
+            TransferFiles.frontierOf(file).root().hex(),
+            false),
         "Wrote %s: %s, saved or not. It is not encrypted. Give it to a hub with `muster ingest`."
             .formatted(file, Words.count(records, "record")));
     return Exit.DONE;

@@ -16,7 +16,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code verify} does with an export or a change, which has records and proves no currency. */
+/**
+ * What {@code verify} does with an export or a change, which has records and proves no currency.
+ */
 public final class ExportVerification {
   private record Sound(
       boolean valid, String status, String root, long records, List<String> couldNotCheck) {}
@@ -47,17 +49,22 @@ public final class ExportVerification {
       TransferCheck.Contents found, String sort, @Nullable Path since, Output output) {
     List<String> gaps = new ArrayList<>();
     if (found.unchecked() > 0) {
-      gaps.add(Words.count(found.unchecked(), "record") + " that only a hub with the earlier ones can check");
+      gaps.add(
+          Words.count(found.unchecked(), "record")
+              + " that only a hub with the earlier ones can check");
     }
     if (!found.partial().isEmpty()) {
       Names names = new Names(found.rosters().getFirst());
-      gaps.add("records of " + Words.some(names.units(found.partial())) + " that are not in this file");
+      gaps.add(
+          "records of " + Words.some(names.units(found.partial())) + " that are not in this file");
     }
     List<String> lines = new ArrayList<>();
     lines.add(
         gaps.isEmpty()
-            ? "Valid %s: the roster and %s, all as they were signed.".formatted(sort, Words.count(found.records(), "record"))
-            : "No fault found in this %s, but COULD NOT CHECK %s.".formatted(sort, String.join("; ", gaps)));
+            ? "Valid %s: the roster and %s, all as they were signed."
+                .formatted(sort, Words.count(found.records(), "record"))
+            : "No fault found in this %s, but COULD NOT CHECK %s."
+                .formatted(sort, String.join("; ", gaps)));
     if (since != null) {
       lines.add("Records that " + since + " lists are taken to be held. Verify that file too.");
     } else if (!gaps.isEmpty()) {

@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.roster.ReleaseLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -9,6 +8,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ChangeHubs;

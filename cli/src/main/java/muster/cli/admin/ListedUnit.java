@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.log.Entry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +18,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Entry;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -48,7 +48,8 @@ interface ListedUnit {
     @Override
     public void forEach(long from, long to, Consumer<Report> action) throws IOException {
       Hubs.use(
-          hub, client -> page(client, Question.ofUnit(nameAt(client, unit), from), to, unit, action));
+          hub,
+          client -> page(client, Question.ofUnit(nameAt(client, unit), from), to, unit, action));
     }
   }
 
@@ -99,7 +100,8 @@ interface ListedUnit {
         "The hub cannot list the unit's records.", "Try again, or ask another hub.");
   }
 
-  private static Reading page(HubClient hub, Question first, long to, UnitInfo unit, Consumer<Report> action)
+  private static Reading page(
+      HubClient hub, Question first, long to, UnitInfo unit, Consumer<Report> action)
       throws IOException {
     Question question = first.withLimit(Page.MAX_LIMIT).canonicalOnly();
     while (true) {

@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import muster.client.read.Words;
+import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
@@ -29,6 +31,7 @@ final class RevocationPreview {
   private static final class Effect {
     BigInteger sumChange = BigInteger.ZERO;
     long countChange;
+    boolean restsOnOthers;
     @Nullable String wordNow;
     @Nullable String wordThen;
   }
@@ -108,6 +111,9 @@ final class RevocationPreview {
     }
     Effect effect = effects.computeIfAbsent(report.series(), _ -> new Effect());
     effect.countChange += change;
+    Details details = report.details();
+    effect.restsOnOthers |=
+        !details.equals(Details.NONE) && !details.equals(Details.NONE.withRole(RecordRole.TAKE));
     if (report.series().op() == Op.ADD) {
       BigInteger amount = new BigInteger(report.content().valueText());
       effect.sumChange = effect.sumChange.add(change < 0 ? amount.negate() : amount);
@@ -134,14 +140,18 @@ final class RevocationPreview {
     long size = report.id().position() + 1;
     boolean within =
         size < cutOff.size() || (size == cutOff.size() && report.id().root().equals(cutOff.root()));
-    return within && report.status() != Report.Status.REPEAT;
+    return within && (countsNow(report) || report.status() == Report.Status.EXCLUDED);
   }
 
   private String text(Op op, Effect effect) {
     String none = readFromStart ? "nothing" : "nothing, or what it said further back";
     return switch (op) {
-      case ADD, COUNT -> "the total changes by %+d".formatted(effect.sumChange);
-      case LOG, SHEET ->
+      case ADD, COUNT ->
+          effect.restsOnOthers
+              ? "the total may change, by what its counts, names and rows leave"
+              : "the total changes by %+d".formatted(effect.sumChange);
+      case SHEET -> "another version of this sheet may count, or none";
+      case LOG ->
           (effect.countChange < 0 ? "loses " : "gains ")
               + Words.count(Math.abs(effect.countChange), "record");
       case SET ->

@@ -73,7 +73,10 @@ final class RosterRevoke extends SigningCommand {
       throw CommandFailure.badInput(
           "The records of " + name + " are needed, to fix the cut-off and to show its effect.",
           "Give --hub HUB. Offline, give --seen with the file of `muster query HUB --unit %s --from %d --to %d -o FILE`."
-              .formatted(name, Math.max(0, keep - LISTED_AROUND), Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
+              .formatted(
+                  name,
+                  Math.max(0, keep - LISTED_AROUND),
+                  Math.min(keep, Long.MAX_VALUE - LISTED_AROUND) + LISTED_AROUND));
     }
     Entry cutOff = cutOff(records, unit, keep);
     List<String> notes = new ArrayList<>(new RevocationPreview(records, unit, cutOff).lines());

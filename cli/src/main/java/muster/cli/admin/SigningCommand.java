@@ -76,7 +76,8 @@ abstract class SigningCommand implements Callable<Integer> {
       Path hub = sources.hub();
       if (hub != null) {
         boolean needsHubs =
-            next.quorum().epoch() > draft.base().quorum().epoch() || next.release() != draft.base().release();
+            next.quorum().epoch() > draft.base().quorum().epoch()
+                || next.release() != draft.base().release();
         notes.addAll(
             Hubs.use(
                 hub,

@@ -1,8 +1,5 @@
 package muster.cli.admin;
 
-import muster.client.read.Words;
-import org.jspecify.annotations.Nullable;
-import muster.proof.roster.ReleaseLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,9 +13,12 @@ import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.client.read.Words;
 import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Quorum;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /** A change that would stop all saving never leaves this machine. */
 final class SubmissionCheck {
@@ -87,7 +87,8 @@ final class SubmissionCheck {
     Optional<Lack> lack = lack(client, held, change);
     if (lack.isPresent()) {
       return List.of(
-          lack.get().text() + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+          lack.get().text()
+              + " Until more are, neither it nor a later change can be submitted, unless you force one.");
     }
     return leftOut(client, held, change);
   }
@@ -98,7 +99,8 @@ final class SubmissionCheck {
     if (!raisesRelease(held, change)) {
       return List.of();
     }
-    List<String> others = new ArrayList<>(namesAt(held, change, presentQuorum(held, change).hubs()));
+    List<String> others =
+        new ArrayList<>(namesAt(held, change, presentQuorum(held, change).hubs()));
     others.removeAll(upgradedHubs(client.status(), change.release()));
     return others.isEmpty()
         ? List.of()
@@ -116,7 +118,9 @@ final class SubmissionCheck {
       HubClient client, List<Roster> held, Roster change, Duration wait, String step)
       throws IOException {
     long startNanos = System.nanoTime();
-    for (var lack = lack(client, held, change); lack.isPresent(); lack = lack(client, held, change)) {
+    for (var lack = lack(client, held, change);
+        lack.isPresent();
+        lack = lack(client, held, change)) {
       if (System.nanoTime() - startNanos >= wait.toNanos()) {
         throw CommandFailure.failed(
             lack.get().text() + " It would stop saving or proving, so it was not " + step + ".",

@@ -1,17 +1,17 @@
 package muster.cli.admin;
 
-import muster.cli.read.ProofFiles;
-import muster.proof.log.Frontier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import muster.cli.CommandFailure;
+import muster.cli.read.ProofFiles;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferReader.BadFrameException;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 

@@ -38,7 +38,10 @@ final class SubjectOptions {
   @Option(names = "--from", paramLabel = "SEQ", description = "With --unit: the first position.")
   private @Nullable Long from;
 
-  @Option(names = "--to", paramLabel = "SEQ", description = "With --unit: stop before this position.")
+  @Option(
+      names = "--to",
+      paramLabel = "SEQ",
+      description = "With --unit: stop before this position.")
   private @Nullable Long to;
 
   @Option(

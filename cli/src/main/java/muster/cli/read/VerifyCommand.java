@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import muster.cli.admin.ExportVerification;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
+import muster.cli.admin.ExportVerification;
 import muster.client.read.ApiJson;
 import muster.client.read.Names;
 import muster.client.read.Words;
@@ -36,7 +36,8 @@ import picocli.CommandLine.Parameters;
 /** {@code muster verify}. */
 @Command(
     name = "verify",
-    description = "Check a proof and any decisions in it, or an export. Offline unless --audit is given.")
+    description =
+        "Check a proof and any decisions in it, or an export. Offline unless --audit is given.")
 public final class VerifyCommand implements Callable<Integer> {
   /** The verdicts on the file and on any reply to a challenge. */
   private record Audited(Verdict.Valid file, Verdict.@Nullable Valid reply) {}

@@ -38,7 +38,9 @@ class ExportVerificationTest extends OnAFreshCluster {
     Path cut = Files.write(root.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 8));
     assertThat(verify(cut).exitedWith(1).out()).startsWith("INVALID: it is cut short");
     Path reordered =
-        altered(export, run -> List.of(new Run(run.start(), null, run.records().reversed(), run.seal())));
+        altered(
+            export,
+            run -> List.of(new Run(run.start(), null, run.records().reversed(), run.seal())));
     assertThat(verify(reordered).exitedWith(1).out()).contains("differ from those signed");
     assertThat(verify(altered(export, run -> List.of(redated(run)))).exitedWith(1).out())
         .contains("no unit on its roster signed");

@@ -1,6 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.roster.ReleaseLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -9,6 +8,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,8 @@ class ForkResolutionTest {
     Roster upgraded = old.apply(turnOn.toRecord(0));
     Roster rival = old.apply(new RosterChange.SetMaxAge(2).toRecord(0));
 
-    assertThat(new ForkResolution(rival, List.of(rival, upgraded)).carried()).containsExactly(turnOn);
+    assertThat(new ForkResolution(rival, List.of(rival, upgraded)).carried())
+        .containsExactly(turnOn);
     assertThat(new ForkResolution(upgraded, List.of(rival, upgraded)).carried()).isEmpty();
   }
 

@@ -1,7 +1,5 @@
 package muster.cli.admin;
 
-import muster.proof.merge.Page;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
@@ -13,15 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import muster.cli.Jvm;
 import muster.cli.Main;
 import muster.client.read.HubClient;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.check.Trust;
+import muster.proof.merge.Page;
 import muster.proof.roster.Roster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a command leaves in the authority's folder. */
 class SigningTest extends OnAFreshCluster {
@@ -50,10 +49,21 @@ class SigningTest extends OnAFreshCluster {
 
   @Test
   void aRevocationNeedsOnlyTheRecordsAroundItsCutOff() throws IOException {
-    site.start("h0", "h1").add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray()).exitedWith(0);
+    site.start("h0", "h1")
+        .add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray())
+        .exitedWith(0);
     Path listing = root.resolve("listing");
     var listed =
-        muster("query", site.dir("h0"), "--unit=u0", "--from=99", "--to=101", "--fresh=60s", "--json", "-o", listing);
+        muster(
+            "query",
+            site.dir("h0"),
+            "--unit=u0",
+            "--from=99",
+            "--to=101",
+            "--fresh=60s",
+            "--json",
+            "-o",
+            listing);
     assertThat(listed.exitedWith(0).json().findValuesAsText("seq")).containsExactly("99", "100");
     site.stop("h0", "h1");
 
@@ -68,7 +78,9 @@ class SigningTest extends OnAFreshCluster {
 
   @Test
   void aRevocationAsksAHubForNoRecordFarBeforeItsCutOff() throws IOException {
-    site.start("h0", "h1").add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray()).exitedWith(0);
+    site.start("h0", "h1")
+        .add("u0", "60s", IntStream.generate(() -> 1).limit(30_000).toArray())
+        .exitedWith(0);
     site.total("h0");
     List<String> queries = new CopyOnWriteArrayList<>();
     ApiProxy.Route route =

@@ -1,6 +1,5 @@
 package muster.hub.transfer;
 
-import muster.proof.tree.Peaks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -11,6 +10,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;

@@ -41,7 +41,8 @@ final class PatientReader {
 
   /** Whether a wait for good copies that began then may go on. */
   static boolean mayWait(long startNanos) {
-    return System.nanoTime() - startNanos <= PATIENCE.toNanos() && !Thread.currentThread().isInterrupted();
+    return System.nanoTime() - startNanos <= PATIENCE.toNanos()
+        && !Thread.currentThread().isInterrupted();
   }
 
   static void pause() {

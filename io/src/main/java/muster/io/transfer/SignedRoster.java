@@ -1,6 +1,5 @@
 package muster.io.transfer;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.tree.HashTree;
+import org.jspecify.annotations.Nullable;
 
 /** One branch of the roster, with the authority's signature over it. */
 public record SignedRoster(Roster roster, Seal seal) {
@@ -37,7 +37,8 @@ public record SignedRoster(Roster roster, Seal seal) {
   }
 
   /** Passes on the runs of those branches, one at a time, and returns the run that follows. */
-  public static @Nullable Run readRuns(TransferReader file, Consumer<Run> action) throws IOException {
+  public static @Nullable Run readRuns(TransferReader file, Consumer<Run> action)
+      throws IOException {
     Run run;
     while ((run = file.next()) != null && run.unit() == UnitId.ROSTER) {
       MalformedException.require(file.bytesRead() <= MAX_BYTES, "its roster is over 64 MiB");

@@ -102,9 +102,11 @@ public final class TransferCheck {
   }
 
   private void begin(Run run, @Nullable Peaks before) {
-    boolean goesOn = last != null && last.unit() == run.unit() && before != null && before.equals(peaks);
+    boolean goesOn =
+        last != null && last.unit() == run.unit() && before != null && before.equals(peaks);
     if (!goesOn) {
-      unbroken = before != null && (before.size() == 0 || earlier.contains(Entry.of(run.unit(), before)));
+      unbroken =
+          before != null && (before.size() == 0 || earlier.contains(Entry.of(run.unit(), before)));
     }
     peaks = before;
   }

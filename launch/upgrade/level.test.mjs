@@ -1,0 +1,94 @@
+// What the previous release can and cannot do once this one's formats are on. See `run` beside this file.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { NEW, OLD, Site, eventually } from './site.mjs';
+import { NOT_YET, TRUST, TURN_ON, append, change, hub, named, queue, road, threeHubs, unit, water, waterAt } from './steps.mjs';
+
+test('a hub that stays behind is never complete without a new record, and counts again once upgraded', async (t) => {
+  const site = await threeHubs(t);
+  for (const i of [0, 1]) await site.upgrade('hub', hub(i));
+  await site.stop(hub(1));
+  site.copy(hub(1), 'before-the-level');
+  await site.start(NEW, 'hub', hub(1));
+  assert.match(site.run(NEW, `status ${hub(0)}`).text, /h2.*: still on 0\.3/);
+
+  change(site, NEW, TURN_ON);
+  site.run(NEW, `flush ${unit(1)} --wait=60s`);
+  append(site, NEW, unit(1), named(20, 'waybill-1'));
+  append(site, OLD, unit(0), water(300));
+
+  site.run(OLD, `query ${hub(2)} --kind=supply --fresh=5s`, NOT_YET);
+  await eventually(async () => assert.deepEqual((await site.status(hub(0))).need_upgrade, ['h2']));
+  site.run(NEW, `export ${hub(0)} -o new.export`);
+  site.run(OLD, `ingest ${hub(2)} new.export`, { exits: [1] });
+  site.run(NEW, `ingest ${hub(2)} new.export`, { exits: [1, 2] });
+  site.run(OLD, `query ${hub(2)} --kind=supply --fresh=5s`, NOT_YET);
+
+  await site.stop(hub(1), 'SIGKILL');
+  await assert.rejects(site.start(OLD, 'hub', hub(1)));
+  assert.match(site.read(`${hub(1)}.log`), /run the version that wrote it/);
+  await site.start(OLD, 'hub', 'before-the-level', '--restored');
+  for (const each of [hub(2), 'before-the-level']) site.run(OLD, `query ${each} --kind=supply --fresh=5s`, NOT_YET);
+  await site.stop('before-the-level');
+
+  await site.start(NEW, 'hub', hub(1));
+  await site.upgrade('hub', hub(2));
+  assert.equal(waterAt(site, NEW, hub(2)), 321);
+});
+
+test('a unit that has the level before any hub only waits, and goes back to no old release', async (t) => {
+  const site = await threeHubs(t);
+  for (const i of [0, 1]) await site.upgrade('hub', hub(i));
+  assert.match(site.run(NEW, `append ${unit(1)}`, { records: [named(20, 'waybill-1')], exits: [2] }).text, /--release 0\.4/);
+  site.run(NEW, `roster ${TURN_ON} -o change`);
+  site.run(NEW, `join ${unit(1)} ${TRUST} --roster=change`);
+  queue(site, NEW, unit(1), water(4000), named(20, 'waybill-1'));
+
+  assert.match(site.run(NEW, `flush ${unit(1)} --via=h0 --wait=3s`, NOT_YET).text, /yet to turn on/);
+  site.run(NEW, `flush ${unit(1)} --via=h2 --wait=3s`, NOT_YET);
+  site.run(NEW, `export ${unit(1)} -o unit.export`);
+  assert.match(site.run(OLD, `append ${unit(1)} --wait=3s`, { records: [water(7)], exits: [1, 2] }).text, /version/);
+  append(site, OLD, unit(0), water(300));
+  assert.equal(waterAt(site, OLD, hub(2)), 301);
+
+  site.run(NEW, `roster submit ${hub(0)} change --wait=60s`);
+  site.run(NEW, `flush ${unit(1)} --wait=60s`);
+  assert.equal(waterAt(site, NEW, hub(1)), 4321);
+});
+
+test('a level on the branch of the roster that is given up stays on', async (t) => {
+  const site = await threeHubs(t);
+  for (const i of [0, 1, 2]) await site.upgrade('hub', hub(i));
+  site.copy('c/authority', 'rival');
+  change(site, NEW, TURN_ON);
+  site.run(NEW, `flush ${unit(1)} --wait=60s`);
+  append(site, NEW, unit(1), named(20, 'waybill-1'));
+  const { root } = site.json(OLD, 'roster set rival --max-age=40s -o rival.change');
+
+  const resolve = `resolve-fork rival --hub=${hub(0)} --keep=${root}`;
+  site.run(OLD, `roster ${resolve} -o change`, { exits: [1, 2] });
+  change(site, NEW, resolve);
+
+  append(site, NEW, unit(1), named(300, 'waybill-2'));
+  append(site, OLD, unit(0), water(4000));
+  assert.equal(waterAt(site, NEW, hub(2)), 4321);
+  assert.equal((await site.status(hub(2))).release, '0.4');
+});
+
+test('old units, readers and checkers work in a new cluster', async (t) => {
+  const site = await Site.create(t, '--hubs=3 --units=3 --crashes=1 --liars=0', NEW);
+  for (const i of [0, 1, 2]) await site.start(NEW, 'hub', hub(i));
+  site.run(OLD, 'keygen late -o late.request');
+  change(site, NEW, 'add c/authority --name=late --request=late.request');
+  site.run(OLD, `join late ${TRUST} --via=127.0.0.1:${site.port}`);
+  append(site, OLD, 'late', water(1), road('open'));
+  append(site, OLD, unit(0), water(300));
+  append(site, NEW, unit(1), named(20, 'waybill-1'));
+
+  site.run(NEW, `prove ${hub(0)} --fresh=60s -o new.proof`);
+  site.run(OLD, `verify new.proof ${TRUST}`);
+  site.run(OLD, `query ${hub(0)} --kind=road --fresh=60s -o road.proof`);
+  site.run(OLD, `verify road.proof ${TRUST}`);
+  site.run(NEW, `verify road.proof ${TRUST} --audit=${hub(1)} --full`);
+  assert.equal(waterAt(site, OLD, hub(1)), 321);
+});
