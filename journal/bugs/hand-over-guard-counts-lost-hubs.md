@@ -10,5 +10,5 @@ Status: fixed
 
 **Fix.** It needs `W` in reach and `R` that are not lost, as `HandOverRule` does.
 
-**Test.** `OperatorTrustTest.lostHubsDoNotCountTowardAHandOver`. The script `hand-over-guard-counts-lost-hubs` now
-exits with 0.
+**Test.** `OperatorTrustTest.lostHubsDoNotCountTowardAHandOver`. The script `hand-over-guard-counts-lost-hubs` has been
+[replaced](../changed-tests-upgrades.md), since the change is now refused before it is signed.

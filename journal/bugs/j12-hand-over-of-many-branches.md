@@ -1,6 +1,6 @@
 # A hand-over carries only eight branches of a revoked log
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 Two fixes were built and failed. A complete one would undo what revocation is for.
 
@@ -56,4 +56,4 @@ And the authority signs offline, so whatever is saved between its look and the r
 **What holds.** If a cut-off does move to a branch that no hub has, that unit's values are [in doubt](thief-counts-under-lost-cut-off.md).
 `export` writes every branch that a hub holds, and `ingest` takes any number.
 
-**Test.** `KnownLimitsTest.aHandOverCarriesEveryBranchOfARevokedLog`, expected to fail.
+**Test.** `KnownLimitsTest.aHandOverCarriesEightBranchesOfARevokedLogAndAnExportTheRest` holds the limit and the way around it.

@@ -1,6 +1,6 @@
 # While hubs are upgraded, nobody proves for a while
 
-Status: open
+Status: fixed, from 0.3 on
 
 **Found by** [the rehearsal of the upgrade](../upgrading.md).
 
@@ -19,6 +19,7 @@ A new hub's `complete` would then have the faults that this release mends, for a
 
 Linking with old hubs without counting them would prove nothing sooner. Proving with fewer than `R` would break claim 2. An old index lacks what the new rules of doubt read, so answering from it would be wrong.
 
-**The way around.** Upgrade a few hubs first, and let them rebuild. Then do the rest without a pause.
+**Fix.** Hubs of 0.3 are sound witnesses, so 0.4 links with them and counts them until [the roster turns its formats on](../rolling-upgrade.md). Hubs rebuild their indexes one at a time,
+while the others answer. Hubs of 0.1 and 0.2 are still refused, for the reason above.
 
-**Test.** `PeerVersionsTest.aHubOfTheReleaseBeforeIsNotRefused`, expected to fail.
+**Tests.** `launch/upgrade/rolling.test.mjs`, with real hubs of 0.3, and `NetworkTest.aHubOfThePreviousReleaseIsLinkedUntilTheLevelIsOn`.

@@ -1,8 +1,8 @@
 # A liar with a unit's key can keep reads `provisional` until the unit is revoked
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
-Fixed once the liar stops. Open while it goes on and exactly `R` honest hubs are up.
+Fixed once the liar stops. It stays while it goes on and exactly `R` honest hubs are up.
 
 **Found by** the notes on [forked logs](../forked-logs.md).
 
@@ -28,4 +28,4 @@ That proof assumes that a branch does not show where it came from. If each hub s
 freely. That needs a new signed format and stored chains, and was not built. No answer is wrong meanwhile, and revoking the unit ends it.
 
 **Tests.** `ForkLimitTest.readsAreCompleteAfterALiarHasGivenEachHubOtherBranches` failed without the fix. `aLiarThatGoesOnAddsBranchesEverMoreSlowly` holds the bound.
-`KnownLimitsTest.readsAreCompleteWhileALiarSpendsEachRenewedQuota` is expected to fail.
+`KnownLimitsTest.aLiarThatSpendsEachRenewedQuotaKeepsReadsProvisionalUntilItsUnitIsRevoked` holds the limit, and shows that revoking ends it while the liar goes on.

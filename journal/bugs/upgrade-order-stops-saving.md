@@ -9,4 +9,4 @@ Status: fixed
 **Cause.** The sentence was about hubs alone. Units link only with their own release too.
 
 **Fix.** The changelog says when each release of unit saves, and at which point to upgrade units so that all go on saving. Step 2 names the budget. The figures follow from `W` = 21, and were not run with 60 hubs.
-[The pause itself](j34-mixed-releases-do-not-link.md) is open.
+[The pause itself](j34-mixed-releases-do-not-link.md) is gone since 0.4.

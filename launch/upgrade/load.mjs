@@ -10,6 +10,8 @@ const WRITE_PAUSE_MILLIS = 10;
 const READ_PAUSE_MILLIS = 50;
 const FRESH_MILLIS = 1000;
 const HANG_MILLIS = 120_000;
+/** Records that go with each write of the last unit, only as load. Raise it to measure pauses under more. */
+const FILLERS = Number(process.env.FILLERS ?? 0);
 
 const now = () => performance.timeOrigin + performance.now();
 
@@ -39,7 +41,7 @@ async function work({ folder, units, hubs, progress }) {
       const { url, token } = JSON.parse(readFileSync(`${folder}/${node}/api.json`, 'utf8'));
       const headers = { authorization: `Bearer ${token}` };
       const reply = await fetch(url + path, { method: body ? 'POST' : 'GET', headers, body, signal: AbortSignal.timeout(HANG_MILLIS) });
-      return reply.ok ? await reply.json() : null;
+      return reply.ok ? JSON.parse((await reply.text()).split('\n')[0]) : null;
     } catch {
       return null;
     }
@@ -47,11 +49,13 @@ async function work({ folder, units, hubs, progress }) {
 
   /** The nth record adds n, so a sum shows which records it has. Each is retried under its id until it is saved. */
   async function write(unit, index) {
+    const filler = `\n${JSON.stringify({ kind: 'filler', key: unit, op: 'log', value: 'x'.repeat(200) })}`;
+    const fillers = filler.repeat(index === units.length - 1 ? FILLERS : 0);
     for (let amount = 1; !stopping; amount++, await sleep(WRITE_PAUSE_MILLIS)) {
       const record = JSON.stringify({ kind: KIND, key: unit, op: 'add', value: amount, id: `n${amount}` });
       const sent = now();
       let reply;
-      while ((reply = await ask(unit, '/v1/append?wait=10s', record))?.state !== 'saved') await sleep(WRITE_PAUSE_MILLIS);
+      while ((reply = await ask(unit, '/v1/append?wait=10s', record + fillers))?.state !== 'saved') await sleep(WRITE_PAUSE_MILLIS);
       history.writes.push({ unit, amount, seq: reply.seq, sent, saved: now() });
       Atomics.store(progress, index, amount);
     }

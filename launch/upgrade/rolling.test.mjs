@@ -60,7 +60,7 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   t.diagnostic(`${history.writes.length} writes, ${history.reads.length} reads, pauses: ${JSON.stringify(pauses(history))}`);
 
   const listing = async (node) => Object.fromEntries(await Promise.all(
-    units.map(async (each, i) => [each, await site.wholeAnswer(node, `unit=u${i}`)])));
+    units.map(async (each) => [each, await site.wholeAnswer(node, `kind=${KIND}&key=${each}&history=true`)])));
   const logs = Object.fromEntries(await Promise.all(hubs.map(async (each) => [each, await listing(each)])));
   assert.deepEqual(broken(history, logs).slice(0, 5), []);
   for (const each of hubs) {

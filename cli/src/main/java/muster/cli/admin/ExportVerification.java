@@ -1,7 +1,6 @@
 package muster.cli.admin;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class ExportVerification {
   public static int run(Path file, Hash cluster, @Nullable Path since, Output output)
       throws IOException {
     List<Entry> earlier = since == null ? List.of() : TransferFiles.frontierOf(since).entries();
-    try (TransferReader reader = new TransferReader(Files.newInputStream(file))) {
+    try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
       String sort = TransferFiles.isChange(reader) ? "change" : "export";
       return report(TransferCheck.of(reader, cluster, earlier), sort, since, output);
     } catch (MalformedException e) {

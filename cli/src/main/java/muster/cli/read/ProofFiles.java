@@ -1,7 +1,8 @@
 package muster.cli.read;
 
+import java.io.BufferedInputStream;
+import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +11,7 @@ import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.read.Evidence;
 import muster.client.read.Words;
+import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
@@ -26,7 +28,12 @@ public final class ProofFiles {
     }
     MalformedException.require(
         Files.size(file) <= ProofFile.MAX_BYTES, "a proof file may be at most 1 GiB");
-    try (InputStream in = Files.newInputStream(file)) {
+    try (var in = new BufferedInputStream(new FileInputStream(file.toFile()))) {
+      if (TransferReader.recognises(in)) {
+        throw CommandFailure.badInput(
+            file + " is an export or a change, and no proof.",
+            "`muster verify` checks those from a file, and not from a pipe.");
+      }
       return ProofFile.read(in);
     }
   }

@@ -46,6 +46,8 @@ class ExportVerificationTest extends OnAFreshCluster {
         .contains("no unit on its roster signed");
     assertThat(verify(altered(export, _ -> List.of())).exitedWith(3).out())
         .contains("COULD NOT CHECK records of u0");
+    bytes["MUSTER-X".length()]++;
+    assertThat(verify(Files.write(cut, bytes)).exitedWith(2).err()).contains("format version 2");
     muster("verify", export, "--trust", "ab".repeat(32)).exitedWith(1);
     verify(export, "--max-age", "1h").exitedWith(2);
   }

@@ -307,9 +307,13 @@ class OperatorTrustTest extends OnAFreshCluster {
     site.start("h1", "h2");
     eventually(() -> status("h0"), now -> now.hubsInReach() == 3 && now.lostHubs().size() == 2);
 
-    site.sign("add", site.csv(List.of("h3", "h4")), "--retire", "h1,h2").exitedWith(0);
+    Path table = site.csv(List.of("h3", "h4"));
+    Ran asked = site.sign("add", table, "--retire", "h1,h2", "--hub", site.dir("h0"));
+    assertThat(asked.exitedWith(1).err()).contains("not lost", "not signed");
+    site.sign("add", table, "--retire", "h1,h2").exitedWith(0);
     Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
     assertThat(ran.exitedWith(1).err()).contains("not lost");
+    assertThat(HubClient.open(site.dir("h0")).roster()).allMatch(held -> held.roster().size() == 2);
   }
 
   @Test

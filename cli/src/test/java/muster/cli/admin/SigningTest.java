@@ -47,6 +47,29 @@ class SigningTest extends OnAFreshCluster {
     muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(3);
   }
 
+  /** Of four hubs, two save and three prove. */
+  @Test
+  void savingGoesOnAfterAHandOverThatLostHubsCannotMakeIsRefused() throws Exception {
+    site.start("h0", "h1", "h2").sign("add", site.csv(List.of("h3"))).exitedWith(0);
+    muster("join", site.dir("h3"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.start("h3").submit("h0").exitedWith(0);
+    site.add("u0", "60s", 5).exitedWith(0);
+    List.of("h0", "h1", "h2", "h3").forEach(site::total);
+    site.stop("h2", "h3");
+    for (String hub : List.of("h2", "h3")) {
+      Files.move(site.dir(hub).resolve("data"), root.resolve(hub + "-data"));
+    }
+    site.start("h2", "h3");
+    eventually(() -> HubClient.open(site.dir("h0")).status(), now -> now.lostHubs().size() == 2);
+    Path table = site.csv(List.of("h4", "h5"));
+
+    site.sign("add", table, "--retire", "h2,h3", "--hub", site.dir("h0")).exitedWith(1);
+    site.sign("add", table, "--retire", "h2,h3").exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(1);
+
+    site.add("u0", "60s", 9).exitedWith(0);
+  }
+
   @Test
   void aRevocationNeedsOnlyTheRecordsAroundItsCutOff() throws IOException {
     site.start("h0", "h1")

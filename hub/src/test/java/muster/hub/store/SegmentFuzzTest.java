@@ -83,10 +83,10 @@ class SegmentFuzzTest {
 
   @Test
   void aSegmentOfAnotherVersionIsRefusedAndLeftAlone() throws IOException {
-    byte[] segment = withRightChecksums(segments().getLast(), 3);
+    byte[] segment = withRightChecksums(segments().getLast(), 4);
     MemoryDisk disk = diskWith(segment);
 
-    assertThatIOException().isThrownBy(() -> Stores.open(disk)).withMessageContaining("version 3");
+    assertThatIOException().isThrownBy(() -> Stores.open(disk)).withMessageContaining("version 4");
     assertThat(disk.readAll(FIRST_SEGMENT)).isEqualTo(segment);
   }
 

@@ -60,6 +60,14 @@ public final class TransferReader implements Closeable {
     }
   }
 
+  /** The same for a stream that may be a pipe. It is left where it was. */
+  public static boolean recognises(BufferedInputStream in) throws IOException {
+    in.mark(TransferFormat.MAGIC.length);
+    boolean found = hasMagic(in);
+    in.reset();
+    return found;
+  }
+
   /** The cluster that the file says it is from. */
   public Hash cluster() {
     return cluster;

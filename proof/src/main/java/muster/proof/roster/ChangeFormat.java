@@ -20,7 +20,10 @@ import muster.proof.roster.RosterChange.SetMaxAge;
 import muster.proof.roster.RosterChange.SetRelease;
 import muster.proof.roster.RosterChange.SetUnit;
 
-/** The bytes of a {@link RosterChange}. */
+/**
+ * The bytes of a {@link RosterChange}. A hub of 0.3 passes over a type that it does not know, so
+ * one that bears on answers must wait for the level, as journal/rolling-upgrade.md sets out.
+ */
 final class ChangeFormat {
   private static final int VERSION = 1;
   private static final int MAX_TEXT_BYTES = 255;

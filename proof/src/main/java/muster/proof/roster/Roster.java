@@ -42,7 +42,7 @@ public final class Roster {
   public static final long DEFAULT_MAX_AGE_MILLIS = 30_000;
 
   /** What held just after one record. */
-  private record Step(Hash root, int epoch, int unitCount, ReleaseLevel release) {}
+  private record Step(Hash root, int epoch, int unitCount) {}
 
   private final List<FieldRecord> records;
   private final List<Step> steps;
@@ -61,8 +61,7 @@ public final class Roster {
         tryApply(members, record);
       }
       at = at.append(record.leafHash());
-      all.add(
-          new Step(at.root(), members.quorums.size() - 1, members.units.size(), members.release));
+      all.add(new Step(at.root(), members.quorums.size() - 1, members.units.size()));
     }
     this.records = List.copyOf(records);
     this.steps = all;
@@ -231,10 +230,6 @@ public final class Roster {
   /** The release whose formats this branch has turned on. */
   public ReleaseLevel release() {
     return members.release;
-  }
-
-  public ReleaseLevel releaseAt(long rosterSize) {
-    return step(rosterSize).release();
   }
 
   /** Whether that release's formats may be written, such as version 2 records for 0.4. */

@@ -37,7 +37,7 @@ class ReleaseLevelTest {
     assertThat(old.records().getFirst().valueText()).isEqualTo("null");
     assertThat(old.allows(ReleaseLevel.V0_4)).isFalse();
     assertThat(upgraded.allows(ReleaseLevel.V0_4)).isTrue();
-    assertThat(upgraded.releaseAt(1)).isEqualTo(ReleaseLevel.V0_3);
+    assertThat(upgraded.at(1).release()).isEqualTo(ReleaseLevel.V0_3);
     assertThat(upgraded.quorum()).isEqualTo(old.quorum());
   }
 

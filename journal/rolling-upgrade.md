@@ -1,0 +1,76 @@
+# Upgrading from 0.3 with no pause
+
+**Problem.** 0.2 and 0.3 each refused the release before, so [nobody proved](bugs/j34-mixed-releases-do-not-link.md) during an upgrade, and units saved only at hubs of their own release.
+0.4 adds a version of record that 0.3 cannot parse, and units in the field cannot all be upgraded in a day.
+
+## The level
+
+Installing a release is kept apart from turning it on. The roster has a **release level**, and until that is 0.4 a hub stores nothing that 0.3 cannot read.
+
+| Where the level is | Why not |
+|---|---|
+| A roster record of version 2 | It would stop 0.3's hubs for certain, and its units too, which need the roster to count receipts |
+| A new field of the genesis | The same, for new clusters |
+| A new type of roster record, also after each new genesis | Every new roster would be a record longer, for no gain |
+| **A new type, and the genesis record's value for new clusters (chosen)** | 0.3 passes over both |
+
+The level begins no epoch, so there is no hand-over. It is never turned off, and `resolve-fork` signs it again if only the abandoned branch had it.
+
+## What keeps 0.3 from a wrong `complete`
+
+Version 2 records need no fence. A hub of 0.3 cannot store one, and if it was saved, one of any `R` witnesses lists it. So that hub is `provisional` by claim 2 as it stands.
+
+The danger is a later roster type that bears on answers, such as a grant. 0.3 would store it, ignore it, and find witnesses for its frontier. Refusing its links is not enough, since a lying hub can pass inventories on.
+
+| Fence | What it costs |
+|---|---|
+| Sign inventories under a new tag | Every proof changes. 0.3's `verify` calls each one `INVALID`, and so do its `decide` and any checker written from the old manual |
+| Pad the standing with stray ids, which 0.3's hubs refuse and its checker ignores | Over 1 kB in every standing, and a rule that rests on an accident |
+| **Echo no inventory that 0.3 has made (chosen)** | One bit of a field that is there already |
+
+The plan was the first, and a model of it had passed. What changed it: any fence that makes 0.3's hubs reject an inventory makes its checker reject it too, because they share the rule.
+But a hub needs one thing that a checker does not, which is to date the inventory by its own clock. Only an echo of its own inventory does that. So a hub at the level leaves 0.3's inventories out of its
+signed echo tree, and the old hub's evidence ages past `max_age`. Proofs keep their bytes.
+
+That needs a signed sign of who made an inventory:
+
+| Field | Why not |
+|---|---|
+| `boot` | Its high bits are the wall clock, so a wrong clock could set the mark |
+| A high bit of `disk mark` | 6 more bytes in each report, and a hub that went back to 0.3 would take its own last inventory for a newer disk, and be lost |
+| **Bit 35 of `counter` (chosen)** | The low 36 bits number the inventories of one run, from zero. At 40 a second, 0.3 would reach that bit after 27 years. Going back is safe, since the next run has a higher generation |
+
+The bit also tells `status` what a hub runs that is reached only through others.
+
+**For whoever adds a roster type that bears on answers.** The fence holds once `W` hubs hold the level, each with that bit in its inventories, and `max_age` has passed since. An old hub then finds at most
+`N - W + b = R - 1` fresh witnesses. The tools must refuse to sign such a type before that, and must not count an old hub's receipt for the level. Raising `max_age` afterwards makes old evidence good
+again, so it starts the wait afresh. No such type exists yet, so that check is not built.
+
+## The other ways in
+
+| Case | What happens |
+|---|---|
+| A version 2 record reaches a hub that lacks the level: pushed, pulled, ingested or from its unit | `Intake` drops or refuses the run, and blames nobody. It comes again once the hub has pulled the roster. The level counts from when it is written, since writes become durable in order |
+| A unit has the level before any hub | Its records stay queued, and it says which change is missing. A hub of 0.3 ends the link, and the unit tries another |
+| A hub goes back to 0.3 after the level | Batches have version 3 from then on, and the checkpoint has a copy of the last header, so 0.3 stops before it changes a file. Else it would take version 2 records for rot |
+| A disk from before the level is restored, under 0.3 | It is one more old hub, and is not echoed |
+| 0.3 ingests a new export | It stops at the first version 2 record of each log, and exits with 1 |
+| 0.3's authority resolves a fork that has the level on the other branch | It cannot parse that record, and signs nothing |
+| The level is signed too early | `roster set --hub` and `submit` refuse unless `max(W, R)` working hubs run 0.4. They only name other hubs, since a destroyed one must not block the upgrade |
+
+## The seam
+
+`PreviousRelease` has all that is known of 0.3: its ALPN name, its last message tag and the counter's bit. `Purpose` offers both names, and `PeerLink` drops a message that the other end's release does not know,
+also inside a routed one. So the protocol treats a new message to an old hub as lost, and needs no case for it. Bundles are broadcast as bytes by the mesh, and do not pass that filter. A new data path
+must therefore either start at the level, when no old hub is linked, or keep 0.3's bundles for links that `Purpose.PREVIOUS_HUB` names. Units of both releases speak one protocol, and `PreviousReleaseTest`
+fails if they are sent anything new.
+
+## Measured
+
+`launch/upgrade/rolling.test.mjs` runs six real hubs, of which four save and prove, with three units of 0.3 and one of 0.4. It upgrades each hub, takes one back and forward again, kills two at once while there
+are three of each release, and turns the level on. Writers retry each record until it is saved, and every hub has a plain and a fresh reader. It prints the longest wait for a save, and the longest time
+in which no hub gave a complete fresh answer.
+
+The longest save took 311 ms and the longest gap in proving 116 ms, at 80 records a second on a busy machine.
+
+A reader that uses only one hub waits while that hub restarts and rebuilds its index. Not measured: a large store, more than one machine, or a hub that loses power, whose units get no reset.
