@@ -17,5 +17,8 @@ public final class Exit {
   /** Went ahead on an override. */
   public static final int OVERRIDDEN = 4;
 
+  /** {@code verify} failed before it could tell whether the file is valid. */
+  public static final int NO_VERDICT = 5;
+
   private Exit() {}
 }

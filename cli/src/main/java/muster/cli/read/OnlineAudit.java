@@ -56,9 +56,9 @@ final class OnlineAudit {
     }
   }
 
-  Verdict.Valid spot(Verdict.Valid checked) throws IOException {
+  Verdict.Valid spot(Verdict.Valid checked, Verdict.@Nullable Valid reply) throws IOException {
     try (AuditedHub source = hub.auditSource()) {
-      return Audit.spot(checked, new Watched(source), Audit.DEFAULT_SAMPLES, random).orThrow();
+      return Audit.spot(checked, new Watched(source, checked, reply), Audit.DEFAULT_SAMPLES, random).orThrow();
     }
   }
 
@@ -66,14 +66,14 @@ final class OnlineAudit {
       Verdict.Valid checked,
       ProofFile file,
       @Nullable Frontier audited,
-      List<Audit.Enclosed> enclosed)
+      List<Audit.Enclosed> enclosed, Verdict.@Nullable Valid reply)
       throws IOException {
     Frontier skipped = Objects.requireNonNullElse(audited, Frontier.of(List.of()));
     try (AuditedHub source = hub.auditSource()) {
       return Audit.since(
               checked,
               file,
-              new Watched(source),
+              new Watched(source, checked, reply),
               TemporaryScratch.inTemporaryFolder(),
               skipped,
               enclosed)
@@ -81,25 +81,36 @@ final class OnlineAudit {
     }
   }
 
-  /** Shows progress. */
+  /** Shows progress, and holds against a hub no records that it never said it had. */
   private final class Watched implements AuditSource {
     private final AuditSource source;
+    private final Verdict.Valid checked;
+    private final Verdict.@Nullable Valid reply;
     private long records;
     private long shownNanos = System.nanoTime();
 
-    Watched(AuditSource source) {
+    Watched(AuditSource source, Verdict.Valid checked, Verdict.@Nullable Valid reply) {
+      this.checked = checked;
+      this.reply = reply;
       this.source = source;
     }
 
     @Override
     public @Nullable RecordProof sample(Entry entry, long position) throws IOException {
       count(1);
-      return source.sample(entry, position);
+      RecordProof sample = source.sample(entry, position);
+      if (sample == null) {
+        requireClaimed(entry);
+      }
+      return sample;
     }
 
     @Override
     public List<FieldRecord> records(Entry entry, long from, long to) throws IOException {
       List<FieldRecord> batch = source.records(entry, from, to);
+      if (batch.isEmpty()) {
+        requireClaimed(entry);
+      }
       count(batch.size());
       return batch;
     }
@@ -107,6 +118,19 @@ final class OnlineAudit {
     @Override
     public @Nullable Peaks peaks(Entry entry, long size) throws IOException {
       return source.peaks(entry, size);
+    }
+
+    /** A hub that signed no part of the file may just be behind it. */
+    private void requireClaimed(Entry lacked) throws IOException {
+      if (reply != null
+          && !reply.hub().equals(checked.hub())
+          && !checked.confirmedBy().contains(reply.hub())
+          && checked.frontier().entriesOf(lacked.unit()).contains(lacked)
+          && reply.frontier().entriesOf(lacked.unit()).stream()
+              .allMatch(own -> own.size() < lacked.size())) {
+        throw new IOException(
+            reply.hub().name() + " is behind the file, so audit " + checked.hub().name() + " or try later");
+      }
     }
 
     private synchronized void count(int more) {

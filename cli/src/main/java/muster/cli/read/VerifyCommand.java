@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,6 +40,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Check a proof and any decisions in it, or an export. Offline unless --audit is given.")
 public final class VerifyCommand implements Callable<Integer> {
+  private static final String OUT_OF_MEMORY =
+      "Java ran out of memory, so give it more with MUSTER_JAVA_OPTIONS=-Xmx4g";
+
   /** The verdicts on the file and on any reply to a challenge. */
   private record Audited(Verdict.Valid file, Verdict.@Nullable Valid reply) {}
 
@@ -78,7 +82,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--since",
       paramLabel = "PROOFFILE",
-      description = "With --full: skip the records of a proof that passed a full audit before.")
+      description = "With --full: skip the records of a proof that passed a full audit before, unless an answer rests on them.")
   private @Nullable Path since;
 
   @Mixin private Output output;
@@ -108,6 +112,10 @@ public final class VerifyCommand implements Callable<Integer> {
       report.fail(String.valueOf(e.getMessage()));
       print(report, false);
       return Exit.FAILED;
+    } catch (OutOfMemoryError e) {
+      report.giveUp(OUT_OF_MEMORY);
+      print(report, false);
+      return Exit.NO_VERDICT;
     }
   }
 
@@ -124,7 +132,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int verify(Trust trust, VerifyReport report, Instant now) throws IOException {
     Checker checker = new Checker(trust.cluster(), Stream::parallel);
-    ProofFile file = ProofFiles.read(path);
+    ProofFile file = readFile();
     Verdict.Valid offline = trust.require(checker.check(file));
     report.claims(offline);
     report.roster(offline, trust);
@@ -134,10 +142,10 @@ public final class VerifyCommand implements Callable<Integer> {
     FileAnswers answers = new FileAnswers(file, new Names(offline.roster()));
     FileDecisions decisions = new FileDecisions(answers, offline.roster(), checker);
     Frontier skipped = since == null ? null : ProofFiles.frontierOf(since);
-    Audited audited =
-        hub == null
-            ? new Audited(offline, null)
-            : Hubs.use(
+    Audited audited = new Audited(offline, null);
+    try {
+      if (hub != null) {
+        audited = Hubs.use(
                 hub,
                 client -> {
                   OnlineAudit auditor = new OnlineAudit(client, output);
@@ -145,10 +153,16 @@ public final class VerifyCommand implements Callable<Integer> {
                   report.challenge(reply, offline);
                   return new Audited(
                       full
-                          ? auditor.full(offline, file, skipped, decisions.proofs())
-                          : auditor.spot(offline),
+                          ? auditor.full(offline, file, skipped, decisions.proofs(), reply)
+                          : auditor.spot(offline, reply),
                       reply);
                 });
+      }
+    } catch (IOException e) {
+      report.auditFailed(String.valueOf(e.getMessage()));
+    } catch (OutOfMemoryError e) {
+      report.auditFailed(OUT_OF_MEMORY);
+    }
     Verdict.Valid valid = audited.file();
     report.audit(valid, answers);
     new DecisionReport(report, valid, now).add(decisions, answers.asksForDecisions());
@@ -157,6 +171,16 @@ public final class VerifyCommand implements Callable<Integer> {
       pin(trust, rosterToPin(audited));
     }
     return valid.label() == Label.PROVISIONAL || !report.checkedAll() ? Exit.NOT_YET : Exit.DONE;
+  }
+
+  private ProofFile readFile() throws IOException {
+    try {
+      return ProofFiles.read(path);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw CommandFailure.badInput("Cannot read " + path + ": " + e + ".", "Nothing was checked.");
+    }
   }
 
   /**

@@ -50,11 +50,27 @@ final class VerifyReport {
   }
 
   void fail(String reason) {
-    json.put("status", "invalid").put("reason", reason);
+    conclude("invalid", "INVALID", reason);
+  }
+
+  /** The file may be valid or not. */
+  void giveUp(String reason) {
+    conclude("unchecked", "NO VERDICT", reason);
+  }
+
+  /** The hub was not caught at anything, but the audit did not come to its end. */
+  void auditFailed(String reason) {
+    json.put("audit_failure", reason);
+    fact("Audit", "stopped: %s", reason);
+    couldNotCheck("the hub's records");
+  }
+
+  private void conclude(String status, String heading, String reason) {
+    json.put("status", status).put("reason", reason);
     if (!lines.isEmpty()) {
       lines.removeFirst();
     }
-    lines.addFirst("INVALID: " + reason + ".");
+    lines.addFirst(heading + ": " + reason + ".");
   }
 
   /** Adds a sentence to the first line, which may be all that is read. */

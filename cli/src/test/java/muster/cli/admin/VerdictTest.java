@@ -62,6 +62,33 @@ class VerdictTest extends OnAFreshCluster {
   }
 
   @Test
+  void anAuditOfAHubThatIsDownSaysNothingAgainstTheFile() {
+    site.stop("h2");
+
+    assertThat(
+            muster("verify", old, "--trust", site.trust, "--audit", site.dir("h2"), "--full")
+                .exitedWith(3)
+                .out())
+        .startsWith("Valid")
+        .contains("COULD NOT CHECK the hub's records");
+  }
+
+  @Test
+  void aHubThatIsBehindAnotherHubsProofDoesNotMakeItInvalid() throws IOException {
+    site.stop("h0");
+    site.add("u0", "60s", 7).exitedWith(0);
+    prove("h2", "newer");
+    site.stop("h1", "h2");
+    site.start("h0");
+
+    assertThat(
+            muster("verify", root.resolve("newer"), "--trust", site.trust, "--audit", site.dir("h0"), "--full")
+                .exitedWith(3)
+                .out())
+        .contains("h0 is behind the file");
+  }
+
+  @Test
   void anAuditOfAHubThatIsCutOffCouldNotCheckThatItIsCurrent() {
     site.stop("h0", "h1");
 

@@ -81,7 +81,7 @@ public final class Audit {
    * Streams every record, recomputes every root, and recomputes each answer in the file.
    *
    * @param checked the verdict on {@code file}
-   * @param scratch gets about 60 bytes for each record, 100 more if it has a request id, and the
+   * @param scratch gets about 40 bytes for each record, 100 more if it has a request id, and the
    *     records that the answers are about
    */
   public static Verdict full(

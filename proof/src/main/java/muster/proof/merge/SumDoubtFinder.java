@@ -126,10 +126,12 @@ public final class SumDoubtFinder {
   private void findCrossings(Coverage coverage) {
     Prefixes checked = new Prefixes(records, Coverage.countOf(coverage.count()).checked());
     long countedMillis = coverage.count().record().timeMillis();
+    Predicate<HeldRecord> late =
+        one -> one.record().timeMillis() <= countedMillis && !checked.has(one);
     boolean lostRow = hasLostRow(coverage);
     ScratchTable correcting = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && coverage.takesIn(one))
+        .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || late.test(one)))
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
     Predicate<HeldRecord> corrects = one -> correcting.has(LookupKey.of(one.id()));
@@ -140,7 +142,7 @@ public final class SumDoubtFinder {
                 ? one.details().role() == RecordRole.CANCEL && corrects.test(one)
                 : corrects.test(one)
                     || (lostRow && one.details().row() != null)
-                    || (one.record().timeMillis() <= countedMillis && !checked.has(one)))
+                    || late.test(one))
         .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
   }
 
