@@ -11,10 +11,10 @@ final class CurrentSheets {
   private static final int MAX_REMEMBERED = 1024;
 
   private final FrontierRecords records;
-  private final Predicate<HeldRecord> known;
+  private final Predicate<PlacedRecord> known;
   private final Map<Series, SheetChoice> choices = new HashMap<>();
 
-  CurrentSheets(FrontierRecords records, Predicate<HeldRecord> known) {
+  CurrentSheets(FrontierRecords records, Predicate<PlacedRecord> known) {
     this.records = records;
     this.known = known;
   }
@@ -31,7 +31,7 @@ final class CurrentSheets {
   }
 
   /** Whether the record is a row of another version, or part of an old import that is replaced. */
-  boolean leaveOut(HeldRecord record) {
+  boolean leaveOut(PlacedRecord record) {
     SheetRow row = record.details().row();
     return row == null
         ? records.replacing(record).anyMatch(known)
@@ -48,7 +48,7 @@ final class CurrentSheets {
                         one -> known.test(one) && records.stands(one) && !records.isSpareCopy(one)))
             .stream()
             .filter(last -> records.superseding(last).noneMatch(known))
-            .map(HeldRecord::report)
+            .map(PlacedRecord::report)
             .toList());
   }
 }

@@ -20,7 +20,7 @@ public final class DoubtFinder {
   private final SeriesRecords series;
   private final FrontierRecords records;
   private final @Nullable MergedSum sum;
-  private final @Nullable Coverage coverage;
+  private final @Nullable CountCoverage coverage;
 
   DoubtFinder(Query.Doubts query, SeriesRecords series) {
     this.query = query;
@@ -47,7 +47,7 @@ public final class DoubtFinder {
       }
       return value.total().signum() != 0 ? new Result.Doubt(Cause.LOOK_ALIKE, value) : null;
     }
-    List<HeldRecord> candidates = series.series().op() == Op.SET ? series.candidates() : List.of();
+    List<PlacedRecord> candidates = series.series().op() == Op.SET ? series.candidates() : List.of();
     if (candidates.isEmpty()) {
       return null;
     }
@@ -61,7 +61,7 @@ public final class DoubtFinder {
   }
 
   /** Gives the records in doubt in no order, and one perhaps for several causes. */
-  void onRecords(BiConsumer<Cause, HeldRecord> found) {
+  void onRecords(BiConsumer<Cause, PlacedRecord> found) {
     Op op = series.series().op();
     if (op != Op.ADD && !query.keys().contains(series.series())) {
       series
@@ -80,7 +80,7 @@ public final class DoubtFinder {
     series
         .standing()
         .filter(one -> dependsOnSuspect(one, suspectSheets))
-        .min(Comparator.comparing(HeldRecord::id))
+        .min(Comparator.comparing(PlacedRecord::id))
         .ifPresent(one -> found.accept(Cause.LACKED_CUT_OFF, one));
     if (sum != null) {
       SumDoubtFinder.find(sum, found);
@@ -96,11 +96,11 @@ public final class DoubtFinder {
         != 0;
   }
 
-  private boolean isCovered(HeldRecord record) {
+  private boolean isCovered(PlacedRecord record) {
     return coverage != null && coverage.covers().has(record);
   }
 
-  private boolean reusesId(HeldRecord record) {
+  private boolean reusesId(PlacedRecord record) {
     UnitBranches unit = records.unit(record.unit());
     if (unit.statusOf(record) != Status.REPEAT || isCovered(record)) {
       return false;
@@ -108,12 +108,12 @@ public final class DoubtFinder {
     if (unit.clashes(record)) {
       return !series.isSuperseded(record);
     }
-    HeldRecord first = series.isSuperseded(record) ? records.find(unit.firstUseOf(record)) : null;
+    PlacedRecord first = series.isSuperseded(record) ? records.find(unit.firstUseOf(record)) : null;
     return first != null && first.series().equals(record.series()) && !series.isSuperseded(first);
   }
 
   /** Whether a unit that is revoked at a lacked cut-off may have decided its status. */
-  private boolean dependsOnSuspect(HeldRecord record, Map<Series, Boolean> suspectSheets) {
+  private boolean dependsOnSuspect(PlacedRecord record, Map<Series, Boolean> suspectSheets) {
     SheetRow row = record.details().row();
     return hasSuspectWord(record)
         || records.replacing(record).anyMatch(this::isSuspect)
@@ -123,11 +123,11 @@ public final class DoubtFinder {
                 sheet -> records.of(sheet).filter(records::stands).anyMatch(this::hasSuspectWord)));
   }
 
-  private boolean hasSuspectWord(HeldRecord record) {
+  private boolean hasSuspectWord(PlacedRecord record) {
     return Stream.concat(Stream.of(record), records.superseding(record)).anyMatch(this::isSuspect);
   }
 
-  private boolean isSuspect(HeldRecord record) {
+  private boolean isSuspect(PlacedRecord record) {
     return records.unit(record.unit()).isSuspect();
   }
 }

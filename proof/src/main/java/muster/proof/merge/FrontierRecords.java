@@ -58,12 +58,12 @@ public final class FrontierRecords {
   }
 
   /** In no order. */
-  public Stream<HeldRecord> of(Series series) {
+  public Stream<PlacedRecord> of(Series series) {
     return listed(held.of(series));
   }
 
   /** Those that supersede or restate any record, in no order. */
-  public Stream<HeldRecord> referring() {
+  public Stream<PlacedRecord> referring() {
     return listed(held.referring());
   }
 
@@ -92,23 +92,23 @@ public final class FrontierRecords {
     return new ScratchTable(held.scratch());
   }
 
-  HeldRecord at(long address) {
+  PlacedRecord at(long address) {
     return held.at(address);
   }
 
-  @Nullable HeldRecord find(RecordId id) {
+  @Nullable PlacedRecord find(RecordId id) {
     return unit(id.unit()).find(id);
   }
 
   /** Whether it is neither excluded nor a repeat. */
-  boolean stands(HeldRecord record) {
+  boolean stands(PlacedRecord record) {
     return unit(record.unit()).statusOf(record).stands();
   }
 
   /** The standing records of its series that have its identity. It is among them if it stands. */
-  Stream<HeldRecord> copiesOf(HeldRecord record) {
+  Stream<PlacedRecord> copiesOf(PlacedRecord record) {
     RecordId origin = record.details().origin();
-    HeldRecord original = origin == null ? record : find(origin);
+    PlacedRecord original = origin == null ? record : find(origin);
     return Stream.concat(
             Stream.ofNullable(original).filter(one -> one.details().origin() == null),
             listed(held.copiesOf(record.identity())))
@@ -116,14 +116,14 @@ public final class FrontierRecords {
   }
 
   /** Whether another record with its identity counts in its place. */
-  boolean isSpareCopy(HeldRecord record) {
+  boolean isSpareCopy(PlacedRecord record) {
     return record.details().origin() != null
         && copiesOf(record)
             .anyMatch(one -> one.details().origin() == null || one.id().compareTo(record.id()) < 0);
   }
 
   /** The standing records that supersede it, its origin or a copy. Some may come twice. */
-  Stream<HeldRecord> superseding(HeldRecord record) {
+  Stream<PlacedRecord> superseding(PlacedRecord record) {
     List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
     listed(held.copiesOf(record.identity()))
         .filter(copy -> copy.series().equals(record.series()) && stands(copy))
@@ -136,10 +136,10 @@ public final class FrontierRecords {
    *
    * @param such whether to heed a record that supersedes the one with that id
    */
-  Predicate<HeldRecord> supersededBy(BiPredicate<HeldRecord, RecordId> such) {
+  Predicate<PlacedRecord> supersededBy(BiPredicate<PlacedRecord, RecordId> such) {
     Originals originals =
         new Originals(id -> {
-          HeldRecord original = find(id);
+          PlacedRecord original = find(id);
           return new Originals.Link(
               superseding(id).anyMatch(by -> such.test(by, id)),
               original == null ? null : Restatement.originalOf(original.record()));
@@ -152,7 +152,7 @@ public final class FrontierRecords {
   }
 
   /** The standing sheet records that replace the old import of which the record is a part. */
-  Stream<HeldRecord> replacing(HeldRecord record) {
+  Stream<PlacedRecord> replacing(PlacedRecord record) {
     OldImport old = record.oldImport();
     return old == null
         ? Stream.empty()
@@ -162,8 +162,8 @@ public final class FrontierRecords {
   }
 
   /** Each branch's last of these records, in id order. */
-  public List<HeldRecord> lastOnEachBranch(Stream<HeldRecord> records) {
-    Map<BranchOf, HeldRecord> last = new HashMap<>();
+  public List<PlacedRecord> lastOnEachBranch(Stream<PlacedRecord> records) {
+    Map<BranchOf, PlacedRecord> last = new HashMap<>();
     records.forEach(record -> {
       for (int index : unit(record.unit()).branchesOf(record)) {
         last.merge(
@@ -172,16 +172,16 @@ public final class FrontierRecords {
             (one, other) -> one.id().position() > other.id().position() ? one : other);
       }
     });
-    TreeSet<HeldRecord> distinct = new TreeSet<>(Comparator.comparing(HeldRecord::id));
+    TreeSet<PlacedRecord> distinct = new TreeSet<>(Comparator.comparing(PlacedRecord::id));
     distinct.addAll(last.values());
     return List.copyOf(distinct);
   }
 
-  private Stream<HeldRecord> superseding(RecordId id) {
+  private Stream<PlacedRecord> superseding(RecordId id) {
     return listed(held.superseding(id)).filter(this::stands);
   }
 
-  private Stream<HeldRecord> listed(Stream<HeldRecord> records) {
+  private Stream<PlacedRecord> listed(Stream<PlacedRecord> records) {
     return records.filter(record -> unit(record.unit()).lists(record));
   }
 

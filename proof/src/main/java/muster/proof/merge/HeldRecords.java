@@ -121,45 +121,45 @@ public final class HeldRecords {
   }
 
   /** Null if that record was not kept. */
-  @Nullable HeldRecord at(HeldLog log, long position) {
+  @Nullable PlacedRecord at(HeldLog log, long position) {
     long address = log.addressOf(position);
     return address == 0 ? null : at(address);
   }
 
-  HeldRecord at(long address) {
+  PlacedRecord at(long address) {
     Decoder in = new Decoder(space.bytesAt(address));
     HeldLog log = logs.get((int) in.varint());
     RecordId id = RecordId.read(in);
     String oldTakeId = in.optional(text -> text.text(FieldRecord.MAX_BYTES));
-    return new HeldRecord(address, log, id, FieldRecord.read(in), oldTakeId);
+    return new PlacedRecord(address, log, id, FieldRecord.read(in), oldTakeId);
   }
 
-  Stream<HeldRecord> of(Series series) {
+  Stream<PlacedRecord> of(Series series) {
     return found(bySeries, LookupKey.of(series));
   }
 
   Stream<Series> seriesOf(String kind) {
-    return found(byKind, LookupKey.of(kind)).map(HeldRecord::series);
+    return found(byKind, LookupKey.of(kind)).map(PlacedRecord::series);
   }
 
   /** Those that supersede or restate any record. */
-  Stream<HeldRecord> referring() {
+  Stream<PlacedRecord> referring() {
     return found(bySuperseded, ALL_REFERRING);
   }
 
-  Stream<HeldRecord> superseding(RecordId id) {
+  Stream<PlacedRecord> superseding(RecordId id) {
     return bySuperseded.isEmpty() ? Stream.empty() : found(bySuperseded, LookupKey.of(id));
   }
 
-  Stream<HeldRecord> copiesOf(RecordId origin) {
+  Stream<PlacedRecord> copiesOf(RecordId origin) {
     return byOrigin.isEmpty() ? Stream.empty() : found(byOrigin, LookupKey.of(origin));
   }
 
-  Stream<HeldRecord> replacing(String kind, OldImport old) {
+  Stream<PlacedRecord> replacing(String kind, OldImport old) {
     return found(byReplaced, LookupKey.of(kind, old));
   }
 
-  private Stream<HeldRecord> found(ScratchLists lists, Hash key) {
+  private Stream<PlacedRecord> found(ScratchLists lists, Hash key) {
     return lists.get(key).mapToObj(this::at);
   }
 

@@ -9,18 +9,18 @@ import java.util.stream.Stream;
 final class HiddenReportFinder {
   private HiddenReportFinder() {}
 
-  static List<HeldRecord> in(SeriesRecords set) {
+  static List<PlacedRecord> in(SeriesRecords set) {
     FrontierRecords records = set.frontier();
     Keys key = Keys.one(set.series().kind(), set.series().key());
-    List<HeldRecord> candidates = set.candidates();
+    List<PlacedRecord> candidates = set.candidates();
     return set.lasts().stream()
         .flatMap(last -> {
-          Predicate<HeldRecord> settled =
+          Predicate<PlacedRecord> settled =
               records.supersededBy((by, id) -> {
                 boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
                 return Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
               });
-          List<HeldRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
+          List<PlacedRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
           long lastSettled =
               upTo(last, set)
                   .filter(settled)
@@ -29,7 +29,7 @@ final class HiddenReportFinder {
                   .orElse(-1);
           return upTo(last, set)
               .filter(one -> one.id().position() > lastSettled && !set.isSuperseded(one))
-              .max(Comparator.comparing(HeldRecord::mention, Mention.RANK))
+              .max(Comparator.comparing(PlacedRecord::mention, Mention.RANK))
               .filter(newest -> hiding.stream().anyMatch(other -> differ(other, newest)))
               .stream();
         })
@@ -37,14 +37,14 @@ final class HiddenReportFinder {
   }
 
   /** The counted records on the branch that ends with {@code last}. */
-  private static Stream<HeldRecord> upTo(HeldRecord last, SeriesRecords set) {
+  private static Stream<PlacedRecord> upTo(PlacedRecord last, SeriesRecords set) {
     return set.all()
         .filter(one -> one.unit() == last.unit() && one.id().position() <= last.id().position())
         .filter(one -> one.id().position() < one.log().sharedWith(last.log()))
         .filter(one -> set.statusOf(one) == Report.Status.COUNTED);
   }
 
-  private static boolean differ(HeldRecord one, HeldRecord other) {
+  private static boolean differ(PlacedRecord one, PlacedRecord other) {
     return !one.report().content().equals(other.report().content());
   }
 }

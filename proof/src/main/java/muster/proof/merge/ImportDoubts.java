@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ImportDoubts {
   /** One import's counted records in the sum. */
   private static final class Rows {
-    @Nullable HeldRecord first;
-    @Nullable HeldRecord firstAdded;
-    @Nullable HeldRecord firstAddedUndo;
+    @Nullable PlacedRecord first;
+    @Nullable PlacedRecord firstAdded;
+    @Nullable PlacedRecord firstAddedUndo;
     final Balance all = new Balance();
     final Balance added = new Balance();
   }
@@ -31,7 +31,7 @@ final class ImportDoubts {
     long count;
     BigInteger sum = BigInteger.ZERO;
 
-    void add(HeldRecord record, boolean undo) {
+    void add(PlacedRecord record, boolean undo) {
       count += undo ? -1 : 1;
       sum = sum.add(record.amount());
     }
@@ -41,7 +41,7 @@ final class ImportDoubts {
     }
   }
 
-  private record Live(HeldRecord first, @Nullable HeldRecord firstAdded, ImportTraits traits) {}
+  private record Live(PlacedRecord first, @Nullable PlacedRecord firstAdded, ImportTraits traits) {}
 
   private final SeriesRecords sum;
   private final Map<String, Rows> sheets = new HashMap<>();
@@ -50,13 +50,13 @@ final class ImportDoubts {
 
   private ImportDoubts(MergedSum merged) {
     sum = merged.records();
-    Coverage coverage = merged.coverage();
+    CountCoverage coverage = merged.coverage();
     sum.counted()
         .filter(one -> one.record().op() == Op.ADD)
         .forEach(one -> note(one, coverage == null || !coverage.takesIn(one)));
   }
 
-  static void find(MergedSum merged, BiConsumer<Cause, HeldRecord> found) {
+  static void find(MergedSum merged, BiConsumer<Cause, PlacedRecord> found) {
     ImportDoubts doubts = new ImportDoubts(merged);
     for (Rows rows : doubts.old.values()) {
       if (rows.firstAddedUndo != null && !rows.added.isEven()) {
@@ -71,7 +71,7 @@ final class ImportDoubts {
     }
   }
 
-  private void note(HeldRecord record, boolean added) {
+  private void note(PlacedRecord record, boolean added) {
     SheetRow row = record.details().row();
     BatchName batch = record.batch();
     Rows rows;
@@ -100,13 +100,13 @@ final class ImportDoubts {
     return Stream.concat(sheets.values().stream(), old.values().stream())
         .filter(rows -> rows.first != null && !rows.all.isEven())
         .map(rows -> {
-          HeldRecord first = Objects.requireNonNull(rows.first);
+          PlacedRecord first = Objects.requireNonNull(rows.first);
           return new Live(first, rows.firstAdded, traitsOf(first));
         })
         .toList();
   }
 
-  private ImportTraits traitsOf(HeldRecord first) {
+  private ImportTraits traitsOf(PlacedRecord first) {
     SheetRow row = first.details().row();
     if (row == null) {
       return ImportTraits.of(
@@ -126,7 +126,7 @@ final class ImportDoubts {
     return apart && one.traits.mayOverlap(other.traits, other.firstAdded != null);
   }
 
-  private static HeldRecord lower(@Nullable HeldRecord one, HeldRecord other) {
+  private static PlacedRecord lower(@Nullable PlacedRecord one, PlacedRecord other) {
     return one == null || other.id().compareTo(one.id()) < 0 ? other : one;
   }
 }

@@ -31,7 +31,7 @@ final class LookupKey {
   }
 
   /** The same for the records of one fact in a series. */
-  static Hash ofFact(HeldRecord held) {
+  static Hash ofFact(PlacedRecord held) {
     return held.details().name().isEmpty() ? of(held.identity()) : of(held.details().name());
   }
 }

@@ -37,7 +37,7 @@ public final class Merge {
     if (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD) {
       return OldDoubts.answer(doubts, records);
     }
-    return new AnswerRows(query, records).answer();
+    return new PageFiller(query, records).answer();
   }
 
   /**

@@ -12,14 +12,14 @@ final class MergedSum {
   private final SeriesRecords sum;
 
   /** The highest first. */
-  private final List<HeldRecord> counts;
+  private final List<PlacedRecord> counts;
 
-  private final @Nullable Coverage coverage;
+  private final @Nullable CountCoverage coverage;
 
   MergedSum(SeriesRecords sum) {
     this.sum = sum;
     counts = candidates(sum);
-    coverage = counts.isEmpty() ? null : new Coverage(sum, counts.getFirst());
+    coverage = counts.isEmpty() ? null : new CountCoverage(sum, counts.getFirst());
   }
 
   SeriesRecords records() {
@@ -27,17 +27,17 @@ final class MergedSum {
   }
 
   /** Null if the sum has no count. */
-  @Nullable Coverage coverage() {
+  @Nullable CountCoverage coverage() {
     return coverage;
   }
 
   /** The candidates among its counts, but for the winner. */
-  List<HeldRecord> rivalCounts() {
+  List<PlacedRecord> rivalCounts() {
     return counts.stream().skip(1).toList();
   }
 
   /** The counted adds that no count takes in. */
-  Stream<HeldRecord> added() {
+  Stream<PlacedRecord> added() {
     return coverage == null
         ? sum.counted().filter(one -> one.record().op() == Op.ADD)
         : coverage.added();
@@ -58,18 +58,18 @@ final class MergedSum {
     return new Result.Sum(sum.series(), List.copyOf(parts.values()));
   }
 
-  private static List<HeldRecord> candidates(SeriesRecords sum) {
+  private static List<PlacedRecord> candidates(SeriesRecords sum) {
     FrontierRecords records = sum.frontier();
-    List<HeldRecord> lasts =
+    List<PlacedRecord> lasts =
         records.lastOnEachBranch(
             sum.all()
                 .filter(one -> one.record().op() == Op.COUNT)
                 .filter(
                     one -> sum.statusOf(one) == Report.Status.COUNTED && !sum.isSuperseded(one)));
-    TreeMap<Mention, HeldRecord> ranked = new TreeMap<>(Mention.RANK.reversed());
+    TreeMap<Mention, PlacedRecord> ranked = new TreeMap<>(Mention.RANK.reversed());
     lasts.forEach(one -> ranked.put(one.mention(), one));
-    for (HeldRecord count : lasts) {
-      Prefixes covers = new Prefixes(records, Coverage.countOf(count).covers());
+    for (PlacedRecord count : lasts) {
+      ListedEntries covers = new ListedEntries(records, CountCoverage.countOf(count).covers());
       ranked.values().removeIf(covers::surelyHas);
     }
     return List.copyOf(ranked.values());

@@ -25,7 +25,7 @@ public final class OldDoubts {
   private final PageBuilder page;
 
   /** The counted records of look-alike keys that {@link #doubted} leaves alone. */
-  private final Map<Series, List<HeldRecord>> alike = new HashMap<>();
+  private final Map<Series, List<PlacedRecord>> alike = new HashMap<>();
 
   private OldDoubts(Query.Doubts query, FrontierRecords records) {
     this.query = query;
@@ -41,7 +41,7 @@ public final class OldDoubts {
     return doubts.page();
   }
 
-  private void noteReferences(HeldRecord record) {
+  private void noteReferences(PlacedRecord record) {
     UnitBranches unit = records.unit(record.unit());
     Keys keys = query.keys();
     boolean selected =
@@ -64,7 +64,7 @@ public final class OldDoubts {
   private void add(Series series) {
     records
         .of(series)
-        .sorted(Comparator.comparing(HeldRecord::id))
+        .sorted(Comparator.comparing(PlacedRecord::id))
         .forEach(record -> {
           Selected selected = selected(record);
           if (!doubted.add(selected) && selected.report().status() == Status.COUNTED) {
@@ -73,7 +73,7 @@ public final class OldDoubts {
         });
   }
 
-  private Selected selected(HeldRecord record) {
+  private Selected selected(PlacedRecord record) {
     UnitBranches unit = records.unit(record.unit());
     Status status = unit.statusOf(record);
     List<Integer> branches = unit.branchesOf(record);
@@ -122,7 +122,7 @@ public final class OldDoubts {
     return page.build();
   }
 
-  private void addAlike(Series series, List<HeldRecord> counted, Map<Place, Runnable> rows) {
+  private void addAlike(Series series, List<PlacedRecord> counted, Map<Place, Runnable> rows) {
     List<Report> reports = counted.stream().map(one -> selected(one).report()).toList();
     if (series.op() == Op.LOG) {
       reports.forEach(report -> list(report, rows));
@@ -132,7 +132,7 @@ public final class OldDoubts {
       Result.Sum sum = new Result.Sum(series, List.copyOf(parts.values()));
       rows.put(new Place(series, null), () -> page.add(sum));
     } else {
-      List<HeldRecord> candidates =
+      List<PlacedRecord> candidates =
           records.lastOnEachBranch(counted.stream()).stream()
               .filter(last -> !superseded.contains(last.id()))
               .toList();

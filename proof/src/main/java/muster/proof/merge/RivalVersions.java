@@ -14,8 +14,8 @@ import muster.proof.log.SheetRow;
 /** Finds where another candidate of a sheet would give a series other rows. */
 final class RivalVersions {
   /** One version's rows in the series. A count is no part of {@code added}. */
-  private record Rows(HeldRecord first, HeldRecord last, long count, BigInteger added) {
-    static Rows of(HeldRecord row) {
+  private record Rows(PlacedRecord first, PlacedRecord last, long count, BigInteger added) {
+    static Rows of(PlacedRecord row) {
       return new Rows(row, row, 1, row.record().op() == Op.ADD ? row.amount() : BigInteger.ZERO);
     }
 
@@ -41,7 +41,7 @@ final class RivalVersions {
    * @param counted whether a count covers a sheet record
    */
   static void find(
-      SeriesRecords series, Predicate<HeldRecord> counted, Consumer<HeldRecord> found) {
+      SeriesRecords series, Predicate<PlacedRecord> counted, Consumer<PlacedRecord> found) {
     FrontierRecords records = series.frontier();
     Map<Series, Map<RecordId, Rows>> bySheet = new HashMap<>();
     series
@@ -70,7 +70,7 @@ final class RivalVersions {
   }
 
   private static void note(
-      HeldRecord record, SeriesRecords series, Map<Series, Map<RecordId, Rows>> bySheet) {
+      PlacedRecord record, SeriesRecords series, Map<Series, Map<RecordId, Rows>> bySheet) {
     SheetRow row = Objects.requireNonNull(record.details().row());
     Series sheet = CurrentSheets.seriesOf(series.series().kind(), row);
     SheetChoice choice = series.sheets().of(sheet);

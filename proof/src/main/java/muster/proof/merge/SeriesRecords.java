@@ -14,7 +14,7 @@ final class SeriesRecords {
   private final FrontierRecords records;
   private final CurrentSheets sheets;
   private final Series series;
-  private final Predicate<HeldRecord> superseded;
+  private final Predicate<PlacedRecord> superseded;
 
   /** The address of the record that counts for each name. */
   private final ScratchTable byName;
@@ -47,41 +47,41 @@ final class SeriesRecords {
     return sheets;
   }
 
-  Stream<HeldRecord> all() {
+  Stream<PlacedRecord> all() {
     return records.of(series);
   }
 
-  Stream<HeldRecord> standing() {
+  Stream<PlacedRecord> standing() {
     return all().filter(records::stands);
   }
 
-  Stream<HeldRecord> counted() {
+  Stream<PlacedRecord> counted() {
     return all().filter(one -> statusOf(one) == Status.COUNTED);
   }
 
-  Status statusOf(HeldRecord record) {
+  Status statusOf(PlacedRecord record) {
     Status status = statusByItself(record);
     return status == Status.COUNTED && losesItsName(record) ? Status.DUPLICATE : status;
   }
 
-  boolean isSuperseded(HeldRecord record) {
+  boolean isSuperseded(PlacedRecord record) {
     return superseded.test(record);
   }
 
   /** Whether it is a duplicate by its name, and the record that counts says something else. */
-  boolean conflictsByName(HeldRecord record) {
+  boolean conflictsByName(PlacedRecord record) {
     return statusByItself(record) == Status.COUNTED
         && losesItsName(record)
         && !countedFor(record).report().content().equals(record.report().content());
   }
 
   /** The record that counts for the name of this one, which must have one. */
-  HeldRecord countedFor(HeldRecord named) {
+  PlacedRecord countedFor(PlacedRecord named) {
     return records.at(byName.get(LookupKey.ofFact(named)));
   }
 
   /** Whether it takes the adds of its series that it supersedes out of the sum. */
-  boolean removes(HeldRecord superseder) {
+  boolean removes(PlacedRecord superseder) {
     return superseder.record().op() == Op.ADD
         && superseder.series().equals(series)
         && (!superseder.details().name().isEmpty()
@@ -89,26 +89,26 @@ final class SeriesRecords {
   }
 
   /** Each branch's last counted record, in id order. */
-  List<HeldRecord> lasts() {
+  List<PlacedRecord> lasts() {
     return records.lastOnEachBranch(counted());
   }
 
   /** Those of a {@code set} value, in id order. */
-  List<HeldRecord> candidates() {
+  List<PlacedRecord> candidates() {
     return lasts().stream().filter(last -> !isSuperseded(last)).toList();
   }
 
-  Report report(HeldRecord record, Page page) {
+  Report report(PlacedRecord record, Page page) {
     return Report.of(
         record.id(), record.record(), page.blobs(), statusOf(record), isSuperseded(record));
   }
 
   /** The row of a {@code set} value with these candidates. */
-  Result.Latest latest(List<HeldRecord> candidates, Query query) {
+  Result.Latest latest(List<PlacedRecord> candidates, Query query) {
     return SetRow.answering(query, series, candidates);
   }
 
-  private Status statusByItself(HeldRecord record) {
+  private Status statusByItself(PlacedRecord record) {
     Status status = records.unit(record.unit()).statusOf(record);
     if (!status.stands()) {
       return status;
@@ -121,11 +121,11 @@ final class SeriesRecords {
     return removed || sheets.leaveOut(record) ? Status.VOID : Status.COUNTED;
   }
 
-  private boolean losesItsName(HeldRecord record) {
+  private boolean losesItsName(PlacedRecord record) {
     return sharesItsName(record) && !countedFor(record).id().equals(record.id());
   }
 
-  private boolean sharesItsName(HeldRecord record) {
+  private boolean sharesItsName(PlacedRecord record) {
     Op op = record.record().op();
     return !record.details().name().isEmpty()
         && (op == Op.ADD || (op == Op.LOG && !isSuperseded(record)));

@@ -24,8 +24,8 @@ public final class SetRow {
   }
 
   /** The same, from the candidates' records. */
-  public static Result.Latest answering(Query query, Series series, List<HeldRecord> candidates) {
-    List<Mention> mentions = candidates.stream().map(HeldRecord::mention).toList();
+  public static Result.Latest answering(Query query, Series series, List<PlacedRecord> candidates) {
+    List<Mention> mentions = candidates.stream().map(PlacedRecord::mention).toList();
     return answering(
         query,
         series,

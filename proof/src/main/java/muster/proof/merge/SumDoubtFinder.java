@@ -20,21 +20,21 @@ public final class SumDoubtFinder {
   private final MergedSum merged;
   private final SeriesRecords sum;
   private final FrontierRecords records;
-  private final BiConsumer<Cause, HeldRecord> found;
+  private final BiConsumer<Cause, PlacedRecord> found;
 
-  private SumDoubtFinder(MergedSum merged, BiConsumer<Cause, HeldRecord> found) {
+  private SumDoubtFinder(MergedSum merged, BiConsumer<Cause, PlacedRecord> found) {
     this.merged = merged;
     this.sum = merged.records();
     this.records = sum.frontier();
     this.found = found;
   }
 
-  static void find(MergedSum merged, BiConsumer<Cause, HeldRecord> found) {
+  static void find(MergedSum merged, BiConsumer<Cause, PlacedRecord> found) {
     SumDoubtFinder finder = new SumDoubtFinder(merged, found);
     finder.findEnteredTwice();
     finder.findOldRecords();
     ImportDoubts.find(merged, found);
-    Coverage coverage = merged.coverage();
+    CountCoverage coverage = merged.coverage();
     if (coverage != null) {
       finder.findRivalCounts(coverage);
       finder.findCrossings(coverage);
@@ -42,7 +42,7 @@ public final class SumDoubtFinder {
     }
   }
 
-  static boolean isTake(HeldRecord record) {
+  static boolean isTake(PlacedRecord record) {
     BatchName batch = record.batch();
     return record.details().role() == RecordRole.TAKE
         || record.oldTakeId() != null
@@ -78,7 +78,7 @@ public final class SumDoubtFinder {
     }
   }
 
-  private static boolean mayBeEnteredTwice(HeldRecord record) {
+  private static boolean mayBeEnteredTwice(PlacedRecord record) {
     BatchName batch = record.batch();
     return record.record().op() == Op.ADD
         && !record.record().requestId().isEmpty()
@@ -86,7 +86,7 @@ public final class SumDoubtFinder {
         && (batch == null || batch.role() == BatchName.Role.TAKE);
   }
 
-  private static Hash entryOf(HeldRecord record) {
+  private static Hash entryOf(PlacedRecord record) {
     return LookupKey.of(record.record().valueText() + " " + record.record().requestId());
   }
 
@@ -108,25 +108,25 @@ public final class SumDoubtFinder {
   }
 
   /** The decision that a take belongs to, if its request id or its place shows one. */
-  private static Stream<Hash> refOf(HeldRecord record) {
+  private static Stream<Hash> refOf(PlacedRecord record) {
     String requestId = isTake(record) ? record.record().requestId() : "";
     return Stream.ofNullable(
             Subtraction.of(record.unit(), record.record().op(), requestId, record.oldTakeId()))
         .map(take -> LookupKey.of(take.ref()));
   }
 
-  private void findRivalCounts(Coverage coverage) {
-    List<HeldRecord> rivals = merged.rivalCounts();
+  private void findRivalCounts(CountCoverage coverage) {
+    List<PlacedRecord> rivals = merged.rivalCounts();
     BigInteger total = rivals.isEmpty() ? BigInteger.ZERO : coverage.total();
     rivals.stream()
-        .filter(one -> rivals.size() >= MAX_COUNTS || !new Coverage(sum, one).total().equals(total))
+        .filter(one -> rivals.size() >= MAX_COUNTS || !new CountCoverage(sum, one).total().equals(total))
         .forEach(one -> found.accept(Cause.RIVAL_COUNTS, one));
   }
 
-  private void findCrossings(Coverage coverage) {
-    Prefixes checked = new Prefixes(records, Coverage.countOf(coverage.count()).checked());
+  private void findCrossings(CountCoverage coverage) {
+    ListedEntries checked = new ListedEntries(records, CountCoverage.countOf(coverage.count()).checked());
     long countedMillis = coverage.count().record().timeMillis();
-    Predicate<HeldRecord> late =
+    Predicate<PlacedRecord> late =
         one -> one.record().timeMillis() <= countedMillis && !checked.has(one);
     boolean lostRow = hasLostRow(coverage);
     ScratchTable correcting = records.newTable();
@@ -134,7 +134,7 @@ public final class SumDoubtFinder {
         .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || late.test(one)))
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
-    Predicate<HeldRecord> corrects = one -> correcting.has(LookupKey.of(one.id()));
+    Predicate<PlacedRecord> corrects = one -> correcting.has(LookupKey.of(one.id()));
     coverage
         .added()
         .filter(one ->
@@ -147,7 +147,7 @@ public final class SumDoubtFinder {
   }
 
   /** Whether a sheet or an old import has dropped a row since the count, which nothing repeats. */
-  private boolean hasLostRow(Coverage coverage) {
+  private boolean hasLostRow(CountCoverage coverage) {
     ScratchTable counted = records.newTable();
     sum.counted()
         .filter(one -> one.record().op() == Op.ADD && !one.details().name().isEmpty())
@@ -161,8 +161,8 @@ public final class SumDoubtFinder {
                 && !counted.has(LookupKey.ofFact(one)));
   }
 
-  private void findLackedRecords(Coverage coverage) {
-    Prefixes covers = coverage.covers();
+  private void findLackedRecords(CountCoverage coverage) {
+    ListedEntries covers = coverage.covers();
     if (covers.lacksAny()
         && (sum.standing().anyMatch(covers::mayHave)
             || coverage

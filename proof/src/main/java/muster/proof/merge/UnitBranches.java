@@ -61,17 +61,17 @@ public final class UnitBranches {
   }
 
   /** The indexes of the entries on which a record is not excluded. */
-  public List<Integer> branchesOf(HeldRecord record) {
+  public List<Integer> branchesOf(PlacedRecord record) {
     return indexes().filter(i -> has(i, standing[i], record)).boxed().toList();
   }
 
   /** Null if that record was not kept. A log's first always is. */
-  public @Nullable HeldRecord at(int branch, long position) {
+  public @Nullable PlacedRecord at(int branch, long position) {
     return position < entries.get(branch).size() ? held.at(logs.get(branch), position) : null;
   }
 
   /** Excluded, repeat, or else counted. */
-  public Status statusOf(HeldRecord record) {
+  public Status statusOf(PlacedRecord record) {
     if (indexes().noneMatch(i -> has(i, standing[i], record))) {
       return Status.EXCLUDED;
     }
@@ -79,7 +79,7 @@ public final class UnitBranches {
   }
 
   /** Whether a repeat is the first use of its request id on its own branch. */
-  public boolean isOutranked(HeldRecord repeat) {
+  public boolean isOutranked(PlacedRecord repeat) {
     return ownUse(repeat).position() == repeat.id().position();
   }
 
@@ -87,7 +87,7 @@ public final class UnitBranches {
    * Whether a repeat loses its request id to a different record. It is compared with the id's first
    * use on its own branch or, if it is that, with the lower first uses on other branches.
    */
-  public boolean clashes(HeldRecord repeat) {
+  public boolean clashes(PlacedRecord repeat) {
     long digest = Retries.digest(repeat.record());
     return isOutranked(repeat)
         ? lowerUses(repeat).anyMatch(use -> use.digest() != digest)
@@ -95,12 +95,12 @@ public final class UnitBranches {
   }
 
   /** The record that has a repeat's request id, and is no repeat. */
-  RecordId firstUseOf(HeldRecord repeat) {
+  RecordId firstUseOf(PlacedRecord repeat) {
     return lowerUses(repeat).map(Use::id).min(RecordId::compareTo).orElseThrow();
   }
 
   /** Whether it is in the frontier, as read from the first entry that has it. */
-  boolean lists(HeldRecord record) {
+  boolean lists(PlacedRecord record) {
     for (int i = 0; i < logs.size(); i++) {
       if (has(i, entries.get(i).size(), record)) {
         return logs.get(i) == record.log();
@@ -110,9 +110,9 @@ public final class UnitBranches {
   }
 
   /** Null unless the frontier has that record, and it was kept. */
-  @Nullable HeldRecord find(RecordId id) {
+  @Nullable PlacedRecord find(RecordId id) {
     for (int i = 0; i < logs.size(); i++) {
-      HeldRecord there = at(i, id.position());
+      PlacedRecord there = at(i, id.position());
       if (there != null && there.id().equals(id)) {
         return there;
       }
@@ -132,17 +132,17 @@ public final class UnitBranches {
     return logs.get(branch);
   }
 
-  private boolean has(int branch, long size, HeldRecord record) {
+  private boolean has(int branch, long size, PlacedRecord record) {
     long position = record.id().position();
     return position < size && position < logs.get(branch).sharedWith(record.log());
   }
 
-  private FirstUse ownUse(HeldRecord record) {
+  private FirstUse ownUse(PlacedRecord record) {
     return Objects.requireNonNull(held.firstUse(record.log(), record.record().requestId()));
   }
 
   /** Each branch's first use of the record's request id, if it stands and has a lower id. */
-  private Stream<Use> lowerUses(HeldRecord record) {
+  private Stream<Use> lowerUses(PlacedRecord record) {
     String requestId = record.record().requestId();
     List<Use> lower = new ArrayList<>(0);
     for (int i = 0; i < logs.size() && !requestId.isEmpty(); i++) {

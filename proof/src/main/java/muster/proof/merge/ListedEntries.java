@@ -9,7 +9,7 @@ import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 
 /** Entries that a count lists, and which of a frontier's records lie within them. */
-final class Prefixes {
+final class ListedEntries {
   private record Held(HeldLog log, long size) {}
 
   private final Map<Long, List<Held>> held = new HashMap<>();
@@ -17,7 +17,7 @@ final class Prefixes {
   /** The longest entry of each unit that the frontier lacks. */
   private final Map<Long, Long> lacked = new HashMap<>();
 
-  Prefixes(FrontierRecords records, List<Entry> entries) {
+  ListedEntries(FrontierRecords records, List<Entry> entries) {
     for (Entry entry : entries) {
       if (entry.unit() == UnitId.ROSTER || entry.size() == 0) {
         continue;
@@ -38,19 +38,19 @@ final class Prefixes {
   }
 
   /** Whether the record itself is in an entry that the frontier has. */
-  boolean surelyHas(HeldRecord record) {
+  boolean surelyHas(PlacedRecord record) {
     long position = record.id().position();
     return held.getOrDefault(record.unit(), List.of()).stream()
         .anyMatch(one -> position < one.size() && position < one.log().sharedWith(record.log()));
   }
 
   /** Whether a lacked entry reaches past the position of the record, or of its origin. */
-  boolean mayHave(HeldRecord record) {
+  boolean mayHave(PlacedRecord record) {
     return mayHave(record.id()) || mayHave(record.identity());
   }
 
   /** Whether the record or its origin lies within, or may. */
-  boolean has(HeldRecord record) {
+  boolean has(PlacedRecord record) {
     RecordId origin = record.details().origin();
     return surelyHas(record) || mayHave(record) || (origin != null && surelyHas(origin));
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldTakeId what {@link OldTakes#next} gave for it
  */
-public record HeldRecord(
+public record PlacedRecord(
     long address, HeldLog log, RecordId id, FieldRecord record, @Nullable String oldTakeId) {
   public long unit() {
     return id.unit();

@@ -9,18 +9,18 @@ import muster.proof.merge.Report.Status;
 import muster.proof.scratch.ScratchTable;
 
 /** The facts of a sum that one count takes in. */
-final class Coverage {
+final class CountCoverage {
   private final SeriesRecords sum;
-  private final HeldRecord count;
-  private final Prefixes covers;
+  private final PlacedRecord count;
+  private final ListedEntries covers;
   private final CurrentSheets sheetsThen;
   private final ScratchTable facts;
 
-  Coverage(SeriesRecords sum, HeldRecord count) {
+  CountCoverage(SeriesRecords sum, PlacedRecord count) {
     this.sum = sum;
     this.count = count;
     FrontierRecords records = sum.frontier();
-    covers = new Prefixes(records, countOf(count).covers());
+    covers = new ListedEntries(records, countOf(count).covers());
     sheetsThen = new CurrentSheets(records, covers::has);
     ScratchTable listed = records.newTable();
     sum.all().forEach(one -> noteListed(one, listed));
@@ -30,38 +30,38 @@ final class Coverage {
         .forEach(one -> facts.add(LookupKey.ofFact(one)));
   }
 
-  static Count countOf(HeldRecord count) {
+  static Count countOf(PlacedRecord count) {
     return Objects.requireNonNull(count.details().count());
   }
 
-  HeldRecord count() {
+  PlacedRecord count() {
     return count;
   }
 
-  Prefixes covers() {
+  ListedEntries covers() {
     return covers;
   }
 
-  boolean takesIn(HeldRecord add) {
+  boolean takesIn(PlacedRecord add) {
     return facts.has(LookupKey.ofFact(add));
   }
 
   /** Whether it lies within what the count covers, and its sheet had it then. */
-  boolean wasThere(HeldRecord add) {
+  boolean wasThere(PlacedRecord add) {
     return covers.has(add) && !sheetsThen.leaveOut(add);
   }
 
   /** The counted adds that come on top of the count. */
-  Stream<HeldRecord> added() {
+  Stream<PlacedRecord> added() {
     return sum.counted().filter(one -> one.record().op() == Op.ADD && !takesIn(one));
   }
 
   BigInteger total() {
-    return added().map(HeldRecord::amount).reduce(count.amount(), BigInteger::add);
+    return added().map(PlacedRecord::amount).reduce(count.amount(), BigInteger::add);
   }
 
   /** Notes what counts include, and the request ids of the repeats that are covered. */
-  private void noteListed(HeldRecord record, ScratchTable listed) {
+  private void noteListed(PlacedRecord record, ScratchTable listed) {
     if (!record.id().equals(count.id()) && !covers.has(record)) {
       return;
     }
@@ -75,7 +75,7 @@ final class Coverage {
     }
   }
 
-  private static boolean isListed(HeldRecord add, ScratchTable listed) {
+  private static boolean isListed(PlacedRecord add, ScratchTable listed) {
     String requestId = add.record().requestId();
     String name = add.details().name().isEmpty() ? requestId : add.details().name();
     return !listed.isEmpty()

@@ -15,13 +15,13 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
 
 /** Fills one page of an answer, a series at a time. */
-final class AnswerRows {
+final class PageFiller {
   private final Query query;
   private final FrontierRecords records;
   private final CurrentSheets sheets;
   private final PageBuilder page;
 
-  AnswerRows(Query query, FrontierRecords records) {
+  PageFiller(Query query, FrontierRecords records) {
     this.query = query;
     this.records = records;
     sheets = new CurrentSheets(records, _ -> true);
@@ -71,7 +71,7 @@ final class AnswerRows {
         page.add(sum);
       }
     } else if (series.counted().findAny().isPresent()) {
-      List<HeldRecord> shown =
+      List<PlacedRecord> shown =
           query instanceof Query.Overruled
               ? series.lasts().stream().filter(this::isOverruled).toList()
               : series.candidates();
@@ -80,19 +80,19 @@ final class AnswerRows {
   }
 
   /** Whether another unit supersedes it, or the report that it restates. */
-  private boolean isOverruled(HeldRecord last) {
+  private boolean isOverruled(PlacedRecord last) {
     return records.supersededBy((by, id) -> by.unit() != id.unit()).test(last);
   }
 
-  private static boolean isOf(Query.Requested asked, HeldRecord record) {
+  private static boolean isOf(Query.Requested asked, PlacedRecord record) {
     return record.unit() == asked.unit()
         && (asked.matches(record.record().requestId())
             || asked.requestId().equals(record.oldTakeId()));
   }
 
   private void addNewest(SeriesRecords sum, Query.Newest asked) {
-    NewestReport<HeldRecord> newest =
-        new NewestReport<>(Comparator.comparing(HeldRecord::mention, Mention.RANK));
+    NewestReport<PlacedRecord> newest =
+        new NewestReport<>(Comparator.comparing(PlacedRecord::mention, Mention.RANK));
     sum.all()
         .forEach(one -> {
           Status status = records.unit(one.unit()).statusOf(one);
@@ -104,13 +104,13 @@ final class AnswerRows {
             newest.add(one);
           }
         });
-    HeldRecord found =
+    PlacedRecord found =
         newest.answer(
             asked,
-            HeldRecord::id,
-            HeldRecord::spelledId,
+            PlacedRecord::id,
+            PlacedRecord::spelledId,
             id -> {
-              HeldRecord one = Objects.requireNonNull(records.find(id));
+              PlacedRecord one = Objects.requireNonNull(records.find(id));
               return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
             },
             one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL);
@@ -120,7 +120,7 @@ final class AnswerRows {
   private void addSheet(SeriesRecords sheet) {
     SheetChoice choice = sheets.of(sheet.series());
     for (Report candidate : choice.candidates()) {
-      HeldRecord held = Objects.requireNonNull(records.find(candidate.id()));
+      PlacedRecord held = Objects.requireNonNull(records.find(candidate.id()));
       page.add(sheet.report(held, query.page()).marked(choice.statusOf(candidate), false));
     }
   }
@@ -146,7 +146,7 @@ final class AnswerRows {
     for (int branch = 0; branch < unit.count(); branch++) {
       // One more, since the record at which the last page ended may be among them.
       for (long at = from; at < unit.sizeOf(branch) && at - from <= page.rowsWanted(); at++) {
-        HeldRecord record = Objects.requireNonNull(unit.at(branch, at));
+        PlacedRecord record = Objects.requireNonNull(unit.at(branch, at));
         keep(wanted, record, record.series(), (same, _) -> same);
       }
     }
@@ -160,7 +160,7 @@ final class AnswerRows {
     });
   }
 
-  private void list(SeriesRecords series, Stream<HeldRecord> some) {
+  private void list(SeriesRecords series, Stream<PlacedRecord> some) {
     TreeMap<RecordId, Boolean> ids = new TreeMap<>();
     some.forEach(record -> keep(ids, record, true, (same, _) -> same));
     ids.keySet().stream()
@@ -170,7 +170,7 @@ final class AnswerRows {
 
   /** Keeps the lowest ids that the page has room for, and one to close it. */
   private <T> void keep(
-      NavigableMap<RecordId, T> kept, HeldRecord record, T value, BinaryOperator<T> merge) {
+      NavigableMap<RecordId, T> kept, PlacedRecord record, T value, BinaryOperator<T> merge) {
     if (page.wants(page.placeOf(record.series(), record.id()))) {
       kept.merge(record.id(), value, merge);
       if (kept.size() > page.rowsWanted()) {
