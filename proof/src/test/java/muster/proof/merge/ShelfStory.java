@@ -23,7 +23,11 @@ final class ShelfStory {
     TRUE_TIMES,
     /** A late entry is dated as it is typed, and the counter names it. */
     NAMED_IN_COUNTS,
-    /** The ledger has no times and no waybills, and is imported before each count. */
+    /**
+     * The ledger has no times and no waybills, and is imported before each count. No typing error
+     * has the amount of a delivery, since mending that beside a new row is the same file as one
+     * inserted row.
+     */
     BARE_LEDGER,
     /** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
     CARELESS
@@ -153,7 +157,7 @@ final class ShelfStory {
   private void addToLedger() {
     ledger.add(deliver());
     if (habit != Habit.CLEAN && random.nextInt(5) == 0) {
-      typos.put(ledger.getLast(), anyOf(List.of(10, 50, 100)));
+      typos.put(ledger.getLast(), anyOf(habit == Habit.BARE_LEDGER ? List.of(10, 500) : List.of(10, 50, 100)));
     }
     savedFiles.add(file());
   }
