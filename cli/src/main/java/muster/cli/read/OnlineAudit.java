@@ -58,7 +58,8 @@ final class OnlineAudit {
 
   Verdict.Valid spot(Verdict.Valid checked, Verdict.@Nullable Valid reply) throws IOException {
     try (AuditedHub source = hub.auditSource()) {
-      return Audit.spot(checked, new Watched(source, checked, reply), Audit.DEFAULT_SAMPLES, random).orThrow();
+      return Audit.spot(checked, new Watched(source, checked, reply), Audit.DEFAULT_SAMPLES, random)
+          .orThrow();
     }
   }
 
@@ -66,7 +67,8 @@ final class OnlineAudit {
       Verdict.Valid checked,
       ProofFile file,
       @Nullable Frontier audited,
-      List<Audit.Enclosed> enclosed, Verdict.@Nullable Valid reply)
+      List<Audit.Enclosed> enclosed,
+      Verdict.@Nullable Valid reply)
       throws IOException {
     Frontier skipped = Objects.requireNonNullElse(audited, Frontier.of(List.of()));
     try (AuditedHub source = hub.auditSource()) {
@@ -129,7 +131,10 @@ final class OnlineAudit {
           && reply.frontier().entriesOf(lacked.unit()).stream()
               .allMatch(own -> own.size() < lacked.size())) {
         throw new IOException(
-            reply.hub().name() + " is behind the file, so audit " + checked.hub().name() + " or try later");
+            reply.hub().name()
+                + " is behind the file, so audit "
+                + checked.hub().name()
+                + " or try later");
       }
     }
 

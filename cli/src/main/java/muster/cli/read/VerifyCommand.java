@@ -1,8 +1,8 @@
 package muster.cli.read;
 
-import java.nio.file.NoSuchFileException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
@@ -82,7 +82,8 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(
       names = "--since",
       paramLabel = "PROOFFILE",
-      description = "With --full: skip the records of a proof that passed a full audit before, unless an answer rests on them.")
+      description =
+          "With --full: skip the records of a proof that passed a full audit before, unless an answer rests on them.")
   private @Nullable Path since;
 
   @Mixin private Output output;
@@ -145,7 +146,8 @@ public final class VerifyCommand implements Callable<Integer> {
     Audited audited = new Audited(offline, null);
     try {
       if (hub != null) {
-        audited = Hubs.use(
+        audited =
+            Hubs.use(
                 hub,
                 client -> {
                   OnlineAudit auditor = new OnlineAudit(client, output);

@@ -82,7 +82,14 @@ class VerdictTest extends OnAFreshCluster {
     site.start("h0");
 
     assertThat(
-            muster("verify", root.resolve("newer"), "--trust", site.trust, "--audit", site.dir("h0"), "--full")
+            muster(
+                    "verify",
+                    root.resolve("newer"),
+                    "--trust",
+                    site.trust,
+                    "--audit",
+                    site.dir("h0"),
+                    "--full")
                 .exitedWith(3)
                 .out())
         .contains("h0 is behind the file");

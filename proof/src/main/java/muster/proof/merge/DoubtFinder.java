@@ -47,7 +47,8 @@ public final class DoubtFinder {
       }
       return value.total().signum() != 0 ? new Result.Doubt(Cause.LOOK_ALIKE, value) : null;
     }
-    List<PlacedRecord> candidates = series.series().op() == Op.SET ? series.candidates() : List.of();
+    List<PlacedRecord> candidates =
+        series.series().op() == Op.SET ? series.candidates() : List.of();
     if (candidates.isEmpty()) {
       return null;
     }

@@ -119,12 +119,14 @@ public final class SumDoubtFinder {
     List<PlacedRecord> rivals = merged.rivalCounts();
     BigInteger total = rivals.isEmpty() ? BigInteger.ZERO : coverage.total();
     rivals.stream()
-        .filter(one -> rivals.size() >= MAX_COUNTS || !new CountCoverage(sum, one).total().equals(total))
+        .filter(one ->
+            rivals.size() >= MAX_COUNTS || !new CountCoverage(sum, one).total().equals(total))
         .forEach(one -> found.accept(Cause.RIVAL_COUNTS, one));
   }
 
   private void findCrossings(CountCoverage coverage) {
-    ListedEntries checked = new ListedEntries(records, CountCoverage.countOf(coverage.count()).checked());
+    ListedEntries checked =
+        new ListedEntries(records, CountCoverage.countOf(coverage.count()).checked());
     long countedMillis = coverage.count().record().timeMillis();
     Predicate<PlacedRecord> late =
         one -> one.record().timeMillis() <= countedMillis && !checked.has(one);
@@ -140,9 +142,7 @@ public final class SumDoubtFinder {
         .filter(one ->
             one.amount().signum() == 0
                 ? one.details().role() == RecordRole.CANCEL && corrects.test(one)
-                : corrects.test(one)
-                    || (lostRow && one.details().row() != null)
-                    || late.test(one))
+                : corrects.test(one) || (lostRow && one.details().row() != null) || late.test(one))
         .forEach(one -> found.accept(Cause.CROSSED_COUNT, one));
   }
 

@@ -26,7 +26,10 @@ public final class UnitBranches {
     this.held = held;
     this.entries = entries;
     for (Entry entry : entries) {
-      HeldLog log = entry.size() == 0 ? held.begin(unit) : held.holding(entry);
+      HeldLog log = held.holding(entry);
+      if (log == null && entry.size() == 0) {
+        log = held.begin(unit);
+      }
       if (log == null) {
         throw new IllegalArgumentException("the records do not hash to " + entry);
       }

@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The merge against a true shelf. {@code -Dshelf.seeds=N} runs more, for journal/record-version-2.md. */
+/**
+ * The merge against a true shelf. {@code -Dshelf.seeds=N} runs more, for
+ * journal/record-version-2.md.
+ */
 class ShelfModelTest {
   private static final int SEEDS = Integer.getInteger("shelf.seeds", 500);
 
@@ -28,7 +31,8 @@ class ShelfModelTest {
   @EnumSource(names = {"TRUE_TIMES", "NAMED_IN_COUNTS", "BARE_LEDGER"})
   void aWrongSumIsInDoubt(Habit habit) {
     List<Outcome> outcomes = outcomes(habit);
-    assertThat(outcomes.stream().filter(one -> !one.right && one.causes.isEmpty()).limit(2)).isEmpty();
+    assertThat(outcomes.stream().filter(one -> !one.right && one.causes.isEmpty()).limit(2))
+        .isEmpty();
     assertThat(outcomes)
         .anyMatch(one -> one.right && one.causes.isEmpty())
         .anyMatch(one -> !one.right && one.causes.equals(Set.of("crossed_count")));
@@ -41,13 +45,24 @@ class ShelfModelTest {
   }
 
   private static List<Outcome> outcomes(Habit habit) {
-    List<Outcome> outcomes = LongStream.range(0, SEEDS).mapToObj(seed -> play(seed, habit)).toList();
+    List<Outcome> outcomes =
+        LongStream.range(0, SEEDS).mapToObj(seed -> play(seed, habit)).toList();
     if (System.getProperty("shelf.seeds") != null) {
       System.out.println(
-          habit + " " + outcomes.stream().collect(Collectors.groupingBy(
-              one -> one.right ? "right" + (one.causes.isEmpty() ? "" : " in doubt")
-                  : "wrong " + (one.causes.size() > 1 ? "with several causes" : one.causes),
-              TreeMap::new, Collectors.counting())));
+          habit
+              + " "
+              + outcomes.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          one ->
+                              one.right
+                                  ? "right" + (one.causes.isEmpty() ? "" : " in doubt")
+                                  : "wrong "
+                                      + (one.causes.size() > 1
+                                          ? "with several causes"
+                                          : one.causes),
+                          TreeMap::new,
+                          Collectors.counting())));
     }
     return outcomes;
   }
@@ -57,7 +72,8 @@ class ShelfModelTest {
     ShelfStory story = new ShelfStory(seed, habit);
     Transcript transcript = new Transcript();
     story.lines().forEach(line -> transcript.play(List.of(line.split(" ", -1))));
-    String text = "seed %d, shelf %d:\n%s\n".formatted(seed, story.shelf(), String.join("\n", story.lines()));
+    String text =
+        "seed %d, shelf %d:\n%s\n".formatted(seed, story.shelf(), String.join("\n", story.lines()));
     Outcome outcome = judge(transcript, story, text);
     transcript.play(List.of(story.recount().split(" ", -1)));
     assertThat(judge(transcript, story, text)).isEqualTo(new Outcome(text, true, Set.of()));

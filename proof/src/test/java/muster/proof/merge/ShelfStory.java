@@ -133,7 +133,9 @@ final class ShelfStory {
     Delivery delivery = untyped.removeFirst();
     long time = habit == Habit.TRUE_TIMES || habit == Habit.BARE_LEDGER ? delivery.time : now;
     for (int copies = 1 + random.nextInt(2); copies > 0; copies--) {
-      write(anyOf(units), "add water %d name=%s time=%d".formatted(delivery.amount, delivery.waybill, time));
+      write(
+          anyOf(units),
+          "add water %d name=%s time=%d".formatted(delivery.amount, delivery.waybill, time));
     }
   }
 
@@ -141,7 +143,8 @@ final class ShelfStory {
     int amount = 10 + 10 * random.nextInt(2);
     if (shelf >= amount && (habit != Habit.CLEAN || untyped.isEmpty())) {
       shelf -= amount;
-      takes.add(new Take(write(unit, "add water " + -amount + " role=take" + timeAt(unit)), amount));
+      takes.add(
+          new Take(write(unit, "add water " + -amount + " role=take" + timeAt(unit)), amount));
     }
   }
 
@@ -157,7 +160,9 @@ final class ShelfStory {
   private void addToLedger() {
     ledger.add(deliver());
     if (habit != Habit.CLEAN && random.nextInt(5) == 0) {
-      typos.put(ledger.getLast(), anyOf(habit == Habit.BARE_LEDGER ? List.of(10, 500) : List.of(10, 50, 100)));
+      typos.put(
+          ledger.getLast(),
+          anyOf(habit == Habit.BARE_LEDGER ? List.of(10, 500) : List.of(10, 50, 100)));
     }
     savedFiles.add(file());
   }
@@ -173,9 +178,16 @@ final class ShelfStory {
     if (rows.isEmpty()) {
       return;
     }
-    Imported last = unit.imports.get(unit.labels.reversed().stream().filter(unit.imports::containsKey).findFirst().orElse(""));
+    Imported last =
+        unit.imports.get(
+            unit.labels.reversed().stream()
+                .filter(unit.imports::containsKey)
+                .findFirst()
+                .orElse(""));
     boolean grown =
-        last != null && last.rows.size() <= rows.size() && rows.subList(0, last.rows.size()).equals(last.rows);
+        last != null
+            && last.rows.size() <= rows.size()
+            && rows.subList(0, last.rows.size()).equals(last.rows);
     String part = "p" + lines.size();
     Map<Integer, Integer> seen = new HashMap<>();
     for (int i = 0; i < rows.size(); i++) {
@@ -183,7 +195,10 @@ final class ShelfStory {
       boolean bare = habit == Habit.BARE_LEDGER;
       String name = bare ? row.amount + "/" + seen.merge(row.amount, 1, Integer::sum) : row.waybill;
       if (last == null || !grown || i >= last.rows.size()) {
-        write(unit, "add water %d row=ledger/%s name=%s time=%d".formatted(row.amount, part, name, bare ? now : row.time));
+        write(
+            unit,
+            "add water %d row=ledger/%s name=%s time=%d"
+                .formatted(row.amount, part, name, bare ? now : row.time));
       }
     }
     String parts = last != null && grown ? last.parts + "," + part : part;
@@ -218,7 +233,7 @@ final class ShelfStory {
     if (habit != Habit.CLEAN && random.nextInt(4) == 0) {
       take(anyOf(units));
     }
-    shelf -= Math.min(shelf, 7 * random.nextInt(2));
+    shelf -= Math.min(shelf, 7L * random.nextInt(2));
     now++;
     String included = names ? list(" names=", untyped.stream().map(Delivery::waybill)) : "";
     write(unit, "count water " + shelf + " time=" + now + covers + included);
