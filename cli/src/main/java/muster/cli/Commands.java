@@ -38,6 +38,7 @@ public final class Commands {
     commands.add("verify", muster.cli.read.VerifyCommand.class);
     commands.add("sample", muster.cli.read.SampleCommand.class);
     commands.add("decide", muster.cli.read.DecideCommand.class);
+    commands.add("count", muster.cli.read.CountCommand.class);
     commands.add("resolve", muster.cli.read.ResolveCommand.class);
     commands.add("token", muster.cli.read.TokenCommand.class);
 

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Reads from one hub. Calls block, and any number of threads may share a client. A hub's refusal is
  * an {@link ApiException}; a provisional answer is not a refusal.
  */
-public final class HubClient {
+public final class HubClient implements HubReads {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
   /** No reply but an audit stream or an export may be larger. */
@@ -67,7 +67,7 @@ public final class HubClient {
     return new HubClient(ApiAccess.read(hub), DEFAULT_TIMEOUT);
   }
 
-  /** One page of an answer. Pass its cursor to {@link Question#withCursor} for the next. */
+  @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
@@ -124,6 +124,16 @@ public final class HubClient {
     }
   }
 
+  @Override
+  public List<String> allKinds(ReadOptions options) throws IOException {
+    return allKinds(kinds(null, options));
+  }
+
+  @Override
+  public void ping() throws IOException {
+    status();
+  }
+
   private InputStream openChanges(
       String path, ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
@@ -147,7 +157,7 @@ public final class HubClient {
         path, parameters, body, Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
   }
 
-  /** An answer with no results, whose evidence includes the proof. */
+  @Override
   public Reading prove(ReadOptions options) throws IOException {
     return read("/v1/prove", new LinkedHashMap<>(), options);
   }
@@ -158,6 +168,7 @@ public final class HubClient {
    *
    * @param withNewest see {@link ConfirmationReply#newest}
    */
+  @Override
   public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest)
       throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();

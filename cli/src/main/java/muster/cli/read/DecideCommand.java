@@ -14,6 +14,7 @@ import muster.cli.write.Delivery;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
+import muster.client.decision.Cancellation;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Item;
@@ -39,8 +40,14 @@ public final class DecideCommand implements Callable<Integer> {
   @Option(names = "--hub", paramLabel = "HUB", description = Hubs.DESCRIPTION)
   private @Nullable Path hub;
 
-  @Option(names = "--ref", required = true, paramLabel = "REF", description = "Such as TRUCK-17.")
-  private String ref;
+  @Option(names = "--ref", paramLabel = "REF", description = "Such as TRUCK-17.")
+  private @Nullable String ref;
+
+  @Option(
+      names = "--cancel",
+      paramLabel = "REF",
+      description = "In place of a decision: put back the stock that this one took.")
+  private @Nullable String cancel;
 
   @Option(
       names = "--require",
@@ -82,8 +89,11 @@ public final class DecideCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Terms terms = terms();
     CurrencyOptions.checkedWait(fresh);
+    if (cancel != null) {
+      return cancel(cancel);
+    }
+    Terms terms = terms();
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Dispatcher.Recorded recorded;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
@@ -107,7 +117,28 @@ public final class DecideCommand implements Callable<Integer> {
     }
   }
 
+  private int cancel(String cancelled) throws IOException {
+    if (ref != null
+        || override != null
+        || !(requirements.isEmpty() && reads.isEmpty() && takes.isEmpty())) {
+      throw CommandFailure.badInput(
+          "--cancel takes no --ref, --require, --read, --take or --override.",
+          "Nothing was recorded. Make the new decision with a command of its own.");
+    }
+    try (Submitter submitter = delivery.submitter(unit, output)) {
+      Cancellation.Cancelled done;
+      try (SubmitterLog log = new SubmitterLog(submitter)) {
+        done = new Cancellation(log, cancelled).cancel(hub == null ? null : openHub(), fresh);
+      }
+      done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));
+      return delivery.await(submitter, done.from(), done.to()).print(output);
+    }
+  }
+
   private Terms terms() {
+    if (ref == null) {
+      throw CommandFailure.badInput("--ref is missing.", "Name the decision, such as TRUCK-17.");
+    }
     if (hub == null && override == null) {
       throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");
     }

@@ -12,6 +12,8 @@ import muster.cli.write.Delivery;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
+import muster.client.count.Resolver;
+import muster.client.count.Settled;
 import muster.client.read.Words;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,9 +60,9 @@ public final class ResolveCommand implements Callable<Integer> {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
     try (Submitter submitter = delivery.submitter(unit, output)) {
-      Resolver.Resolution resolution;
+      Settled resolution;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
-        resolution = Hubs.use(hub, client -> resolver.resolve(unit, log, client, fresh));
+        resolution = Hubs.use(hub, client -> resolver.resolve(log, client, fresh));
       }
       output.progress(
           "Superseding " + Words.count(resolution.superseded().size(), "candidate") + ".");
@@ -68,9 +70,9 @@ public final class ResolveCommand implements Callable<Integer> {
     }
   }
 
-  private int finish(Resolver.Resolution resolution, Sent sent) throws IOException {
+  private int finish(Settled resolution, Sent sent) throws IOException {
     int saving = sent.print(output);
-    if (resolution.reading().complete()) {
+    if (resolution.complete()) {
       return saving;
     }
     output.progress(

@@ -9,23 +9,49 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import muster.cli.read.DecisionText;
-import muster.cli.read.Resolver;
+import muster.client.carry.SuccessorCarry;
+import muster.client.count.CountRequest;
+import muster.client.count.Counter;
+import muster.client.count.Resolver;
+import muster.client.count.Settled;
+import muster.client.count.Stocktake;
+import muster.client.decision.Cancellation;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnLog;
+import muster.client.decision.Take;
 import muster.client.decision.Terms;
+import muster.client.input.RefusedException;
+import muster.client.input.Times;
+import muster.client.outbox.Outbox;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
+import muster.client.read.Reading;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.io.folder.BadFolderException;
+import muster.proof.file.ProofFile;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
-/** {@code decide} and {@code resolve} on a unit's HTTP API. */
+/** The routes of a unit's HTTP API that read a hub, such as {@code decide} and {@code count}. */
 final class DispatchRoutes {
   static final String DECIDE = "/v1/decide";
   static final String RESOLVE = "/v1/resolve";
+  static final String CANCEL = "/v1/cancel";
+  static final String BEGIN_COUNT = "/v1/begin-count";
+  static final String COUNT = "/v1/count";
+  static final String CARRY = "/v1/carry";
+  static final List<String> PATHS = List.of(DECIDE, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
+
+  private static final Duration CARRY_PATIENCE = Duration.ofSeconds(30);
 
   /** No success, so an app that looks at nothing else sends no truck. */
   private static final int HTTP_NO_GO = 422;
@@ -40,21 +66,35 @@ final class DispatchRoutes {
     Sent await(long from, long to);
   }
 
-  private final Path folder;
+  private final OwnLog log;
   private final Unit unit;
   private final @Nullable Path hub;
   private final Dispatcher dispatcher;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
   DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
-    this.folder = folder;
+    this.log = OwnLog.of(unit);
     this.unit = unit;
     this.hub = hub;
     this.dispatcher = new Dispatcher(folder, unit);
   }
 
-  JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
+  /** For one of {@link #PATHS}. */
+  JsonReply answer(String path, InputStream body, Duration fresh, Saving saving)
+      throws IOException {
     unit.requireNotRevoked();
+    return switch (path) {
+      case DECIDE -> decide(body, fresh, saving);
+      case RESOLVE -> resolve(body, fresh, saving);
+      case CANCEL -> cancel(body, fresh, saving);
+      case BEGIN_COUNT -> beginCount(body, fresh);
+      case COUNT -> count(body, fresh, saving);
+      case CARRY -> carry(body, saving);
+      default -> throw new IllegalArgumentException(path + " is no route");
+    };
+  }
+
+  private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields = new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub");
     Terms terms =
         Terms.parse(
@@ -77,19 +117,99 @@ final class DispatchRoutes {
         refused ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
   }
 
-  JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
-    unit.requireNotRevoked();
+  private JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields = new RequestFields(body, "kind", "key", "value", "seen");
-    Resolver.Resolution resolution =
+    Settled settled =
         new Resolver(
                 fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
-            .resolve(folder, OwnLog.of(unit), openHub(), fresh);
-    Sent sent = saving.await(resolution.from(), resolution.to());
+            .resolve(log, openHub(), fresh);
+    Sent sent = saving.await(settled.from(), settled.to());
+    return new JsonReply(settled.complete() ? statusOf(sent) : HTTP_ACCEPTED, json(settled, sent));
+  }
+
+  private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
+    Cancellation.Cancelled done =
+        new Cancellation(log, new RequestFields(body, "ref").text("ref"))
+            .cancel(hub == null ? null : openHub(), fresh);
+    Sent sent = saving.await(done.from(), done.to());
+    ObjectNode json = json(sent);
+    done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
+    return new JsonReply(statusOf(sent), json);
+  }
+
+  private JsonReply beginCount(InputStream body, Duration fresh) throws IOException {
+    var fields = new RequestFields(body, "kind", "key");
+    Keys keys = Keys.one(fields.text("kind"), fields.text("key"));
+    byte[] proof = new Counter(log).proofNow(keys, openHub(), fresh).toBytes();
+    return new JsonReply(HTTP_OK, ApiJson.MAPPER.createObjectNode().put("seen", proof));
+  }
+
+  private JsonReply count(InputStream body, Duration fresh, Saving saving) throws IOException {
+    CountRequest request =
+        countRequest(
+            new RequestFields(
+                body, "kind", "key", "value", "seen", "includes", "rest_later", "time"));
+    HubClient client = hub == null ? null : openHub();
+    Settled settled = new Counter(log).count(request, client, fresh);
+    Sent sent = saving.await(settled.from(), settled.to());
+    ObjectNode json = json(settled, sent);
+    if (client != null && sent.saved()) {
+      try {
+        json.putPOJO("doubts", new Counter(log).doubts(request.found().keys(), client, fresh));
+      } catch (IOException _) {
+        // The count is saved, and an error would invite the app to send it again.
+      }
+    }
+    return new JsonReply(statusOf(sent), json);
+  }
+
+  private static CountRequest countRequest(RequestFields fields) {
+    String proof = fields.optionalText("seen");
+    String time = fields.optionalText("time");
+    ProofFile seen = proof == null ? null : ProofFile.fromBytes(Base64.getDecoder().decode(proof));
+    return new CountRequest(
+        Stocktake.parse(
+            fields.optionalText("kind"),
+            fields.optionalText("key"),
+            fields.json("value"),
+            fields.texts("includes"),
+            seen),
+        seen,
+        fields.flag("rest_later"),
+        time == null ? null : Times.ISO_UTC.millis(time));
+  }
+
+  private JsonReply carry(InputStream body, Saving saving) throws IOException {
+    UnitFolder old;
+    try {
+      old =
+          UnitFolder.read(
+              Path.of(new RequestFields(body, "from").text("from")), UnitOptions.defaults());
+    } catch (BadFolderException e) {
+      throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
+    }
+    List<String> notes = new ArrayList<>();
+    Outbox.Span span =
+        new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add)
+            .carryTo(unit, CARRY_PATIENCE);
+    Sent sent = saving.await(span.from(), span.to());
+    ObjectNode json = json(sent).put("records", span.to() - span.from());
+    notes.forEach(json.putArray("notes")::add);
+    return new JsonReply(statusOf(sent), json);
+  }
+
+  private static ObjectNode json(Settled settled, Sent sent) {
     ObjectNode json =
-        ApiJson.MAPPER.createObjectNode().put("status", resolution.reading().status());
-    resolution.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);
-    json.put("unit", sent.status().unit()).put("seq", sent.from()).put("state", sent.state());
-    return new JsonReply(resolution.reading().complete() ? statusOf(sent) : HTTP_ACCEPTED, json);
+        json(sent).put("status", settled.complete() ? Reading.COMPLETE : Reading.PROVISIONAL);
+    settled.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);
+    return json;
+  }
+
+  private static ObjectNode json(Sent sent) {
+    ObjectNode json = ApiJson.MAPPER.createObjectNode();
+    return json.put("unit", sent.status().unit())
+        .put("seq", sent.from())
+        .put("state", sent.state());
   }
 
   private static int statusOf(Sent sent) {

@@ -39,6 +39,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Durations;
 import muster.cli.Exit;
@@ -84,27 +86,13 @@ final class LocalRoutes {
 
   /** By path. */
   static final Map<String, String> METHODS =
-      Map.of(
-          APPEND,
-          "POST",
-          STATUS,
-          "GET",
-          RECORDS,
-          "POST",
-          DispatchRoutes.DECIDE,
-          "POST",
-          DispatchRoutes.RESOLVE,
-          "POST",
-          ImportRoute.PATH,
-          "POST",
-          LOG,
-          "GET",
-          SETTLE,
-          "POST",
-          ROOM,
-          "POST",
-          OPENAPI,
-          "GET");
+      Stream.concat(
+              Stream.concat(
+                      Stream.of(APPEND, RECORDS, SETTLE, ROOM, ImportRoute.PATH),
+                      DispatchRoutes.PATHS.stream())
+                  .map(path -> Map.entry(path, "POST")),
+              Stream.of(STATUS, LOG, OPENAPI).map(path -> Map.entry(path, "GET")))
+          .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
 
   static final Duration MAX_WAIT = Duration.ofHours(1);
 
@@ -278,10 +266,7 @@ final class LocalRoutes {
     MalformedException.require(
         fresh.compareTo(ReadOptions.MAX_FRESH) <= 0, "fresh may be at most 60s");
     DispatchRoutes.Saving saving = (from, to) -> sent(app, from, to, wait);
-    DispatchRoutes.JsonReply reply =
-        path.equals(DispatchRoutes.DECIDE)
-            ? dispatch.decide(app.body(), fresh, saving)
-            : dispatch.resolve(app.body(), fresh, saving);
+    DispatchRoutes.JsonReply reply = dispatch.answer(path, app.body(), fresh, saving);
     app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
 

@@ -6,7 +6,6 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -22,9 +21,7 @@ import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.NodeOwner;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;
-import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,19 +94,23 @@ public final class Submitter implements Closeable {
     return span;
   }
 
-  /** See {@link Unit#appendCarried}. */
-  Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
-    Span span = ownUnit().appendCarried(carried, rest);
+  /** Appends something that needs the unit itself. */
+  interface OwnAppend {
+    Span to(Unit unit) throws IOException;
+  }
+
+  /** The unit must not be left to a running {@code muster unit}. */
+  Span appendAtOwnUnit(OwnAppend append) throws IOException {
+    if (!(handle() instanceof UnitHandle.Local(Unit unit))) {
+      throw new UnitBusyException(folder.path());
+    }
+    Span span = append.to(unit);
     hasAppended = true;
     return span;
   }
 
-  /** The unit, which must not be left to a running {@code muster unit}. */
-  Unit ownUnit() throws IOException {
-    if (handle() instanceof UnitHandle.Local(Unit unit)) {
-      return unit;
-    }
-    throw new UnitBusyException(folder.path());
+  UnitOptions options() {
+    return options;
   }
 
   /** See {@link Unit#end}. */

@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import muster.client.decision.OwnLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
+import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
     this.submitter = submitter;
     long millis = Submitter.TURN.toMillis();
     var _ = door.scheduleWithFixedDelay(this::answerKnock, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public UnitFolder folder() throws IOException {
+    return submitter.folder().readAgain();
   }
 
   @Override

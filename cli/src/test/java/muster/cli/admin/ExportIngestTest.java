@@ -10,7 +10,6 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,12 +23,10 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
-import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.UnitId;
-import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -422,10 +419,9 @@ class ExportIngestTest extends OnAFreshCluster {
     UnitFolder old = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
     try (Unit unit = Unit.open(successor);
         Outbox outbox = Outbox.open(old.disk(), old.self().id(), Long.MAX_VALUE)) {
-      List<FieldRecord> copies = new ArrayList<>();
-      new CarriedLog(old.disk(), outbox, Entry.empty(old.self().id()), _ -> {})
-          .copyTo(copies::add, unit.id(), _ -> {});
-      unit.appendCarried(Peaks.EMPTY, copies.subList(0, 1).iterator());
+      CarriedLog log = new CarriedLog(old.disk(), outbox, old.self().id(), 0, _ -> {});
+      unit.appendCarried(
+          unit.entry(), log.all().limit(1).map(CarriedLog.Original::copy).iterator());
       assertThat(unit.flush(Duration.ofSeconds(60)).unsaved()).isZero();
     }
     if (writes) {
@@ -445,7 +441,7 @@ class ExportIngestTest extends OnAFreshCluster {
     try (Unit unit = Unit.open(site.dir("u0"))) {
       // As 0.1 wrote them, which refused no id.
       unit.appendCarried(
-          Peaks.EMPTY, Stream.of(500, 450).map(ExportIngestTest::waybillRecord).iterator());
+          unit.entry(), Stream.of(500, 450).map(ExportIngestTest::waybillRecord).iterator());
     }
     muster("flush", site.dir("u0"), "--wait", "60s").exitedWith(0);
 

@@ -96,7 +96,7 @@ class DispatchModelTest {
     String ref = "T" + serial++;
     if (countInDoubt || queued.get(unit).missedCount) {
       assertThat(decide(unit, ref, "--take=supply:water=" + amount).exitedWith(1).out())
-          .contains("dated before");
+          .contains("came in after a count");
       resolveWater(unit);
     }
     decide(unit, ref, "--take=supply:water=" + amount).exitedWith(amount <= known ? 0 : 1);

@@ -74,7 +74,7 @@ class DoubtsTest {
 
     Ran read = muster("query", cluster.folder.hub(0), "--kind=road", "--key=r4", "--fresh=60s");
     assertThat(read.out())
-        .contains("is hidden by a report", "has a log", "more doubts")
+        .contains("is hidden by a different report", "has a log", "more doubts")
         .doesNotContain("by itself");
   }
 
@@ -252,7 +252,7 @@ class DoubtsTest {
         0,
         "{'kind':'road','key':'R2','op':'set','value':'closed','time':'2020-01-09'}",
         "{'kind':'road','key':'R2','op':'set','value':'open','time':'2020-01-02'}");
-    requireDoubtUntilResolved("road", "R2", "=open", "is hidden by a report", "\"open\"");
+    requireDoubtUntilResolved("road", "R2", "=open", "is hidden by a different report", "\"open\"");
   }
 
   @Test
@@ -261,7 +261,7 @@ class DoubtsTest {
     cluster.awaitCurrent(0);
     Files.move(cluster.folder.unit(2).resolve("data"), temp.resolve("lost"));
     cluster.save(2, "{'kind':'stock','key':'rice','op':'add','value':-90,'id':'w-1'}");
-    requireDoubtUntilResolved("stock", "rice", ">=10", "a different record has its id", "10");
+    requireDoubtUntilResolved("stock", "rice", ">=10", "says otherwise", "10");
   }
 
   @Test

@@ -24,9 +24,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
@@ -36,18 +33,19 @@ import muster.client.decision.OwnLog;
 import muster.client.decision.Terms;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
-import muster.client.read.Reading;
 import muster.client.unit.Unit;
-import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitFolder;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
 import muster.protocol.Moment;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,7 +216,7 @@ class OwnRecordsTest {
     desk = backup;
 
     muster("decide", desk, "--ref=T", TAKE, "--override=no hub", "--wait=60s").exitedWith(4);
-    assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("reused_id");
+    assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("entered_twice");
     resolve("supply", "water", "400").exitedWith(0);
     decide("U", "60s", "--take=supply:water=400").exitedWith(0);
   }
@@ -292,9 +290,15 @@ class OwnRecordsTest {
               "take:killed",
               List.of(),
               "-100".getBytes(UTF_8),
-              new byte[0]));
+              new byte[0],
+              Details.NONE.withRole(RecordRole.TAKE)));
       OwnLog overtaken =
           new OwnLog() {
+            @Override
+            public UnitFolder folder() throws IOException {
+              return real.folder();
+            }
+
             @Override
             public Entry end() throws IOException {
               return real.end();
@@ -372,19 +376,6 @@ class OwnRecordsTest {
   }
 
   @Test
-  void aWholeNumberSettlesASumBesideAStocktakeIfAnotherSumLooksLikeIt() throws IOException {
-    cluster.save(
-        1,
-        WATER.formatted(100),
-        "{'kind':'supply','key':'Water','op':'add','value':50}",
-        "{'kind':'supply','key':'water','op':'set','value':'some'}");
-
-    resolve("supply", "water", "150").exitedWith(0);
-    assertThat(water().path("results").valueStream().map(row -> row.path("value").asText()))
-        .containsExactly("some", "150");
-  }
-
-  @Test
   void aResolutionDoesNotBuryTheUnitsOwnQueuedReport() throws IOException {
     cluster.save(1, ROAD.formatted("R12", "slow"));
     String seen = seen("road", "R12");
@@ -395,197 +386,17 @@ class OwnRecordsTest {
   }
 
   @Test
-  void aResolutionDoesNotBuryAnUnseenLookAlike() throws IOException {
-    cluster.save(1, ROAD.formatted("R12", "slow"));
-    String seen = seen("road", "R12");
-    cluster.save(2, ROAD.formatted("r12", "closed"));
-
-    resolve("road", "R12", "\"open\"", seen).exitedWith(2);
-    resolve("road", "R12", "\"open\"", seen, seen("road", "r12")).exitedWith(0);
-  }
-
-  @Test
-  void aSumIsCorrectedOnlyAsItWasSeenAndWithTheUnitsQueuedRecords() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    String seen = seen("supply", "water");
-    cluster.save(1, WATER.formatted(-60));
-    assertThat(resolve("supply", "water", "100", seen).exitedWith(2).err()).contains("u1 #1");
-
-    queue(WATER.formatted(-30));
-    resolve("supply", "water", "10").exitedWith(0);
-    assertThat(water().at("/results/0/value").asInt()).isEqualTo(10);
-  }
-
-  @Test
-  void aRetryThatWasSeenVouchesForItsUnitAndNoRecordDoesForAnotherBranch() throws IOException {
-    Path backup = copy(desk);
-    cluster.save(0, WATER.formatted(20), WATER.formatted(30));
-    String retried = WATER.formatted("5,'id':'waybill'");
-    cluster.save(1, retried);
-    cluster.save(1, retried);
-    cluster.save(2, "{'kind':'supply','key':'Water','op':'add','value':5}");
-    String seen = seen("supply", "water").replaceFirst("--seen=\\S+ (--seen=\\S+)$", "$1");
-    String lookAlike = seen("supply", "Water");
-    desk = backup;
-    queue(WATER.formatted(1000));
-    muster("flush", desk, "--wait=60s").exitedWith(0);
-    desk = cluster.folder.unit(2);
-
-    assertThat(resolve("supply", "water", "60", seen, lookAlike).exitedWith(2).err())
-        .contains("those seen: u0 #0. Nothing");
-    resolve("supply", "water", "1060", seen("supply", "water"), lookAlike).exitedWith(0);
-  }
-
-  @Test
-  void aDeliveryThatWaitedDuringACountStopsAGoUntilTheSumIsCountedAgain() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    Path depot = desk;
-    queue(WATER.formatted(100));
-    desk = cluster.folder.unit(1);
-    resolve("supply", "water", "200").exitedWith(0);
-    muster("flush", depot, "--wait=60s").exitedWith(0);
-    assertThat(decide("T1", "60s", "--take=supply:water=300").exitedWith(1).out())
-        .contains("dated before");
-
-    resolve("supply", "water", "200").exitedWith(0);
-    cluster.save(2, WATER.formatted(5));
-    decide("T2", "60s", "--take=supply:water=205").exitedWith(0);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/counted-delivery-dated-later.md")
-  void soDoesOneWhoseClockWasAhead() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    Path depot = desk;
-    queue(WATER.formatted("100,'time':'" + Instant.now().plus(Duration.ofHours(1)) + "'"));
-    desk = cluster.folder.unit(1);
-    resolve("supply", "water", "200").exitedWith(0);
-    muster("flush", depot, "--wait=60s").exitedWith(0);
-
-    decide("T1", "60s", "--take=supply:water=300").exitedWith(1);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/late-record-beside-old-resolve.md")
-  void soDoesOneThatWaitedDuringACountOfTheReleaseBefore() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    String rows = seen("supply", "water").replace("--seen=", "").replace(" ", "','");
-    queue(WATER.formatted(100));
-    cluster.saveInVersion1(
-        1, WATER.formatted("0,'id':'resolve:fedcba9876543210:0','supersedes':['" + rows + "']"));
-    muster("flush", desk, "--wait=60s").exitedWith(0);
-
-    decide("T1", "60s", "--take=supply:water=300").exitedWith(1);
-  }
-
-  @Test
-  void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    long nowMillis = System.currentTimeMillis();
-    Supplier<Moment> slow =
-        () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
-    try (Unit gate = Unit.open(cluster.folder.unit(2), UnitOptions.defaults().withClock(slow))) {
-      addAfterEachQuery(gate, () -> slow.get().wallMillis());
-
-      resolve("supply", "water", "100").exitedWith(0);
-      decide("T1", "60s", TAKE).exitedWith(0);
-      cluster.save(1, WATER.formatted("100,'time':" + (nowMillis - 1)));
-      assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("corrected_twice");
-    }
-  }
-
-  @Test
-  void alsoIfItsRecordsAreDatedBeforeHeadsThatLackThem() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    Supplier<Moment> slow =
-        () -> new Moment(System.nanoTime(), System.currentTimeMillis() - 60_000);
-    AtomicLong firstMillis = new AtomicLong(Long.MAX_VALUE);
-    try (Unit gate = Unit.open(cluster.folder.unit(2), UnitOptions.defaults().withClock(slow))) {
-      addAfterEachQuery(
-          gate, () -> firstMillis.accumulateAndGet(slow.get().wallMillis(), Math::min));
-
-      resolve("supply", "water", "100").exitedWith(0);
-      decide("T1", "60s", TAKE).exitedWith(0);
-    }
-  }
-
-  @Test
-  void butLateWaybillsAreNoSignOfASlowClock() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    long beforeMillis = System.currentTimeMillis() - 60_000;
-    try (Unit gate = Unit.open(cluster.folder.unit(2))) {
-      addAfterEachQuery(gate, () -> beforeMillis);
-
-      resolve("supply", "water", "100").exitedWith(0);
-      assertThat(decide("T1", "60s", TAKE).exitedWith(1).out()).contains("dated before");
-    }
-  }
-
-  @Test
   void whatMovesWhileAResolutionWaitsForItsHubIsAddedToTheCount() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(
-        1, row, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
-    cluster.saveInVersion1(2, row);
+    cluster.save(2, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
 
     resolveWhile(
             WATER.formatted(-60),
             WATER.formatted(5),
             WATER.formatted(5).replace("water", "Water"),
-            WATER.formatted("30,'time':'2021-03-01'"),
-            WATER.formatted("-100,'id':'import:0123456789abcdef:undo:0'"))
+            WATER.formatted("30,'time':'2021-03-01'"))
         .exitedWith(0);
+
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);
-  }
-
-  @Test
-  void butNotARetryThatCountsInPlaceOfAnOlderDelivery() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    String delivery = WATER.formatted("30,'id':'waybill'");
-    cluster.saveInVersion1(0, row);
-    cluster.saveInVersion1(2, row);
-    Path device = copy(cluster.folder.unit(1));
-    Path lines = temp.resolve("lines");
-    Files.writeString(lines, (WATER.formatted(1) + "\n" + delivery).replace('\'', '"'));
-    muster("append", device, lines, "--wait=60s").exitedWith(0);
-
-    resolveWhile(delivery).exitedWith(0);
-    assertThat(water().at("/results/0/value").asInt()).isEqualTo(100);
-  }
-
-  @Test
-  void butAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-
-    assertThat(resolveWhile(row.replace("0123", "4567")).exitedWith(1).err())
-        .contains("Nothing was written");
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/slow-take-during-resolve.md")
-  void soIsATakeOfThatTimeWhoseClockIsSlow() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row);
-    cluster.saveInVersion1(2, row);
-    resolveWhile(WATER.formatted("-60,'time':'" + Instant.now().minusSeconds(60) + "'"));
-
-    decide("T1", "60s", TAKE).exitedWith(1);
   }
 
   /** Resolves the water to 100, at a hub that answers only once u1 has saved these lines. */
@@ -600,29 +411,6 @@ class OwnRecordsTest {
           return honest.query(question, options);
         });
     return resolve("supply", "water", "100");
-  }
-
-  private void addAfterEachQuery(Unit unit, LongSupplier timeMillis) throws IOException {
-    ForwardingReads.bendQueries(
-        cluster,
-        (honest, question, options) -> {
-          Reading reading = honest.query(question, options);
-          assertThatNoException()
-              .isThrownBy(() -> {
-                unit.append(
-                    FieldRecord.of(
-                        "supply",
-                        "water",
-                        Op.ADD,
-                        timeMillis.getAsLong(),
-                        "",
-                        List.of(),
-                        "1".getBytes(UTF_8),
-                        new byte[0]));
-                unit.flush(RunningCluster.PATIENCE);
-              });
-          return reading;
-        });
   }
 
   @Test
@@ -658,19 +446,6 @@ class OwnRecordsTest {
             "--read=weather:R12");
 
     assertThat(made.exitedWith(0).err()).contains("may not read weather:R12");
-  }
-
-  @Test
-  void aDoubledSumBesideAStocktakeIsCorrectedOrStaysInDoubt() throws IOException {
-    String row = WATER.formatted("100,'id':'import:0123456789abcdef:0'");
-    cluster.saveInVersion1(1, row, "{'kind':'supply','key':'water','op':'set','value':100}");
-    cluster.saveInVersion1(2, row);
-
-    resolve("supply", "water", "\"plenty\"").exitedWith(0);
-    assertThat(water().path("doubts")).isNotEmpty();
-    resolve("supply", "water", "100").exitedWith(0);
-    assertThat(water().path("doubts")).isEmpty();
-    assertThat(water().at("/results/1/value").asInt()).isEqualTo(100);
   }
 
   @Test

@@ -98,6 +98,11 @@ class DispatchApiTest {
               path.getKey() + query,
               example.isTextual() ? example.asText() : example.toString());
 
+      // The example's folder does not exist.
+      if (path.getKey().equals(DispatchRoutes.CARRY)) {
+        assertThat(response.status()).isEqualTo(400);
+        continue;
+      }
       assertThat(response.status()).as("%s", response).isEqualTo(200);
       JsonNode named = operation.at("/responses/200").findPath("$ref");
       if (named.isTextual()) {
@@ -109,7 +114,7 @@ class DispatchApiTest {
       }
     }
     assertThat(paths).containsExactlyInAnyOrderElementsOf(LocalRoutes.METHODS.keySet());
-    assertThat(water()).isEqualTo(150);
+    assertThat(water()).isEqualTo(250);
   }
 
   @Test
@@ -162,6 +167,28 @@ class DispatchApiTest {
     Response go = post(DECIDE, terms);
     assertThat(go.status()).isEqualTo(200);
     assertThat(go.json().path("overruled").findValuesAsText("unit")).containsExactly("u0", "u1");
+  }
+
+  @Test
+  void anAppCountsFromAProofAndSaysWhatCrossedIt() throws Exception {
+    String wait = "?fresh=60s&wait=60s";
+    String seen =
+        post("/v1/begin-count" + wait, "{'kind':'supply','key':'depot-3/water'}")
+            .json()
+            .path("seen")
+            .asText();
+    cluster.save(0, "{'kind':'supply','key':'depot-3/water','op':'add','value':30,'name':'WB-1'}");
+    String count = "{'seen':'" + seen + "','value':270%s}";
+
+    assertThat(post("/v1/count" + wait, count.formatted("")).json().at("/doubts/0/cause").asText())
+        .isEqualTo("crossed_count");
+    assertThat(
+            post("/v1/count" + wait, count.formatted(",'includes':['WB-1']")).json().path("doubts"))
+        .isEmpty();
+    assertThat(water()).isEqualTo(270);
+    for (String bad : List.of("{'value':1}", "{'seen':'AAAA','value':1}", count.formatted(".5"))) {
+      assertThat(post("/v1/count", bad).status()).as("%.40s", bad).isEqualTo(400);
+    }
   }
 
   @Test
@@ -266,7 +293,13 @@ class DispatchApiTest {
   }
 
   private int water() {
-    return muster("query", cluster.folder.hub(1), "--kind=supply", "--fresh=60s", "--json")
+    return muster(
+            "query",
+            cluster.folder.hub(1),
+            "--kind=supply",
+            "--key=depot-3/water",
+            "--fresh=60s",
+            "--json")
         .json()
         .at("/results/0/value")
         .asInt();

@@ -20,7 +20,7 @@ import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
-import muster.client.read.HubClient;
+import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -101,7 +101,7 @@ final class Decider {
     if (!terms.takes().isEmpty() && known.hasUsed(Take.idOf(terms.ref()))) {
       throw new IdInUseException(terms.ref());
     }
-    HubClient hub;
+    HubReads hub;
     try {
       hub = opener.open();
     } catch (IOException e) {
@@ -122,7 +122,7 @@ final class Decider {
   }
 
   /** Reads again, and waits longer each time, for as long as only a confirmation is lacking. */
-  private Ruling rule(HubClient hub, Duration fresh) throws IOException {
+  private Ruling rule(HubReads hub, Duration fresh) throws IOException {
     if (terms.oneHub()) {
       return known.read(fresh, options -> ruleOnAll(hub, options, ""));
     }
@@ -149,7 +149,7 @@ final class Decider {
   }
 
   /** From all that the hub holds, and so from its word alone. */
-  private Ruling ruleOnAll(HubClient hub, ReadOptions options, String unconfirmed)
+  private Ruling ruleOnAll(HubReads hub, ReadOptions options, String unconfirmed)
       throws IOException {
     Read read = readChecked(hub, options, 0);
     if (!read.isComplete()) {
@@ -163,7 +163,7 @@ final class Decider {
    * A go must follow twice: from the confirmed answers with this unit's later records, and from all
    * that the hub holds, which may have a closure that no other hub has yet.
    */
-  private Attempt ruleOnConfirmed(HubClient hub, ReadOptions options, Duration wait)
+  private Attempt ruleOnConfirmed(HubReads hub, ReadOptions options, Duration wait)
       throws IOException {
     long startNanos = System.nanoTime();
     Read read = readChecked(hub, options.withConfirmable(true), 0);
@@ -176,7 +176,7 @@ final class Decider {
       return new Attempt(ruling(read, read.grounds(), ""), false);
     }
     LaterRecords later = known.requireSaved(proof);
-    boolean needed = terms.needsConfirmation(proof, Occasion.now());
+    boolean needed = terms.needsConfirmation(proof, known.now());
     // A link on which the read was slow will be as slow again.
     Duration patience = needed ? wait.plusNanos(System.nanoTime() - startNanos) : OPTIONAL_WAIT;
     ProofFile file = withHistories(hub, read.grounds().file(), later);
@@ -202,7 +202,7 @@ final class Decider {
         ruling, made.meetsItsTerms() && !made.unmet().isEmpty() && !reply.disputed());
   }
 
-  private ProofFile withHistories(HubClient hub, ProofFile file, @Nullable LaterRecords later)
+  private ProofFile withHistories(HubReads hub, ProofFile file, @Nullable LaterRecords later)
       throws IOException {
     List<Attested> reads = new ArrayList<>(file.reads());
     for (Keys keys : later == null ? List.<Keys>of() : later.addedTo()) {
@@ -221,8 +221,7 @@ final class Decider {
     try {
       Grounds all =
           newest == null ? signed : signed.supposing(newest.stream().map(Bytes::of).toList());
-      return !all.showsUsedId()
-          && terms.decide(all, Occasion.now(), "", null).meetsItsTerms() == met;
+      return !all.showsUsedId() && terms.decide(all, known.now(), "", null).meetsItsTerms() == met;
     } catch (MalformedException _) {
       // They could not be given, or call for a question that was not asked.
       return false;
@@ -232,9 +231,9 @@ final class Decider {
   /**
    * @param slowMillis how far this unit's clock is known to be behind the hubs'
    */
-  private Read readChecked(HubClient hub, ReadOptions options, long slowMillis) throws IOException {
+  private Read readChecked(HubReads hub, ReadOptions options, long slowMillis) throws IOException {
     Hash nonce = Hash.random(new SecureRandom());
-    long nowMillis = System.currentTimeMillis() + slowMillis;
+    long nowMillis = known.now().timeMillis() + slowMillis;
     List<Reading> readings = read(hub, questions(nowMillis), options.withChallenge(nonce));
     String advice =
         readings.stream()
@@ -266,11 +265,11 @@ final class Decider {
   }
 
   private Ruling ruling(Read read, Grounds grounds, String advice) {
-    return Ruling.of(terms, Occasion.now(), grounds, advice, unheard(read.first(), grounds));
+    return Ruling.of(terms, known.now(), grounds, advice, unheard(read.first(), grounds));
   }
 
   /** A restored unit's outbox does not know the refs that it skipped. */
-  private List<Evidence> searchesForRef(HubClient hub, Hash proof) throws IOException {
+  private List<Evidence> searchesForRef(HubReads hub, Hash proof) throws IOException {
     if (terms.takes().isEmpty()) {
       return List.of();
     }
@@ -284,13 +283,13 @@ final class Decider {
     }
     // A token that may not read decisions may still read what they took, from any of its kinds.
     List<Evidence> searches = new ArrayList<>();
-    for (String kind : hub.allKinds(hub.kinds(null, ReadOptions.RECENT.citing(proof)))) {
+    for (String kind : hub.allKinds(ReadOptions.RECENT.citing(proof))) {
       searches.add(search(hub, proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
     }
     return searches;
   }
 
-  private Evidence search(HubClient hub, Hash proof, Keys keys, String requestId)
+  private Evidence search(HubReads hub, Hash proof, Keys keys, String requestId)
       throws IOException {
     UnitInfo self = known.folder().self();
     String key = keys.exact() ? keys.text() : null;
@@ -306,7 +305,7 @@ final class Decider {
     return found;
   }
 
-  private static Evidence signed(HubClient hub, Question question, Hash proof) throws IOException {
+  private static Evidence signed(HubReads hub, Question question, Hash proof) throws IOException {
     Reading reading = hub.query(question.canonicalOnly(), ReadOptions.RECENT.citing(proof));
     Evidence evidence = reading.evidence();
     if (evidence == null) {
@@ -316,7 +315,7 @@ final class Decider {
   }
 
   private Ruling unread(String cause) {
-    return Ruling.unread(terms, Occasion.now(), cause);
+    return Ruling.unread(terms, known.now(), cause);
   }
 
   private Decision.Unheard unheard(Reading reading, Grounds grounds) {
@@ -365,7 +364,7 @@ final class Decider {
    * Stops at a reading with no evidence. The proof comes last, so a slow link cannot outlast it.
    */
   private List<Reading> read(
-      HubClient hub, SequencedMap<Question, Item> questions, ReadOptions first) throws IOException {
+      HubReads hub, SequencedMap<Question, Item> questions, ReadOptions first) throws IOException {
     if (questions.isEmpty()) {
       return List.of(hub.prove(first));
     }

@@ -12,7 +12,7 @@ import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Outbox;
 import muster.client.read.ApiException;
-import muster.client.read.HubClient;
+import muster.client.read.HubReads;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.io.folder.NodeFolder;
@@ -31,7 +31,7 @@ public final class Dispatcher {
 
   /** Opens the hub to read. If it cannot, the decision is made unread. */
   public interface HubOpener {
-    HubClient open() throws IOException;
+    HubReads open() throws IOException;
   }
 
   /** The records {@code [from, to)} are queued: the decision first, and last the stock it took. */
@@ -73,7 +73,8 @@ public final class Dispatcher {
       return decideAndRecord(terms, answering, fresh);
     } catch (IdInUseException _) {
       throw new IdInUseException(
-          terms.ref() + " has already gone ahead and taken its stock, and that decision stands.");
+          terms.ref()
+              + " has already gone ahead and taken its stock. That decision stands, unless it was cancelled.");
     } finally {
       TAKING.unlock();
     }
@@ -82,7 +83,7 @@ public final class Dispatcher {
   /** Takes wait for a silent hub side by side, and not each in turn under the lock. */
   private static HubOpener ifAnswering(HubOpener hub) {
     try {
-      hub.open().status();
+      hub.open().ping();
       return hub;
     } catch (ApiException _) {
       return hub;
@@ -95,8 +96,7 @@ public final class Dispatcher {
 
   private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
     for (int reads = 1; ; reads++) {
-      OwnKnowledge known =
-          new OwnKnowledge(path, log, terms.judged().stream().map(Item::keys).toList());
+      OwnKnowledge known = new OwnKnowledge(log, terms.judged().stream().map(Item::keys).toList());
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
       boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
       // Under the lock, a take can only be that of a command which was killed while it wrote.

@@ -21,6 +21,7 @@ import muster.proof.merge.Part;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /** A proof file that has passed the checker, and on which a decision rests. */
@@ -222,9 +223,7 @@ public final class Grounds {
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(verdict.roster()));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
-      return doubts.getFirst().text()
-          + more
-          + " Settle it with `muster resolve`, or give --override REASON";
+      return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
     }
     // A thief may also have brought a look-alike sum to zero.
     Stream<Long> others = occasion.isBeforeThirdVersion() ? Stream.empty() : authorsIn(answer);
@@ -236,7 +235,7 @@ public final class Grounds {
   /** A hub of 0.3 knows only its own rules, which will do until the roster turns on release 0.4. */
   private Query doubtsOn(Item item, Occasion occasion) {
     Query newest = new Query.Doubts(item.keys(), Page.FIRST, DoubtRules.THIRD);
-    boolean required = firstPages.containsKey(newest);
+    boolean required = firstPages.containsKey(newest) || verdict.roster().allows(ReleaseLevel.V0_4);
     return required && !occasion.isBeforeFourthVersion()
         ? newest
         : new Query.Doubts(item.keys(), Page.FIRST, occasion.doubtRules());

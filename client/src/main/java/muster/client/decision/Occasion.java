@@ -11,10 +11,6 @@ import muster.proof.merge.DoubtRules;
 record Occasion(int version, long timeMillis) {
   static final int LATEST_VERSION = 4;
 
-  static Occasion now() {
-    return new Occasion(LATEST_VERSION, System.currentTimeMillis());
-  }
-
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
   boolean isFirstVersion() {
     return version == 1;

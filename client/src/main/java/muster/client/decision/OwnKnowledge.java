@@ -2,7 +2,6 @@ package muster.client.decision;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,12 +18,12 @@ import muster.client.read.ApiException;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
@@ -70,11 +69,11 @@ public final class OwnKnowledge {
     }
   }
 
-  public OwnKnowledge(Path path, OwnLog log, List<Keys> keys) throws IOException {
+  public OwnKnowledge(OwnLog log, List<Keys> keys) throws IOException {
     this.log = log;
     this.keys = List.copyOf(keys);
     this.end = log.end();
-    this.folder = UnitFolder.read(path, UnitOptions.defaults());
+    this.folder = log.folder();
     this.saved = Math.min(Outbox.peek(folder.disk(), end.unit()).saved(), end.size());
     this.needed = pastLast(this::bearsOn, saved, end.size());
   }
@@ -83,10 +82,16 @@ public final class OwnKnowledge {
     return folder;
   }
 
+  Occasion now() {
+    return new Occasion(Occasion.LATEST_VERSION, log.nowMillis());
+  }
+
   /** Whether a record could change what one of the keys says, or whether it is in doubt. */
   public boolean bearsOn(FieldRecord record) {
     Series series = Series.of(record);
     return keys.stream().anyMatch(key -> key.contains(series) || key.resembles(series))
+        || (record.op() == Op.SHEET
+            && keys.stream().anyMatch(key -> key.kind().equals(record.kind())))
         || record.supersedes().stream().anyMatch(shown::contains);
   }
 

@@ -5,12 +5,21 @@ import java.util.List;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The log of the unit that decides or resolves, wherever that unit is open. */
 public interface OwnLog {
+  /** The unit's folder, with the newest roster that it has stored. */
+  UnitFolder folder() throws IOException;
+
+  /** The unit's clock. */
+  default long nowMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** See {@link Unit#end}. From then on, queued records are on their way to a hub. */
   Entry end() throws IOException;
 
@@ -23,6 +32,11 @@ public interface OwnLog {
   /** Of a unit that this program has open. */
   static OwnLog of(Unit unit) {
     return new OwnLog() {
+      @Override
+      public UnitFolder folder() {
+        return unit.folder();
+      }
+
       @Override
       public Entry end() throws IOException {
         return unit.end();

@@ -11,6 +11,8 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,12 @@ public record Take(Item item, BigInteger amount) {
               + "' is not KIND:KEY=N with a whole N above 0, such as supply:depot-3/water=100");
     }
     return new Take(Item.parse(form.group(1), quoting), new BigInteger(form.group(2)));
+  }
+
+  /** What a subtraction took. */
+  static Take of(Report subtraction) {
+    Keys keys = Keys.one(subtraction.series().kind(), subtraction.series().key());
+    return new Take(new Item(keys), new BigInteger(subtraction.content().valueText()).negate());
   }
 
   public String text() {

@@ -23,7 +23,7 @@ public final class KeptRecords {
     void record(FieldRecord record, RecordId id) throws IOException;
 
     /** The records just before {@code to} are missing: trimmed, or else skipped or damaged. */
-    void gap(long to, boolean trimmed);
+    default void gap(long to, boolean trimmed) {}
   }
 
   private KeptRecords() {}

@@ -169,16 +169,12 @@ public final class Outbox implements UnitLog, Closeable {
   }
 
   /**
-   * Starts an empty log with records from another. Those that shared a request id there go on
-   * sharing it, so that readers count and doubt them as before.
+   * The same for copies. Those whose originals shared a request id go on sharing it, so that
+   * readers count and doubt them as before.
    */
-  public Span appendCarried(Iterator<FieldRecord> records) throws IOException {
-    return appendCarried(Peaks.EMPTY, records);
-  }
-
-  /** The same, for a log that has just the first of those records. */
-  public Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
-    return append(Entry.of(unit, carried), rest, null, false);
+  public Span appendCarried(@Nullable Entry after, Iterator<FieldRecord> copies)
+      throws IOException {
+    return append(after, copies, null, false);
   }
 
   /**

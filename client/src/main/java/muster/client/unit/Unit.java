@@ -21,12 +21,14 @@ import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
+import muster.client.outbox.UnprovenRecords;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
@@ -181,8 +183,8 @@ public final class Unit implements Closeable {
   }
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
-  public Span appendCarried(Peaks carried, Iterator<FieldRecord> rest) throws IOException {
-    return queued(outbox.appendCarried(carried, fitting(rest)));
+  public Span appendCarried(Entry after, Iterator<FieldRecord> rest) throws IOException {
+    return queued(outbox.appendCarried(after, fitting(rest)));
   }
 
   private Span queued(Span span) throws AppendInDoubtException {
@@ -229,6 +231,10 @@ public final class Unit implements Closeable {
 
   /** The same, but it also ends soon after {@code calledOff} is true. */
   public @Nullable String settle(Duration timeout, BooleanSupplier calledOff) throws IOException {
+    if (UnprovenRecords.mayExist(folder.disk())) {
+      awaitHubs();
+      resendUnproven();
+    }
     awaitQueued(entry().size());
     long startNanos = System.nanoTime();
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
@@ -348,6 +354,15 @@ public final class Unit implements Closeable {
     if (!hasAwaitedHubs) {
       awaitHubs();
       hasAwaitedHubs = true;
+      resendUnproven();
+    }
+  }
+
+  /** It must not come before the hubs have been asked, or it would fork a restored unit's log. */
+  private synchronized void resendUnproven() throws IOException {
+    if (UnprovenRecords.mayExist(folder.disk()) && roster().allows(ReleaseLevel.V0_4)) {
+      queued(outbox.appendCarried(null, UnprovenRecords.copies(folder.disk(), id()).iterator()));
+      UnprovenRecords.noteChecked(folder.disk());
     }
   }
 

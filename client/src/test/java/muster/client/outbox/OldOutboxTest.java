@@ -12,10 +12,10 @@ import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.tree.Peaks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Outboxes of 0.1 and 0.2, whose headers do not say what they follow. */
 class OldOutboxTest {
@@ -52,10 +52,7 @@ class OldOutboxTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-stray-segment-passes-for-restore.md",
-      withExceptions = AssertionError.class)
-  void aStrayFileBesideAnOldOutboxSavesNothing() throws IOException {
+  void queuedRecordsThatAStrayFilePassesOffAsSavedAreSentAgainOnce() throws IOException {
     Disk disk = FolderDisk.at(folder);
     FieldRecord queued =
         FieldRecord.of("k", "k", Op.ADD, 0, "", List.of(), new byte[] {'2'}, new byte[0]);
@@ -64,8 +61,21 @@ class OldOutboxTest {
       segment.write(offset, new Frame.Body(Marks.NONE, true, List.of(queued)));
     }
     writeOld(disk, 5, new Marks(5, 5));
+    RecordId id = new RecordId(UNIT, 0, Peaks.EMPTY.append(queued.leafHash()).root());
 
-    assertThatThrownBy(() -> Outbox.peek(disk, UNIT)).hasMessageContaining(Segment.name(5));
+    assertThat(UnprovenRecords.mayExist(disk)).isTrue();
+    assertThat(UnprovenRecords.copies(disk, UNIT)).containsExactly(queued.copyOf(id));
+    UnprovenRecords.noteChecked(disk);
+    assertThat(UnprovenRecords.mayExist(disk)).isFalse();
+  }
+
+  @Test
+  void filesThatLeadToEachOtherHaveNothingToSendAgain() throws IOException {
+    Disk disk = FolderDisk.at(folder);
+    writeOld(disk, 0, Marks.NONE);
+    writeOld(disk, 1, new Marks(1, 1));
+
+    assertThat(UnprovenRecords.copies(disk, UNIT)).isEmpty();
   }
 
   private static void writeOld(Disk disk, int start, Marks marks) throws IOException {

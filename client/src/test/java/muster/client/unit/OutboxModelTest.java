@@ -23,7 +23,6 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.merge.Carry;
 import muster.protocol.unit.UnitLog.Stretch;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,8 +224,9 @@ class OutboxModelTest {
     List<String> notes = new ArrayList<>();
     Entry cutOff = Entry.of(UNIT, Records.peaks(log.subList(0, cut)));
     assertThat(outbox.place(cutOff)).isIn(Lineage.ON_LOG, Lineage.NOT_KEPT);
-    new CarriedLog(disk, outbox, cutOff, notes::add)
-        .copyTo(carried::add, UNIT + 1, log.subList(0, cut)::forEach);
+    new CarriedLog(disk, outbox, UNIT, cut, notes::add)
+        .withoutRetries(log.subList(0, cut)::forEach)
+        .forEach(original -> carried.add(original.record()));
 
     Set<String> counted = new HashSet<>();
     log.subList(0, cut).forEach(record -> counted.add(record.requestId()));
@@ -238,10 +238,6 @@ class OutboxModelTest {
       } else if (counted.add(log.get(position).requestId())) {
         expected.add(log.get(position));
       }
-    }
-    if (!expected.isEmpty()) {
-      Carry carry = new Carry(List.of(new Carry.Step(UNIT, cut, expected.size())));
-      expected.set(0, carry.mark(expected.getFirst()));
     }
     assertThat(carried).isEqualTo(expected);
     assertThat(notes.stream().anyMatch(note -> note.contains("no longer in"))).isEqualTo(lacksSome);

@@ -280,7 +280,7 @@ public final class UnitNode {
           session.hub.name()
               + " lacks earlier records that this unit no longer keeps; if the forced change of"
               + " hubs left them behind, start a retired hub or ingest a backup that has them, or"
-              + " else see `muster carry`";
+              + " else run `muster carry` on this folder alone";
     }
   }
 

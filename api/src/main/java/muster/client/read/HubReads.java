@@ -1,0 +1,24 @@
+package muster.client.read;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import muster.proof.file.ProofFile;
+
+/** What a unit asks of a hub in order to decide, count or carry. {@link HubClient} is one. */
+public interface HubReads {
+  /** One page of an answer. Pass its cursor to {@link Question#withCursor} for the next. */
+  Reading query(Question question, ReadOptions options) throws IOException;
+
+  /** An answer with no results, whose evidence includes the proof. */
+  Reading prove(ReadOptions options) throws IOException;
+
+  /** See {@link HubClient#confirm}. */
+  ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) throws IOException;
+
+  /** The kinds that the token may read. */
+  List<String> allKinds(ReadOptions options) throws IOException;
+
+  /** Throws if the hub gives no reply. */
+  void ping() throws IOException;
+}

@@ -1,0 +1,139 @@
+package muster.cli.read;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import muster.cli.CommandFailure;
+import muster.cli.Output;
+import muster.cli.write.Delivery;
+import muster.cli.write.Sent;
+import muster.cli.write.Submitter;
+import muster.cli.write.SubmitterLog;
+import muster.client.count.CountRequest;
+import muster.client.count.Counter;
+import muster.client.count.Settled;
+import muster.client.count.Stocktake;
+import muster.client.input.Times;
+import muster.client.read.HubReads;
+import muster.proof.codec.MalformedException;
+import muster.proof.file.ProofFile;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code muster count}. */
+@Command(
+    name = "count",
+    description = "Say how much there is of a sum, as found on the shelf.",
+    footer = {
+      "",
+      "If stock may move while you count, take a proof first:",
+      "  muster query HUB --kind supply --key depot-3/water -o before.proof",
+      "  muster count UNIT --seen before.proof --value 200"
+    })
+public final class CountCommand implements Callable<Integer> {
+  @Parameters(paramLabel = "UNITDIR", description = "The folder of the unit that records it.")
+  private Path unit;
+
+  @Option(names = "--hub", paramLabel = "HUB", description = Hubs.DESCRIPTION)
+  private @Nullable Path hub;
+
+  @Option(
+      names = "--kind",
+      paramLabel = "K",
+      description = "The key's kind (default: the proof's).")
+  private @Nullable String kind;
+
+  @Option(names = "--key", paramLabel = "KEY", description = "The key (default: the proof's).")
+  private @Nullable String key;
+
+  @Option(names = "--value", required = true, paramLabel = "N", description = "What was found.")
+  private String value;
+
+  @Option(
+      names = "--seen",
+      paramLabel = "PROOF",
+      description = "A proof from before the counting began. Without it, the count is of now.")
+  private @Nullable Path seen;
+
+  @Option(
+      names = "--includes",
+      paramLabel = "NAME",
+      description =
+          "The name, id or record id of a later record whose goods were counted. May be repeated.")
+  private List<String> includes = new ArrayList<>();
+
+  @Option(
+      names = "--rest-later",
+      description = "All else that the hub has got since --seen came after the counting.")
+  private boolean restLater;
+
+  @Option(
+      names = "--time",
+      paramLabel = "TIME",
+      description = "With --seen: when the counting ended, in ISO 8601 (default: now).")
+  private @Nullable String time;
+
+  @Option(
+      names = "--fresh",
+      paramLabel = "D",
+      defaultValue = "5s",
+      description = "How long to wait for a proof as of now (default: ${DEFAULT-VALUE}).")
+  private Duration fresh;
+
+  @Mixin private Delivery delivery;
+  @Mixin private Output output;
+
+  @Override
+  public Integer call() throws IOException {
+    CountRequest request = request();
+    CurrencyOptions.checkedWait(fresh);
+    try (Submitter submitter = delivery.submitter(unit, output)) {
+      Settled counted;
+      try (SubmitterLog log = new SubmitterLog(submitter)) {
+        Counter counter = new Counter(log);
+        counted =
+            hub == null
+                ? counter.count(request, null, fresh)
+                : Hubs.use(hub, client -> counter.count(request, client, fresh));
+      }
+      Sent sent = delivery.await(submitter, counted.from(), counted.to());
+      int saving = sent.print(output);
+      if (hub != null && sent.saved()) {
+        tellDoubts(submitter, request.found(), hub);
+      }
+      return saving;
+    }
+  }
+
+  private CountRequest request() throws IOException {
+    try {
+      ProofFile before = seen == null ? null : ProofFiles.read(seen);
+      return new CountRequest(
+          Stocktake.parse(kind, key, value, includes, before),
+          before,
+          restLater,
+          time == null ? null : Times.ISO_UTC.millis(time));
+    } catch (MalformedException e) {
+      throw CommandFailure.badInput(
+          "Nothing was written: " + e.getMessage() + ".",
+          seen == null ? "" : "--seen takes a file that `muster query -o` wrote.");
+    }
+  }
+
+  private void tellDoubts(Submitter submitter, Stocktake found, Path hubFolder) {
+    try (SubmitterLog log = new SubmitterLog(submitter)) {
+      HubReads client = Hubs.use(hubFolder, opened -> opened);
+      Counter.advice(new Counter(log).doubts(found.keys(), client, fresh))
+          .forEach(output::progress);
+    } catch (IOException e) {
+      output.progress(
+          "The count is saved, but the key could not be read again. Query it for doubts.");
+    }
+  }
+}

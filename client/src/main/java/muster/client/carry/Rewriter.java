@@ -1,0 +1,105 @@
+package muster.client.carry;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.function.Consumer;
+import muster.client.input.RecordVersions;
+import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Outbox;
+import muster.client.outbox.OutboxFiles;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitStatus;
+import muster.io.disk.Disk;
+import muster.io.disk.FolderDisk;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Mends a unit whose log the hubs cannot take, because it lies beyond a gap or would be one branch
+ * too many. The unit goes on from the end of its saved log, with copies of what that may lack.
+ *
+ * <p>The copies are written in a second outbox, which replaces the first only once they are saved.
+ * So a kill loses nothing, and the copies that another attempt writes count once.
+ */
+public final class Rewriter {
+  /** The copies have the positions {@code [from, to)}. */
+  public record Rewritten(long from, long to, UnitStatus status) {}
+
+  private Rewriter() {}
+
+  /**
+   * Returns once the copies are saved.
+   *
+   * @param folder that of a unit which is not open
+   * @throws IOException if the copies are not saved in time, which leaves the outbox as it was
+   */
+  public static Rewritten rewrite(
+      UnitFolder folder, UnitOptions options, Duration wait, Consumer<String> notes)
+      throws IOException {
+    Path scratch = Files.createTempDirectory(folder.path(), ".carry");
+    Disk disk = FolderDisk.at(scratch);
+    try {
+      return rewrite(folder, options, disk, wait, notes);
+    } finally {
+      for (String name : disk.list()) {
+        disk.delete(name);
+      }
+      Files.delete(scratch);
+    }
+  }
+
+  private static Rewritten rewrite(
+      UnitFolder folder, UnitOptions options, Disk scratch, Duration wait, Consumer<String> notes)
+      throws IOException {
+    OutboxFiles.copyAllOthers(folder.disk(), scratch);
+    try (Unit unit = Unit.open(folder.on(scratch), options)) {
+      require(unit.settle(wait), "no current hub has shown where its saved log ends");
+      Entry savedEnd = unit.entry();
+      try (Outbox old = Outbox.open(folder.disk(), unit.id(), Long.MAX_VALUE)) {
+        if (Entry.of(unit.id(), old.queued()).equals(savedEnd)) {
+          return new Rewritten(savedEnd.size(), savedEnd.size(), unit.status());
+        }
+        unit.appendCarried(savedEnd, copies(folder.disk(), old, savedEnd, unit.roster(), notes));
+      }
+      require(unit.settle(wait), "the copies are not saved");
+      OutboxFiles.replaceLog(folder.disk(), scratch);
+      return new Rewritten(savedEnd.size(), unit.entry().size(), unit.status());
+    }
+  }
+
+  /** Copies of all that an outbox keeps, and that hubs whose log ends there may lack. */
+  public static Iterator<FieldRecord> copies(
+      Disk disk, Outbox old, Entry savedEnd, Roster roster, Consumer<String> notes)
+      throws IOException {
+    if (!roster.allows(ReleaseLevel.V0_4)) {
+      throw RecordVersions.needsRelease("To write records again under the same key");
+    }
+    // Only a forced change of hubs can have left saved records behind.
+    long onAnotherBranch = roster.lastForcedEpoch() > 0 ? 0 : old.saved();
+    long from =
+        switch (old.place(savedEnd)) {
+          case ON_LOG, NOT_KEPT -> savedEnd.size();
+          case OFF_LOG, BEYOND_END -> onAnotherBranch;
+        };
+    return new CarriedLog(disk, old, savedEnd.unit(), from, notes)
+        .all()
+        .map(CarriedLog.Original::copy)
+        .iterator();
+  }
+
+  private static void require(@Nullable String obstacle, String lack) throws IOException {
+    if (obstacle != null) {
+      throw new IOException(
+          "The outbox is as it was, since %s: %s. Run `muster carry` again."
+              .formatted(lack, obstacle));
+    }
+  }
+}

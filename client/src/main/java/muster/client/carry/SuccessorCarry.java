@@ -1,0 +1,198 @@
+package muster.client.carry;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import muster.client.decision.CheckedRead;
+import muster.client.decision.Dispatcher;
+import muster.client.decision.OwnKnowledge;
+import muster.client.decision.OwnLog;
+import muster.client.input.RecordVersions;
+import muster.client.input.RefusedException;
+import muster.client.outbox.CarriedLog;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.Outbox;
+import muster.client.read.Names;
+import muster.client.read.Question;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitBusyException;
+import muster.client.unit.UnitFolder;
+import muster.io.disk.FolderLock;
+import muster.proof.file.Label;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Report;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a revoked unit's records past its cut-off to the start of its successor's log. */
+public final class SuccessorCarry {
+  private static final Duration READ_WAIT = Duration.ofSeconds(30);
+
+  private final UnitFolder old;
+  private final Dispatcher.@Nullable HubOpener hub;
+  private final Consumer<String> notes;
+
+  /** See {@link Outbox#appendCarried}. */
+  public interface Appender {
+    Outbox.Span append(Entry after, Iterator<FieldRecord> rest) throws IOException;
+  }
+
+  /**
+   * @param hub where to read what the old outbox lacks
+   * @param notes told of each record that is not carried
+   */
+  public SuccessorCarry(
+      UnitFolder old, Dispatcher.@Nullable HubOpener hub, Consumer<String> notes) {
+    this.old = old;
+    this.hub = hub;
+    this.notes = notes;
+  }
+
+  /** Queues the copies, once a current hub has shown where the successor's log ends. */
+  public Outbox.Span carryTo(Unit successor, Duration patience) throws IOException {
+    OwnLog log = OwnLog.of(successor);
+    // Wrong folders are named at once. The cut-off that counts is the one that a hub has now.
+    cutOff(log.folder());
+    String obstacle = successor.settle(patience);
+    if (obstacle != null && successor.entry().size() > 0) {
+      throw inUse(
+          log, "Once `muster flush` has sent them, `carry` finishes one that was cut short.");
+    }
+    if (obstacle != null) {
+      throw new IOException(
+          "%s is not known to be unused: %s. Nothing was written. Run `muster carry` again with a current hub in reach."
+              .formatted(log.folder(), obstacle));
+    }
+    try (FolderLock lock = FolderLock.tryTake(old.path())) {
+      if (lock == null) {
+        throw new UnitBusyException(old.path());
+      }
+      return carryTo(log, successor::appendCarried);
+    }
+  }
+
+  /** The same, for a successor that stands at the end of its saved log. */
+  public Outbox.Span carryTo(OwnLog successor, Appender out) throws IOException {
+    UnitFolder folder = successor.folder();
+    Entry cutOff = cutOff(folder);
+    try (Outbox outbox = Outbox.open(old.disk(), cutOff.unit(), Long.MAX_VALUE)) {
+      Lineage lineage = outbox.place(cutOff);
+      if (lineage != Lineage.ON_LOG && lineage != Lineage.NOT_KEPT) {
+        throw new RefusedException(
+            "The log in " + old + " does not go on from the cut-off.",
+            "Nothing was written. Name the copy of the folder that wrote the records which stand.");
+      }
+      Iterator<FieldRecord> copies =
+          new CarriedLog(old.disk(), outbox, cutOff.unit(), cutOff.size(), notes)
+              .withoutRetries(firstUses -> readStanding(successor, cutOff, firstUses))
+              .map(original -> copyOf(original, cutOff, folder.roster()))
+              .iterator();
+      return out.append(skipCarried(successor, copies), copies);
+    }
+  }
+
+  /** Until release 0.4 a copy cannot name its original, so no other record may name that. */
+  private static FieldRecord copyOf(CarriedLog.Original original, Entry cutOff, Roster roster) {
+    if (roster.allows(ReleaseLevel.V0_4)) {
+      return original.copy();
+    }
+    if (original.record().supersedes().stream()
+        .anyMatch(id -> id.unit() == cutOff.unit() && id.position() >= cutOff.size())) {
+      throw RecordVersions.needsRelease("To carry records that supersede each other");
+    }
+    return original.record().withoutMarks();
+  }
+
+  private Entry cutOff(UnitFolder successor) {
+    Roster roster = successor.roster();
+    UnitInfo known = roster.unit(old.self().id());
+    if (known == null
+        || known.cutOff() == null
+        || !old.roster().cluster().equals(roster.cluster())) {
+      throw new RefusedException(
+          "The roster in %s has no revocation of the unit in %s.".formatted(successor, old),
+          "Revoke it, submit the change, and run `muster join` on " + successor + ".");
+    }
+    // A copy counts in place of its original only at a later holder of the name.
+    UnitInfo holder = roster.unit(successor.self().id());
+    if (holder == null
+        || holder.revoked()
+        || !roster.predecessors(holder.id()).contains(known.id())) {
+      throw new RefusedException(
+          "The unit in %s has not taken the name %s from the old one."
+              .formatted(successor, known.name()),
+          "Carry to the unit that has. If none has, enrol a new key with `muster roster add --name "
+              + known.name()
+              + "`.");
+    }
+    if (roster.units().stream()
+        .filter(unit -> roster.predecessors(unit.id()).contains(known.id()))
+        .anyMatch(unit -> unit.cutOff() != null && unit.cutOff().size() > 0)) {
+      throw new RefusedException(
+          "Another unit has written as %s since the one in %s, and may have carried its records."
+              .formatted(known.name(), old),
+          "Nothing was written. Carry from the folder of the unit that had the name last.");
+    }
+    return known.cutOff();
+  }
+
+  /**
+   * Passes over the copies that the log has, as after a restore while hubs had only some. It must
+   * have nothing else: an old report must not follow a newer one, nor one that was typed in again.
+   */
+  private static Entry skipCarried(OwnLog successor, Iterator<FieldRecord> copies)
+      throws IOException {
+    Entry end = successor.end();
+    Peaks carried = Peaks.EMPTY;
+    while (carried.size() < end.size() && copies.hasNext()) {
+      carried = carried.append(copies.next().leafHash());
+    }
+    if (end.size() > 0 && !copies.hasNext()) {
+      throw inUse(successor, "If they are from an earlier `carry`, it is done.");
+    }
+    if (!Entry.of(end.unit(), carried).equals(end)) {
+      throw inUse(
+          successor, "Nothing was written. See what it lacks with `muster query HUB --unit NAME`.");
+    }
+    return end;
+  }
+
+  private static RefusedException inUse(OwnLog successor, String advice) throws IOException {
+    return new RefusedException(
+        successor.folder() + " has records already, and carried ones must be its first.", advice);
+  }
+
+  private void readStanding(OwnLog successor, Entry cutOff, Consumer<FieldRecord> firstUses)
+      throws IOException {
+    if (hub == null) {
+      throw new RefusedException(
+          "The unit in %s keeps only a part of its log, and cannot tell which of its records are retries of ones that stand."
+              .formatted(old),
+          "Nothing was written. Give --hub, so that the rest is read there.");
+    }
+    CheckedRead read =
+        CheckedRead.of(hub.open(), List.of(), new OwnKnowledge(successor, List.of()), READ_WAIT);
+    if (read.proof().label() != Label.COMPLETE) {
+      throw new IOException(
+          "The read was PROVISIONAL, so it may lack some of the old log. Nothing was written."
+              + " Try again, or ask another hub.");
+    }
+    String name = new Names(read.proof().roster()).unit(cutOff.unit());
+    read.visit(
+        Question.ofUnit(name, 0).withBlobs(),
+        row -> {
+          if (row instanceof Report report
+              && report.status().stands()
+              && report.id().position() < cutOff.size()
+              && !report.requestId().isEmpty()) {
+            firstUses.accept(report.toRecord());
+          }
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package muster.client.count;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import muster.client.input.RefusedException;
+import muster.client.unit.UnitFolder;
+import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
+import muster.proof.codec.MalformedException;
+import muster.proof.file.Attested;
+import muster.proof.file.Label;
+import muster.proof.file.ProofFile;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+
+/**
+ * What was on record before the counting began. A count covers all of that, and nothing else. The
+ * proof need not be complete: a record that it lacks is added to the count, with a doubt.
+ */
+public final class CountBasis {
+  private final Verdict.Valid proof;
+  private final List<Entry> covers;
+  private final List<Entry> checked;
+
+  /** By key, the stocktakes that were written with {@code set}, which a count replaces. */
+  private final Map<Keys, List<RecordId>> setAmounts;
+
+  private CountBasis(
+      Verdict.Valid proof, List<Entry> checked, Map<Keys, List<RecordId>> setAmounts) {
+    this.proof = proof;
+    this.covers =
+        proof.frontier().entries().stream()
+            .filter(entry -> entry.unit() != UnitId.ROSTER && entry.size() > 0)
+            .toList();
+    this.checked = checked;
+    this.setAmounts = setAmounts;
+  }
+
+  /** From the file of any read or proof of this unit's cluster. */
+  public static CountBasis of(ProofFile file, UnitFolder unit) {
+    return switch (new Checker(unit.roster().cluster()).check(file)) {
+      case Verdict.Valid valid -> of(file, valid);
+      case Verdict.Invalid(String reason) ->
+          throw new RefusedException(
+              "That proof will not do: " + reason + ".",
+              "Nothing was written. Name a file that `muster query -o` wrote before the counting.");
+    };
+  }
+
+  static CountBasis of(ProofFile file, Verdict.Valid proof) {
+    Map<Keys, List<RecordId>> setAmounts = new HashMap<>();
+    for (Attested read : file.reads()) {
+      if (read.attestation().hasQuery()
+          && Query.decode(read.attestation().query().toArray()) instanceof Query.Values) {
+        for (Result row : Answer.decode(read.answer().toArray()).results()) {
+          if (row instanceof Result.Latest set
+              && Stocktake.isWhole(set.winner().content().valueText())) {
+            setAmounts.put(Keys.one(set.series().kind(), set.series().key()), set.ids().toList());
+          }
+        }
+      }
+    }
+    return new CountBasis(proof, List.of(), setAmounts);
+  }
+
+  /** The same, with a person's word that all else which {@code now} has came after the counting. */
+  public CountBasis withRestLater(CountBasis now) {
+    Set<Entry> unchanged = Set.copyOf(covers);
+    return new CountBasis(
+        proof,
+        now.covers.stream().filter(entry -> !unchanged.contains(entry)).toList(),
+        setAmounts);
+  }
+
+  public boolean isComplete() {
+    return proof.label() == Label.COMPLETE;
+  }
+
+  /** The count's record. A slow clock cannot date it before the proof. */
+  public FieldRecord record(Stocktake found, long timeMillis) {
+    return record(found, Math.max(timeMillis, asOfMillis()), replacedBy(found));
+  }
+
+  FieldRecord record(Stocktake found, long timeMillis, List<RecordId> supersedes) {
+    List<String> names = new ArrayList<>();
+    List<RecordId> records = new ArrayList<>();
+    for (String included : found.includes()) {
+      try {
+        records.add(RecordId.parse(included));
+      } catch (MalformedException noRecordId) {
+        names.add(included);
+      }
+    }
+    try {
+      return FieldRecord.of(
+          found.kind(),
+          found.key(),
+          Op.COUNT,
+          timeMillis,
+          "",
+          supersedes,
+          found.amount().toString().getBytes(UTF_8),
+          new byte[0],
+          Details.NONE.withCount(new Count(covers, names, records, checked)));
+    } catch (MalformedException e) {
+      throw new RefusedException("Nothing was written: " + e.getMessage() + ".", "");
+    }
+  }
+
+  List<RecordId> replacedBy(Stocktake found) {
+    return setAmounts.getOrDefault(found.keys(), List.of());
+  }
+
+  /** A time that has passed, by the clocks of enough hubs to prove a read. */
+  long asOfMillis() {
+    return Objects.requireNonNullElse(proof.currency().asOfMillis(), 0L);
+  }
+}

@@ -1,0 +1,131 @@
+package muster.client.count;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.client.decision.CheckedRead;
+import muster.client.decision.OwnKnowledge;
+import muster.client.decision.OwnLog;
+import muster.client.input.RefusedException;
+import muster.client.outbox.Outbox;
+import muster.client.read.HubReads;
+import muster.client.read.KeyDoubt;
+import muster.client.read.Names;
+import muster.client.read.Question;
+import muster.proof.file.ProofFile;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one unit's counts. A count says what it covers, so two of them never add up. */
+public final class Counter {
+  private final OwnLog log;
+
+  /** For a unit that this program has open, give {@link OwnLog#of}. */
+  public Counter(OwnLog log) {
+    this.log = log;
+  }
+
+  /**
+   * Queues a count.
+   *
+   * @param hub may be null if the request has a proof, and says nothing of what came since
+   */
+  public Settled count(CountRequest request, @Nullable HubReads hub, Duration fresh)
+      throws IOException {
+    Stocktake found = request.found();
+    if (request.seen() == null) {
+      return countNow(found, required(hub, "A count needs --hub or --seen."), fresh);
+    }
+    long nowMillis = log.nowMillis();
+    CountBasis seen = CountBasis.of(request.seen(), log.folder());
+    if (request.restLater()) {
+      HubReads now = required(hub, "--rest-later needs --hub, to see what has come.");
+      seen = seen.withRestLater(basisNow(found.keys(), now, fresh));
+    }
+    Long given = request.timeMillis();
+    return write(
+        seen.record(found, given == null ? Math.max(nowMillis, millisAt(hub, fresh)) : given),
+        seen);
+  }
+
+  /** If this unit's clock is slow, what came during the counting would pass for later. */
+  private long millisAt(@Nullable HubReads hub, Duration fresh) {
+    try {
+      if (hub == null) {
+        return 0;
+      }
+      CheckedRead read = CheckedRead.of(hub, List.of(), new OwnKnowledge(log, List.of()), fresh);
+      return CountBasis.of(read.file(), read.proof()).asOfMillis();
+    } catch (IOException unreachable) {
+      // A count from a proof needs no hub.
+      return 0;
+    }
+  }
+
+  private static HubReads required(@Nullable HubReads hub, String need) {
+    if (hub == null) {
+      throw new RefusedException(need, "Nothing was written.");
+    }
+    return hub;
+  }
+
+  /** It covers all that a hub has now, and that this unit has queued. */
+  private Settled countNow(Stocktake found, HubReads hub, Duration fresh) throws IOException {
+    long startMillis = log.nowMillis();
+    CheckedRead read = readNow(found.keys(), hub, fresh);
+    CountBasis basis = CountBasis.of(read.file(), read.proof());
+    var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
+    var sum = new SumHistory(read, new Series(found.kind(), found.key(), Op.ADD));
+    Stocktake atRead = found.plus(sum.moved(during, found.includes()));
+    return write(basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
+  }
+
+  /** What a hub has now, with all that this unit has queued on these keys. */
+  public CountBasis basisNow(Keys keys, HubReads hub, Duration fresh) throws IOException {
+    CheckedRead read = readNow(keys, hub, fresh);
+    return CountBasis.of(read.file(), read.proof());
+  }
+
+  /** The same as a proof, to keep while the shelf is counted. */
+  public ProofFile proofNow(Keys keys, HubReads hub, Duration fresh) throws IOException {
+    return readNow(keys, hub, fresh).file();
+  }
+
+  /** The first doubts that are left on a key, such as the records that crossed its count. */
+  public List<KeyDoubt> doubts(Keys key, HubReads hub, Duration fresh) throws IOException {
+    Question doubts =
+        Question.of(new Question.DoubtsOn(key.kind(), key.text())).withLimit(KeyDoubt.ROWS);
+    CheckedRead read = read(key, hub, fresh, List.of(doubts));
+    return KeyDoubt.firstIn(read.firstPage(doubts), key, new Names(read.proof().roster()));
+  }
+
+  /** Those doubts, and what ends them, as sentences. */
+  public static List<String> advice(List<KeyDoubt> doubts) {
+    String wayOut =
+        "The count stands, but its key is in doubt. If records crossed it, give it again with --seen:"
+            + " name each whose goods were counted with --includes, and add --rest-later."
+            + " `muster resolve` ends any other doubt.";
+    return doubts.isEmpty()
+        ? List.of()
+        : Stream.concat(doubts.stream().map(KeyDoubt::text), Stream.of(wayOut)).toList();
+  }
+
+  private CheckedRead readNow(Keys keys, HubReads hub, Duration fresh) throws IOException {
+    Question value = Question.ofKey(keys.kind(), keys.text());
+    return read(keys, hub, fresh, keys.exact() ? List.of(value) : List.of());
+  }
+
+  private CheckedRead read(Keys keys, HubReads hub, Duration fresh, List<Question> questions)
+      throws IOException {
+    return CheckedRead.of(hub, questions, new OwnKnowledge(log, List.of(keys)), fresh);
+  }
+
+  private Settled write(FieldRecord count, CountBasis basis) throws IOException {
+    Outbox.Span span = log.append(null, List.of(count));
+    return new Settled(span.from(), span.to(), basis.isComplete(), count.supersedes());
+  }
+}

@@ -1,0 +1,116 @@
+package muster.client.count;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import muster.client.decision.CheckedRead;
+import muster.client.read.Question;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.RecordRole;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+
+/** Finds records of a sum that a read has, and that the person who counted cannot have known. */
+record SumHistory(CheckedRead read, Series sum) {
+  private static final int MAX_UNSEEN_OF_A_UNIT = 20;
+
+  /** The time that a read took. */
+  record Interval(long fromMillis, long toMillis) {
+    /** From times by the unit's clock, which is put forward if the proof shows it to be slow. */
+    static Interval of(long startMillis, long endMillis, CountBasis read) {
+      long slowMillis = Math.max(0, read.asOfMillis() - endMillis);
+      return new Interval(startMillis + slowMillis, endMillis + slowMillis);
+    }
+  }
+
+  /**
+   * The takes and deliveries of the time in which the read waited for its hub. A unit with a record
+   * dated after that has a fast clock, so its records may be of any age, and pass for counted.
+   */
+  BigInteger moved(Interval during, List<String> included) throws IOException {
+    var newest = new Question.NewestOn(sum.kind(), sum.key(), during.toMillis, true);
+    if (read.firstPage(Question.of(newest)).results().stream()
+        .noneMatch(row -> row instanceof Report last && last.timeMillis() > during.fromMillis)) {
+      return BigInteger.ZERO;
+    }
+    List<Report> moves = new ArrayList<>();
+    Set<Long> fast = new HashSet<>();
+    Set<Object> counted = new HashSet<>(included);
+    visit(record -> {
+      if (record.timeMillis() > during.toMillis) {
+        fast.add(record.id().unit());
+      } else if (record.timeMillis() > during.fromMillis) {
+        moves.add(record);
+      } else if (record.status() == Report.Status.REPEAT
+          || record.status() == Report.Status.DUPLICATE) {
+        counted.addAll(sameFactBy(record));
+      }
+    });
+    moves.removeIf(
+        move -> move.status() != Report.Status.COUNTED || fast.contains(move.id().unit()));
+    if (moves.stream().anyMatch(SumHistory::isUnclear)) {
+      throw new IOException(
+          "A file was imported into the sum, or a take was cancelled, while it was read."
+              + " Nothing was written. Try again, with what is true now.");
+    }
+    return moves.stream()
+        .filter(move -> move.op() == Op.ADD && move.supersedes().isEmpty())
+        .filter(move -> Collections.disjoint(counted, sameFactBy(move)))
+        .filter(move -> !included.contains(move.requestId()))
+        .map(move -> new BigInteger(move.content().valueText()))
+        .reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
+  /** A row may be new stock, or another version of one that was counted. */
+  private static boolean isUnclear(Report move) {
+    return move.details().row() != null || move.details().role() == RecordRole.CANCEL;
+  }
+
+  private static List<Object> sameFactBy(Report record) {
+    return Stream.<Object>concat(
+            Stream.of(record.identity().text(), record.details().name())
+                .filter(text -> !text.isEmpty()),
+            Stream.of(Map.entry(record.id().unit(), record.requestId()))
+                .filter(request -> !request.getValue().isEmpty()))
+        .toList();
+  }
+
+  /**
+   * The first few counted records of each unit that are not among those seen. One that was seen
+   * vouches for its unit's earlier ones, unless the log has forked: an id does not show its branch.
+   */
+  List<RecordId> unseen(Set<RecordId> seen) throws IOException {
+    Map<Long, List<RecordId>> byUnit = new LinkedHashMap<>();
+    visit(record -> {
+      RecordId id = record.id();
+      List<RecordId> unseen = byUnit.computeIfAbsent(id.unit(), _ -> new ArrayList<>());
+      if (seen.contains(id)) {
+        if (read.proof().frontier().entriesOf(id.unit()).size() == 1) {
+          unseen.clear();
+        }
+      } else if (record.status() == Report.Status.COUNTED && unseen.size() < MAX_UNSEEN_OF_A_UNIT) {
+        unseen.add(id);
+      }
+    });
+    return byUnit.values().stream().flatMap(List::stream).toList();
+  }
+
+  private void visit(Consumer<Report> visitor) throws IOException {
+    read.visit(
+        Question.historyOf(sum.kind(), sum.key()),
+        row -> {
+          if (row instanceof Report record && record.series().equals(sum)) {
+            visitor.accept(record);
+          }
+        });
+  }
+}

@@ -1,0 +1,165 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import muster.client.input.RefusedException;
+import muster.client.outbox.KeptRecords;
+import muster.client.outbox.Outbox;
+import muster.client.read.ApiException;
+import muster.client.read.HubReads;
+import muster.client.read.Names;
+import muster.client.read.Question;
+import muster.client.unit.UnitFolder;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.RecordRole;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts back the stock that a decision took. It names the takes, and adds nothing, so to cancel
+ * twice, or at two units, gives the stock back once.
+ */
+public final class Cancellation {
+  /** The records {@code [from, to)} are queued. */
+  public record Cancelled(List<Take> returned, long from, long to) {}
+
+  /** A decision that took stock, and its subtractions. */
+  private record Taken(Report decision, List<Report> takes) {}
+
+  private final OwnLog log;
+  private final String ref;
+
+  public Cancellation(OwnLog log, String ref) {
+    this.log = log;
+    this.ref = ref;
+  }
+
+  /**
+   * Cancels this unit's take under the ref or, if it has none, that of the one unit which has.
+   *
+   * @param hub null to look only in the unit's outbox
+   */
+  public Cancelled cancel(@Nullable HubReads hub, Duration fresh) throws IOException {
+    Taken taken = inOutbox();
+    if (hub != null) {
+      try {
+        taken = atHub(hub, fresh);
+      } catch (ApiException e) {
+        if (taken == null || e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+          throw e;
+        }
+      }
+    }
+    if (taken == null) {
+      throw new RefusedException(
+          ref + " has taken no stock" + (hub == null ? " that this unit's outbox shows." : "."),
+          "Nothing was written. Check the ref" + (hub == null ? ", or give --hub." : "."));
+    }
+    List<Report> takes =
+        taken.takes.stream().filter(take -> take.status() == Report.Status.COUNTED).toList();
+    if (takes.isEmpty()) {
+      throw new RefusedException(ref + " has been cancelled already.", "Nothing was written.");
+    }
+    long nowMillis = log.nowMillis();
+    RecordId decision = taken.decision.identity();
+    Outbox.Span span =
+        log.append(null, takes.stream().map(take -> record(take, decision, nowMillis)).toList());
+    return new Cancelled(takes.stream().map(Take::of).toList(), span.from(), span.to());
+  }
+
+  private static FieldRecord record(Report take, RecordId decision, long nowMillis) {
+    return FieldRecord.of(
+        take.series().kind(),
+        take.series().key(),
+        Op.ADD,
+        nowMillis,
+        "",
+        List.of(take.identity(), decision),
+        new byte[] {'0'},
+        new byte[0],
+        Details.NONE.withRole(RecordRole.CANCEL));
+  }
+
+  private @Nullable Taken inOutbox() throws IOException {
+    Entry end = log.end();
+    UnitFolder folder = log.folder();
+    List<Report> found = new ArrayList<>();
+    if (Outbox.firstUse(folder.disk(), Take.idOf(ref)) != null) {
+      String start = Take.idOf(ref);
+      KeptRecords.walk(
+          folder.disk(),
+          end.unit(),
+          end.size(),
+          (record, id) -> {
+            if (record.requestId().startsWith(start)) {
+              found.add(Report.of(id, record, false, Report.Status.COUNTED, false));
+            } else if (record.details().role() == RecordRole.CANCEL) {
+              found.replaceAll(one ->
+                  record.supersedes().contains(one.identity())
+                      ? one.marked(Report.Status.VOID, true)
+                      : one);
+            }
+          });
+    }
+    return found.size() > 1 && found.getFirst().op() == Op.LOG
+        ? new Taken(found.getFirst(), found.stream().filter(one -> one.op() == Op.ADD).toList())
+        : null;
+  }
+
+  private @Nullable Taken atHub(HubReads hub, Duration fresh) throws IOException {
+    var known = new OwnKnowledge(log, List.of(Keys.one(Decision.KIND, ref)));
+    CheckedRead read = CheckedRead.of(hub, List.of(), known, fresh);
+    Names names = new Names(read.proof().roster());
+    Report decision = chosen(takingDecisions(read), known.folder().self().id(), names);
+    if (decision == null) {
+      return null;
+    }
+    List<Report> takes = new ArrayList<>();
+    for (String text : Objects.requireNonNull(parsed(decision)).take()) {
+      Keys keys = Take.parse(text).item().keys();
+      String unit = names.unit(decision.id().unit());
+      read.visit(
+          Question.of(
+              new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
+          row -> takes.add((Report) row));
+    }
+    return new Taken(decision, takes);
+  }
+
+  private List<Report> takingDecisions(CheckedRead read) throws IOException {
+    List<Report> taking = new ArrayList<>();
+    read.visit(
+        Question.ofKey(Decision.KIND, ref),
+        row ->
+            (row instanceof Result.Log all ? all.reports().stream() : Stream.<Report>empty())
+                .filter(one -> Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock))
+                .forEach(taking::add));
+    return taking;
+  }
+
+  private @Nullable Report chosen(List<Report> decisions, long self, Names names) {
+    List<Report> own = decisions.stream().filter(one -> one.id().unit() == self).toList();
+    if (own.isEmpty() && decisions.size() > 1) {
+      List<String> units = decisions.stream().map(one -> names.unit(one.id().unit())).toList();
+      throw new RefusedException(
+          "%s has taken stock at several units: %s.".formatted(ref, String.join(", ", units)),
+          "Nothing was written. Cancel it at the unit that you mean.");
+    }
+    return Stream.concat(own.stream(), decisions.stream()).findFirst().orElse(null);
+  }
+
+  private static @Nullable Decision parsed(Report record) {
+    return Decision.parse(record.content().value().toArray());
+  }
+}

@@ -1,0 +1,100 @@
+package muster.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import muster.io.folder.NodeFolder;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.proof.log.UnitId;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
+import muster.proof.tree.Peaks;
+
+/** Units with real outboxes, and a hub that answers from the merge itself. It has no threads. */
+public final class MemoryCluster {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  public final MemoryHub hub;
+
+  private final List<FieldRecord> rosterLog = new ArrayList<>();
+  private final Path folder;
+  private Roster roster;
+  private long nowMillis = START_MILLIS;
+
+  /** The folder has what a dispatcher reads from the disk. Clusters of one level may share it. */
+  public MemoryCluster(Path folder, ReleaseLevel level) throws IOException {
+    var only = new RosterChange.NewHub("h0", "", key("h0").verifyingKey(), "localhost", 1);
+    rosterLog.add(
+        new RosterChange.Genesis(
+                key("authority").verifyingKey(), Hash.ZERO, 30_000, List.of(only), 0, 0)
+            .toRecord(0, level));
+    this.roster = Roster.of(rosterLog);
+    this.folder = folder;
+    this.hub = new MemoryHub(this);
+    if (!NodeFolder.hasKey(folder)) {
+      Run run =
+          new Run(
+              UnitId.ROSTER,
+              Peaks.EMPTY,
+              List.copyOf(rosterLog),
+              rosterBranch().seal(roster.cluster()));
+      NodeFolder.create(folder, key("h0"), roster.cluster(), run);
+    }
+  }
+
+  public MemoryCluster(Path folder) throws IOException {
+    this(folder, ReleaseLevel.V0_4);
+  }
+
+  static SigningKey key(String name) {
+    return SigningKey.fromSeed(Hash.of(name.getBytes(UTF_8)).toArray());
+  }
+
+  /** A new unit, which takes the name from any revoked one that has it. */
+  public MemoryUnit enrol(String name) throws IOException {
+    SigningKey key = key("unit " + roster.units().size());
+    var unit = new RosterChange.NewUnit(name, "", key.verifyingKey(), List.of(0));
+    change(new RosterChange.EnrolUnits(List.of(unit)));
+    UnitInfo info = roster.units().getLast();
+    return new MemoryUnit(this, WholeLog.empty(info.id(), key));
+  }
+
+  /** Leaves the first {@code keep} records of that copy of the unit standing. */
+  public void revoke(MemoryUnit unit, int keep) {
+    change(new RosterChange.Revoke(unit.log().prefix(keep).entry()));
+  }
+
+  public void change(RosterChange change) {
+    rosterLog.add(change.toRecord(0));
+    roster = roster.apply(rosterLog.getLast());
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** Each look at the clock takes a millisecond. */
+  public long nowMillis() {
+    return ++nowMillis;
+  }
+
+  public void pass(long millis) {
+    nowMillis += millis;
+  }
+
+  Path folder() {
+    return folder;
+  }
+
+  WholeLog rosterBranch() {
+    return WholeLog.empty(UnitId.ROSTER, key("authority")).plus(rosterLog);
+  }
+}

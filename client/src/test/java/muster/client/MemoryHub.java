@@ -1,0 +1,251 @@
+package muster.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import muster.client.read.ApiJson;
+import muster.client.read.ConfirmationReply;
+import muster.client.read.Evidence;
+import muster.client.read.HubReads;
+import muster.client.read.Names;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.claim.Inventory;
+import muster.proof.claim.Standing;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.file.Anchor;
+import muster.proof.file.Attestation;
+import muster.proof.file.Label;
+import muster.proof.file.Proof;
+import muster.proof.file.ProofFile;
+import muster.proof.file.ProofWriter;
+import muster.proof.file.SizedWitness;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Cause;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Merge;
+import muster.proof.merge.Page;
+import muster.proof.merge.Place;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.roster.Roster;
+import muster.proof.tree.Merkle;
+
+/** The only hub of a {@link MemoryCluster}. Its answers are those of {@link Merge}, and signed. */
+public final class MemoryHub implements HubReads {
+  private static final SigningKey KEY = MemoryCluster.key("h0");
+
+  /** Runs before the next fresh read, as what happens while that waits. */
+  public interface Meanwhile {
+    void happen() throws IOException;
+  }
+
+  private record Proved(View view, Proof proof) {}
+
+  private record Cursor(Proved at, Place after) {}
+
+  /** Some logs, and a roster. No branch includes another. */
+  public record View(WholeLog rosterLog, Roster roster, List<WholeLog> branches) {
+    public View with(WholeLog branch) {
+      if (branches.stream().anyMatch(held -> held.includes(branch))) {
+        return this;
+      }
+      return new View(
+          rosterLog,
+          roster,
+          Stream.concat(branches.stream().filter(held -> !branch.includes(held)), Stream.of(branch))
+              .sorted(Comparator.comparing(WholeLog::entry))
+              .toList());
+    }
+
+    List<WholeLog> logs() {
+      return Stream.concat(Stream.of(rosterLog), branches.stream()).toList();
+    }
+
+    Frontier frontier() {
+      return Frontier.of(logs().stream().map(WholeLog::entry).toList());
+    }
+
+    public Answer answer(Query query) {
+      Merge merge = new Merge(query, frontier(), roster);
+      branches.forEach(log -> log.records().forEach(record -> merge.add(log.entry(), record)));
+      return merge.finish();
+    }
+
+    public long sum(Keys key) {
+      return answer(new Query.Values(key, Page.FIRST)).results().stream()
+          .mapToLong(row -> row instanceof Result.Sum sum ? sum.total().longValueExact() : 0)
+          .sum();
+    }
+
+    public List<Cause> doubts(Keys key) {
+      return answer(new Query.Doubts(key, Page.FIRST, DoubtRules.THIRD)).results().stream()
+          .map(row -> ((Result.Doubt) row).cause())
+          .distinct()
+          .toList();
+    }
+  }
+
+  private final MemoryCluster cluster;
+  private final Map<Hash, Proved> proofs = new HashMap<>();
+  private final List<Cursor> cursors = new ArrayList<>();
+  private List<WholeLog> branches = List.of();
+  private Meanwhile meanwhile = () -> {};
+
+  MemoryHub(MemoryCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  public View view() {
+    return new View(cluster.rosterBranch(), cluster.roster(), branches);
+  }
+
+  public void take(WholeLog branch) {
+    branches = view().with(branch).branches();
+  }
+
+  /** As after a declared loss. */
+  public void loseFrom(long unit, int position) {
+    List<WholeLog> held = branches;
+    branches = List.of();
+    held.forEach(
+        log -> take(log.unit() == unit ? log.prefix(Math.min(position, log.size())) : log));
+  }
+
+  public void duringNextRead(Meanwhile events) {
+    meanwhile = events;
+  }
+
+  @Override
+  public Reading query(Question question, ReadOptions options) throws IOException {
+    Cursor cursor =
+        question.cursor() == null ? null : cursors.get(Integer.parseInt(question.cursor()));
+    Proved at = cursor == null ? provedFor(options) : cursor.at;
+    int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
+    Page page = new Page(limit, question.blobs(), cursor == null ? null : cursor.after);
+    Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
+    return reading(at, query, at.view.answer(query));
+  }
+
+  @Override
+  public Reading prove(ReadOptions options) throws IOException {
+    return reading(provedFor(options), null, null);
+  }
+
+  @Override
+  public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest) {
+    return ConfirmationReply.none("There is no other hub.");
+  }
+
+  @Override
+  public List<String> allKinds(ReadOptions options) {
+    throw new UnsupportedOperationException("Its token may read decisions");
+  }
+
+  @Override
+  public void ping() {}
+
+  private static Query queryOf(Question.Subject subject, Page page, Names names)
+      throws IOException {
+    return switch (subject) {
+      case Question.Keyed(String kind, String text, boolean exact, boolean history) ->
+          history
+              ? new Query.History(new Keys(kind, text, exact), page)
+              : new Query.Values(new Keys(kind, text, exact), page);
+      case Question.OverruledOn(String kind, String key) ->
+          new Query.Overruled(Keys.one(kind, key), page);
+      case Question.DoubtsOn on ->
+          new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.THIRD);
+      case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
+          new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
+      case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
+          new Query.Requested(Keys.one(kind, key), names.idOf(unit), requestId, page);
+      case Question.UnitFrom(String unit, long from) ->
+          new Query.Unit(names.idOf(unit), from, page);
+      default -> throw new UnsupportedOperationException(subject.toString());
+    };
+  }
+
+  private Proved provedFor(ReadOptions options) throws IOException {
+    if (options.proof() != null) {
+      return proofs.get(options.proof());
+    }
+    Meanwhile events = meanwhile;
+    meanwhile = () -> {};
+    events.happen();
+    View view = view();
+    Hash id = view.roster().cluster();
+    List<Hash> nonce = List.of(options.challenge() == null ? Hash.ZERO : options.challenge());
+    Standing standing = Standing.sound(view.roster());
+    var fields =
+        new Inventory.Fields(
+            0,
+            1,
+            1,
+            1,
+            Inventory.nonceOf(nonce),
+            cluster.nowMillis(),
+            standing.hash(),
+            view.frontier().root(),
+            Hash.ZERO,
+            0,
+            Merkle.EMPTY);
+    Inventory inventory = Inventory.sign(id, KEY, fields);
+    Proof proof =
+        ProofWriter.write(
+            id,
+            List.of(view.rosterLog().records()),
+            view.logs().stream().map(log -> log.proved(id)).toList(),
+            List.of(
+                new SizedWitness(inventory, standing, new long[0], view.frontier(), 0, List.of())),
+            new Anchor(nonce, List.of(inventory)));
+    proofs.put(proof.hash(), new Proved(view, proof));
+    return proofs.get(proof.hash());
+  }
+
+  private Reading reading(Proved at, Query query, Answer answer) throws IOException {
+    byte[] asked = query == null ? new byte[0] : query.encode();
+    Encoder attestation = new Encoder();
+    Attestation.sign(
+            at.view.roster().cluster(),
+            KEY,
+            0,
+            at.proof,
+            Label.COMPLETE,
+            0,
+            cluster.nowMillis(),
+            Bytes.of(asked),
+            answer == null ? Hash.ZERO : answer.hash())
+        .write(attestation);
+    var evidence =
+        new Evidence(
+            at.proof.hash().hex(),
+            attestation.toByteArray(),
+            asked,
+            answer == null ? null : answer.encode(),
+            at.proof.bytes(),
+            null);
+    String cursor = null;
+    if (answer != null && answer.next() != null) {
+      cursors.add(new Cursor(at, answer.next()));
+      cursor = Integer.toString(cursors.size() - 1);
+    }
+    ObjectNode json =
+        ApiJson.MAPPER.createObjectNode().put("status", Reading.COMPLETE).put("hub", "h0");
+    List.of("reasons", "silent", "unoffered").forEach(json::putArray);
+    json.put("cursor", cursor).set("evidence", ApiJson.MAPPER.valueToTree(evidence));
+    return ApiJson.MAPPER.treeToValue(json, Reading.class);
+  }
+}

@@ -1,0 +1,235 @@
+package muster.client.carry;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
+import muster.client.WholeLog;
+import muster.client.input.RefusedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.roster.ReleaseLevel;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CarryTest {
+  private static final Keys WATER = Keys.one("supply", "water");
+  private static final String ADD = "{'kind':'supply','key':'water','op':'add','value':%s}";
+
+  @TempDir private Path temp;
+  private MemoryCluster cluster;
+  private MemoryUnit desk;
+  private MemoryUnit depot;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new MemoryCluster(temp.resolve("new"));
+    desk = cluster.enrol("desk");
+    depot = cluster.enrol("depot");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4096, 0", "0, 1048550"})
+  void aFullRecordHasOneCopyAndNothingComesBeforeIt(int superseded, int blobBytes)
+      throws IOException {
+    List<RecordId> ids = Collections.nCopies(superseded, new RecordId(9, 0, Hash.ZERO));
+    FieldRecord full =
+        FieldRecord.of("k", "k", Op.ADD, 0, "", ids, new byte[] {'1'}, new byte[blobBytes]);
+    depot.append(null, List.of(full));
+
+    MemoryUnit heir = succeed(depot, 0);
+
+    assertThat(heir.log().records()).containsExactly(full.copyOf(depot.log().idAt(0)));
+  }
+
+  @Test
+  void aCopyAndItsOriginalCountOnceIfTheCutOffIsRaised() throws IOException {
+    depot.save(ADD.formatted(1), ADD.formatted(10), ADD.formatted(100));
+    MemoryUnit second = succeed(depot, 1);
+    succeed(second, 1);
+
+    cluster.revoke(depot, 3);
+    cluster.revoke(second, 2);
+
+    requireSum(111);
+  }
+
+  @Test
+  void countsThatWereMadeInTurnMeanTheSameAfterACarry() throws IOException {
+    depot.save(ADD.formatted(60), ADD.formatted(40));
+    depot.count(WATER, 110);
+    desk.save(ADD.formatted(5));
+    depot.count(WATER, 120);
+    depot.save(ADD.formatted(1));
+
+    succeed(depot, 1);
+
+    requireSum(121);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCountBeforeTheCarryIsInDoubtOnlyIfItDidNotCoverTheOriginal(boolean covered)
+      throws IOException {
+    depot.queue(ADD.formatted(100));
+    if (covered) {
+      depot.flush();
+      desk.count(WATER, 110);
+    }
+    cluster.revoke(depot, 0);
+    if (!covered) {
+      desk.count(WATER, 110);
+    }
+    desk.flush();
+
+    succeed(succeed(depot, 0), 0);
+
+    assertThat(cluster.hub.view().doubts(WATER))
+        .isEqualTo(covered ? List.of() : List.of(Cause.CROSSED_COUNT));
+    desk.count(WATER, 110);
+    requireSum(110);
+  }
+
+  @Test
+  void aReportThatAnotherUnitSupersededStaysSuperseded() throws IOException {
+    RecordId report = depot.save("{'kind':'road','key':'R1','op':'set','value':'open'}");
+    desk.save("{'kind':'note','key':'n','op':'log','value':1,'supersedes':['" + report + "']}");
+
+    succeed(depot, 0);
+
+    assertThat(cluster.hub.view().answer(new Query.Values(Keys.all("road"), Page.FIRST)).results())
+        .isEmpty();
+  }
+
+  @Test
+  void aRetryOfARecordThatStandsIsLeftOutThoughOnlyAHubHasTheFirst() throws IOException {
+    MemoryUnit restored = depot.backup();
+    depot.save(ADD.formatted("500,'id':'WB-1'"), ADD.formatted("7,'id':'WB-2'"));
+    restored.flush();
+    restored.queue(
+        ADD.formatted("500,'id':'WB-1'"), ADD.formatted("9,'id':'WB-2'"), ADD.formatted(1));
+    cluster.revoke(restored, 2);
+    MemoryUnit heir = cluster.enrol("depot");
+
+    assertThat(heir.carryFrom(restored)).singleElement().asString().contains("Record 3 adds 9");
+
+    heir.flush();
+    requireSum(508);
+  }
+
+  @Test
+  void aCarryThatWasCutShortIsFinishedAndNoneFollowsOtherRecords() throws IOException {
+    depot.save(ADD.formatted(1), ADD.formatted(10), ADD.formatted(100));
+    cluster.revoke(depot, 0);
+    MemoryUnit heir = cluster.enrol("depot");
+    MemoryUnit restored = heir.backup();
+    heir.carryFrom(depot);
+    cluster.hub.take(heir.log().prefix(1));
+    restored.flush();
+    MemoryUnit writing = restored.backup();
+    writing.queue(ADD.formatted(10));
+
+    assertThatThrownBy(() -> writing.carryFrom(depot)).isInstanceOf(RefusedException.class);
+    restored.carryFrom(depot);
+    restored.flush();
+    requireSum(111);
+    assertThatThrownBy(() -> restored.carryFrom(depot)).hasMessageContaining("it is done");
+  }
+
+  @Test
+  void whatTakesThePlaceOfALostCopyIsJudgedAsItself() throws IOException {
+    depot.save(ADD.formatted(1), ADD.formatted("10,'id':'WB-1'"));
+    desk.count(WATER, 11);
+    cluster.revoke(depot, 0);
+    MemoryUnit heir = cluster.enrol("depot");
+    MemoryUnit restored = heir.backup();
+    heir.carryFrom(depot);
+    cluster.hub.take(heir.log().prefix(1));
+    restored.flush();
+
+    restored.save(ADD.formatted(5));
+
+    requireSum(16);
+  }
+
+  @Test
+  void beforeRelease04OnlyRecordsThatNameNoOtherAreCarried() throws IOException {
+    cluster = new MemoryCluster(temp.resolve("old"), ReleaseLevel.V0_3);
+    desk = cluster.enrol("desk");
+    depot = cluster.enrol("depot");
+    depot.save(ADD.formatted(5));
+    assertThat(succeed(depot, 0).log().records()).isEqualTo(depot.log().records());
+
+    RecordId first = desk.save(ADD.formatted(1));
+    desk.save(ADD.formatted("-1,'supersedes':['" + first + "']"));
+    assertThatThrownBy(() -> succeed(desk, 0)).hasMessageContaining("--release 0.4");
+  }
+
+  @Test
+  void recordsThatAreWrittenAgainFromAGapCountOnceWhenItIsFilled() throws IOException {
+    MemoryUnit fromTheGap = depot.backup();
+    MemoryUnit skipping = depot.backup();
+    depot.save(ADD.formatted(1), ADD.formatted(2), ADD.formatted(3));
+    skipping.flush();
+    skipping.queue(ADD.formatted("4,'id':'WB-4'"), ADD.formatted(50));
+    cluster.hub.loseFrom(depot.log().unit(), 0);
+
+    writeAgain(skipping, fromTheGap);
+    requireSum(54);
+
+    cluster.hub.take(skipping.log());
+    requireSum(60);
+  }
+
+  @Test
+  void recordsOfARefusedBranchCountOnceAtTheEndOfAnother() throws IOException {
+    depot.save(ADD.formatted(1));
+    MemoryUnit clone = depot.backup();
+    clone.queue(ADD.formatted(10));
+    depot.save(ADD.formatted(100));
+
+    writeAgain(clone, depot);
+    requireSum(111);
+
+    cluster.hub.take(clone.log());
+    requireSum(111);
+  }
+
+  private void writeAgain(MemoryUnit stuck, MemoryUnit atSavedEnd) throws IOException {
+    WholeLog end = atSavedEnd.log();
+    atSavedEnd.appendCarried(
+        end.entry(),
+        Rewriter.copies(
+            stuck.folder().disk(), stuck.outbox(), end.entry(), cluster.roster(), _ -> {}));
+    atSavedEnd.flush();
+  }
+
+  private MemoryUnit succeed(MemoryUnit old, int keep) throws IOException {
+    cluster.revoke(old, keep);
+    MemoryUnit heir = cluster.enrol(old.folder().self().name());
+    heir.carryFrom(old);
+    heir.flush();
+    return heir;
+  }
+
+  private void requireSum(long sum) throws IOException {
+    desk.flush();
+    assertThat(cluster.hub.view().doubts(WATER)).isEmpty();
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(sum);
+  }
+}

@@ -1,0 +1,230 @@
+package muster.client.count;
+
+import static muster.client.MemoryUnit.found;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
+import muster.client.input.RefusedException;
+import muster.proof.file.ProofFile;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
+import muster.proof.roster.ReleaseLevel;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CounterTest {
+  private static final Keys WATER = Keys.one("supply", "water");
+  private static final String ADD = "{'kind':'supply','key':'water','op':'add','value':%s}";
+  private static final long MINUTE = 60_000;
+
+  @TempDir private Path temp;
+  private MemoryCluster cluster;
+  private MemoryUnit desk;
+  private MemoryUnit depot;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new MemoryCluster(temp.resolve("new"));
+    desk = cluster.enrol("desk");
+    depot = cluster.enrol("depot");
+    depot.save(ADD.formatted(500));
+    cluster.pass(60 * MINUTE);
+  }
+
+  @Test
+  void twoCountsThatCrossDoNotAddUp() throws IOException {
+    desk.count(WATER, 430);
+    depot.count(WATER, 430);
+    depot.save(ADD.formatted(200));
+
+    requireSum(630);
+  }
+
+  @Test
+  void twoThatDisagreeAreInDoubtUntilAThird() throws IOException {
+    desk.count(WATER, 430);
+    depot.count(WATER, 420);
+    assertThat(doubts()).containsExactly(Cause.RIVAL_COUNTS);
+
+    desk.count(WATER, 425);
+    requireSum(425);
+  }
+
+  @Test
+  void aCountReplacesAStocktakeThatWasWrittenWithSet() throws IOException {
+    depot.save("{'kind':'supply','key':'water','op':'set','value':430}");
+    assertThat(doubts()).containsExactly(Cause.TWO_OPS);
+
+    desk.count(WATER, 430);
+
+    assertThat(desk.takes("T1", WATER, 10)).isTrue();
+    requireSum(420);
+  }
+
+  @Test
+  void aDeliveryThatWaitedDuringACountStopsAGoUntilTheSumIsCountedAgain() throws IOException {
+    depot.queue(ADD.formatted(100));
+    desk.count(WATER, 600);
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
+    assertThat(desk.takes("T1", WATER, 700)).isFalse();
+
+    desk.count(WATER, 600);
+    depot.save(ADD.formatted(5));
+    assertThat(desk.takes("T2", WATER, 605)).isTrue();
+  }
+
+  @Test
+  void soItDoesIfTheDesksClockIsSlow() throws IOException {
+    depot.queue(ADD.formatted(100));
+    cluster.pass(MINUTE);
+    desk.setClockAhead(-30 * MINUTE);
+    desk.count(WATER, 600);
+
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "id"})
+  void aWaybillThatTheCountIncludesIsNotAddedWhateverItsTime(String field) throws IOException {
+    desk.count(WATER, 600, "WB-881");
+    cluster.pass(MINUTE);
+    depot.save(ADD.formatted("100,'" + field + "':'WB-881'"));
+    requireSum(600);
+
+    desk.count(WATER, 590);
+    requireSum(590);
+  }
+
+  @Test
+  void aTakeByASlowClockDuringTheCountingIsSubtracted() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    depot.setClockAhead(-MINUTE);
+    assertThat(depot.takes("T1", WATER, 60)).isTrue();
+    depot.flush();
+
+    desk.count(new CountRequest(found(WATER, 100), before, false, null));
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(40);
+
+    desk.count(new CountRequest(found(WATER, 100), before, true, null));
+    requireSum(40);
+  }
+
+  @Test
+  void aPersonSaysWhichOfTheCrossingRecordsWereCounted() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    RecordId counted = depot.save(ADD.formatted(30));
+    depot.save(ADD.formatted(7));
+    depot.queue(ADD.formatted(1));
+
+    desk.count(new CountRequest(found(WATER, 530, counted.text()), before, true, null));
+    desk.flush();
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(537);
+    assertThat(cluster.hub.view().doubts(WATER)).isEmpty();
+
+    assertThat(doubts()).as("nobody has checked the last").containsExactly(Cause.CROSSED_COUNT);
+  }
+
+  @Test
+  void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
+    depot.setClockAhead(-MINUTE);
+    ProofFile before = desk.beginCount(WATER);
+    long endMillis = cluster.nowMillis();
+    depot.save(ADD.formatted(1));
+    cluster.pass(2 * MINUTE);
+
+    desk.count(new CountRequest(found(WATER, 100), before, true, endMillis));
+    depot.save(ADD.formatted(1));
+
+    requireSum(102);
+  }
+
+  @Test
+  void whatMovesWhileACountWaitsForItsHubIsAddedToIt() throws IOException {
+    MemoryUnit fast = cluster.enrol("fast");
+    cluster.hub.duringNextRead(() -> {
+      depot.save(
+          ADD.formatted(-60),
+          ADD.formatted(5),
+          ADD.formatted("8,'name':'WB-1'"),
+          ADD.formatted("30,'time':'2021-03-01'"));
+      fast.save(ADD.formatted(1000), ADD.formatted("9,'time':'2090-01-01'"));
+    });
+
+    desk.count(WATER, 100, "WB-1");
+
+    requireSum(45);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "id"})
+  void butNotARetryThatCountsInPlaceOfAnOlderDelivery(String field) throws IOException {
+    String delivery = ADD.formatted("30,'" + field + "':'WB-1'");
+    MemoryUnit restored = depot.backup();
+    depot.save(ADD.formatted(1), delivery);
+    cluster.hub.duringNextRead(() -> restored.save(delivery));
+
+    desk.count(WATER, 100);
+
+    requireSum(100);
+  }
+
+  @Test
+  void aCountFromAProofNeedsNoHubAndKnowsItsKey() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    Stocktake found = Stocktake.parse(null, null, "200", List.of(), before);
+
+    new Counter(desk).count(new CountRequest(found, before, false, null), null, Duration.ZERO);
+
+    requireSum(200);
+  }
+
+  @Test
+  void whatCannotBeACountIsRefused() throws IOException {
+    MemoryCluster old = new MemoryCluster(temp.resolve("old"), ReleaseLevel.V0_3);
+    MemoryUnit early = old.enrol("desk");
+    ProofFile foreign = early.beginCount(WATER);
+
+    assertThatThrownBy(() -> early.count(WATER, 1)).hasMessageContaining("--release 0.4");
+    assertThatThrownBy(() -> desk.count(new CountRequest(found(WATER, 1), foreign, false, null)))
+        .isInstanceOf(RefusedException.class);
+    assertThatThrownBy(() -> new CountRequest(found(WATER, 1), null, true, null))
+        .hasMessageContaining("need --seen");
+    assertThatThrownBy(() -> Stocktake.parse("supply", "water", "1.5", List.of(), null))
+        .hasMessageContaining("whole number");
+    assertThatThrownBy(() -> desk.count(WATER, 1, "")).isInstanceOf(RefusedException.class);
+    assertThat(desk.log().size()).isZero();
+  }
+
+  @Test
+  void aSumThatAnEarlierReleaseResolvedIsInDoubtUntilItIsCounted() throws IOException {
+    depot.queue(ADD.formatted(100));
+    desk.saveInVersion1(ADD.formatted("100,'id':'resolve:fedcba9876543210:0'"));
+    assertThat(doubts()).containsExactly(Cause.OLD_CORRECTION);
+    assertThat(desk.takes("T1", WATER, 700)).isFalse();
+
+    desk.count(WATER, 600);
+    requireSum(600);
+  }
+
+  private List<Cause> doubts() throws IOException {
+    desk.flush();
+    depot.flush();
+    return cluster.hub.view().doubts(WATER);
+  }
+
+  private void requireSum(long sum) throws IOException {
+    assertThat(doubts()).isEmpty();
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(sum);
+  }
+}

@@ -1,0 +1,122 @@
+package muster.client.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
+import muster.client.outbox.IdInUseException;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CancellationTest {
+  private static final Keys WATER = Keys.one("supply", "water");
+  private static final Keys RICE = Keys.one("supply", "rice");
+
+  @TempDir private Path temp;
+  private MemoryCluster cluster;
+  private MemoryUnit desk;
+  private MemoryUnit depot;
+
+  @BeforeEach
+  void takeForTruck1() throws IOException {
+    cluster = new MemoryCluster(temp);
+    desk = cluster.enrol("desk");
+    depot = cluster.enrol("depot");
+    String stock = "{'kind':'supply','key':'%s','op':'add','value':500,'time':'2021-03-01'}";
+    depot.save(stock.formatted("water"), stock.formatted("rice"));
+    desk.decide("T1", List.of(), List.of("supply:water=100", "supply:rice=7"));
+    desk.flush();
+  }
+
+  @Test
+  void stockComesBackOnceHoweverManyUnitsCancel() throws IOException {
+    assertThat(desk.cancel("T1").returned())
+        .extracting(Take::text)
+        .containsExactly("supply:water=100", "supply:rice=7");
+    depot.cancel("T1");
+
+    requireSums(500, 500);
+    assertThatThrownBy(() -> desk.cancel("T1")).hasMessageContaining("cancelled already");
+    assertThatThrownBy(() -> desk.takes("T1", WATER, 1)).isInstanceOf(IdInUseException.class);
+  }
+
+  @Test
+  void aUnitNeedsNoHubToCancelItsOwnTake() throws IOException {
+    new Cancellation(desk, "T1").cancel(null, Duration.ZERO);
+
+    requireSums(500, 500);
+    assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(null, Duration.ZERO))
+        .hasMessageContaining("cancelled already");
+    assertThatThrownBy(() -> new Cancellation(depot, "T1").cancel(null, Duration.ZERO))
+        .hasMessageContaining("give --hub");
+  }
+
+  @Test
+  void aCancellationFindsATakeThatWasCarried() throws IOException {
+    depot.cancel("T1");
+    depot.takes("T2", WATER, 1);
+    depot.flush();
+    desk.takes("T3", WATER, 20);
+    cluster.revoke(desk, 0);
+    MemoryUnit old = desk;
+    desk = cluster.enrol("desk");
+    desk.carryFrom(old);
+
+    desk.cancel("T3");
+
+    requireSums(499, 500);
+  }
+
+  @Test
+  void aRefOfSeveralUnitsIsCancelledOnlyAtOneOfThem() throws IOException {
+    depot.takes("T1", WATER, 30);
+    depot.flush();
+
+    assertThatThrownBy(() -> cluster.enrol("third").cancel("T1"))
+        .hasMessageContaining("desk", "depot");
+    depot.cancel("T1");
+    requireSums(400, 493);
+  }
+
+  @Test
+  void aNoGoHasNothingToCancel() throws IOException {
+    desk.takes("T2", WATER, 9_000);
+
+    assertThatThrownBy(() -> desk.cancel("T2")).hasMessageContaining("has taken no stock");
+  }
+
+  @Test
+  void aCountBetweenTheTakeAndItsCancellationMayHaveFoundTheGoods() throws IOException {
+    desk.count(WATER, 500);
+    desk.cancel("T1");
+    desk.flush();
+
+    assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.CROSSED_COUNT);
+  }
+
+  @Test
+  void aCancellationLeavesASumAsOldAsItWasAndACountDoesNot() throws IOException {
+    List<String> young = List.of("supply:water:@age<=6h");
+    desk.cancel("T1");
+    assertThat(desk.decide("T2", young, List.of()).verdict()).isEqualTo(Decision.NO_GO);
+
+    desk.count(WATER, 500);
+    assertThat(desk.decide("T3", young, List.of()).verdict()).isEqualTo(Decision.GO);
+  }
+
+  private void requireSums(long water, long rice) throws IOException {
+    desk.flush();
+    depot.flush();
+    assertThat(cluster.hub.view().doubts(Keys.all("supply"))).isEmpty();
+    assertThat(cluster.hub.view().sum(WATER)).isEqualTo(water);
+    assertThat(cluster.hub.view().sum(RICE)).isEqualTo(rice);
+  }
+}
