@@ -2,6 +2,8 @@ package muster.hub;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.util.List;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
@@ -14,6 +16,9 @@ import muster.protocol.node.Event;
  */
 public final class FirstStart {
   public static final String NAME = "first-start";
+
+  /** Keeps a new {@code data/} from being left out of a copy, as empty folders can be. */
+  private static final String PLACEHOLDER = ".new";
 
   /** Releases before 0.4 put it under {@code data/}. */
   private final List<Disk> places;
@@ -28,8 +33,23 @@ public final class FirstStart {
 
   /** Says that this hub has never run. Only the making of its folder may say so. */
   public static void mark(NodeFolder hub) throws IOException {
-    FolderDisk.at(hub.data());
+    FolderDisk.at(hub.data()).replace(PLACEHOLDER, new byte[0]);
     FolderDisk.at(hub.path()).replace(NAME, new byte[0]);
+  }
+
+  /** Opens a hub's {@code data/}. If that has been deleted, the hub no longer passes for new. */
+  public static Disk openData(NodeFolder hub) throws IOException {
+    if (!Files.exists(hub.data(), LinkOption.NOFOLLOW_LINKS)) {
+      Disk folder = FolderDisk.at(hub.path());
+      folder.delete(NAME);
+      folder.syncFolder();
+    }
+    return FolderDisk.at(hub.data());
+  }
+
+  /** Whether a hub has ever stored anything there. */
+  public static boolean isUsed(Disk data) throws IOException {
+    return !List.of(NAME, PLACEHOLDER).containsAll(data.list());
   }
 
   public boolean isMarked() {
@@ -40,6 +60,7 @@ public final class FirstStart {
   public void remove() throws IOException {
     for (Disk place : places) {
       place.delete(NAME);
+      place.delete(PLACEHOLDER);
       place.syncFolder();
     }
     marked = false;

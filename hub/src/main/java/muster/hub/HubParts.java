@@ -6,7 +6,6 @@ import java.util.function.UnaryOperator;
 import muster.hub.net.LinkHooks;
 import muster.hub.read.Reads;
 import muster.io.disk.Disk;
-import muster.io.disk.FolderDisk;
 import muster.protocol.Moment;
 import muster.protocol.node.Node;
 
@@ -26,7 +25,7 @@ public record HubParts(
   /** The real disk and clock, with nothing wrapped. */
   public static HubParts real(HubFolder folder) throws IOException {
     return new HubParts(
-        FolderDisk.at(folder.data()),
+        FirstStart.openData(folder.node()),
         () -> new Moment(System.nanoTime(), System.currentTimeMillis()),
         LinkHooks.NONE,
         UnaryOperator.identity(),

@@ -200,9 +200,9 @@ public final class JoinCommand implements Callable<Integer> {
 
   private String prepareHub(NodeFolder folder, boolean unused, boolean seen, Roster roster)
       throws IOException, InterruptedException {
-    Disk data = FolderDisk.at(folder.data());
+    Disk data = FirstStart.openData(folder);
     FirstStart marker = new FirstStart(folder, data);
-    if (!data.list().stream().allMatch(FirstStart.NAME::equals)) {
+    if (FirstStart.isUsed(data)) {
       return "from-disk";
     }
     if (!(unused || marker.isMarked())

@@ -137,7 +137,7 @@ final class FeedPages {
   private ChangeScan.Hindsight hindsightAt(SharedProof proof) {
     return new ChangeScan.Hindsight(
         ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
-        records -> records.stream().anyMatch(held -> !held.record().details().name().isEmpty()),
+        records -> index.changesEarlier(records, proof.frontier(), proof.claim().roster()),
         (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
   }
 

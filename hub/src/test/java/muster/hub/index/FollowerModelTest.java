@@ -24,7 +24,8 @@ import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A follower that does what docs/dashboards.md says ends where a query ends, under random forks,
@@ -88,7 +89,12 @@ class FollowerModelTest {
     boolean readPage(Cut hub) {
       var hindsight =
           new ChangeScan.Hindsight(
-              ids -> ask(hub, source -> source.anyHasRivals(ids)), _ -> false, (_, _) -> false);
+              ids -> ask(hub, source -> source.anyHasRivals(ids)),
+              records ->
+                  ask(
+                      hub,
+                      source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier)),
+              (_, _) -> false);
       var page =
           new ChangeScan(
                   logs.holdings(hub),
@@ -127,6 +133,9 @@ class FollowerModelTest {
         toQuery.add(record.series());
       } else if (record.status() == Report.Status.COUNTED) {
         shown.add(List.of(record));
+      } else if (record.series().op() == Op.ADD
+          && Set.of(Report.Status.VOID, Report.Status.DUPLICATE).contains(record.status())) {
+        shown.sums().putIfAbsent(record.series(), BigInteger.ZERO);
       }
       record.supersedes().stream()
           .filter(shown.reports()::containsKey)
@@ -157,17 +166,19 @@ class FollowerModelTest {
     }
   }
 
-  @Test
-  void wheneverAPageIsCompleteTheFollowerShowsWhatAQueryDoes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void wheneverAPageIsCompleteTheFollowerShowsWhatAQueryDoes(boolean withDetails) {
     int compared = 0;
     int readsAgain = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      RandomLogs logs = new RandomLogs(seed);
+      RandomLogs logs = withDetails ? RandomLogs.withDetails(seed) : new RandomLogs(seed);
+      String kind = withDetails ? RandomDetails.KIND : "road";
       List<Roster> rosters = logs.revocations(seed % 3);
       List<Cut> history = new ArrayList<>(List.of(logs.upTo(0)));
       Cut cutOff = history.getFirst();
       var dashboard =
-          new Dashboard(logs, Keys.prefix("road", logs.pick(List.of("", "", "a"))), cutOff);
+          new Dashboard(logs, Keys.prefix(kind, logs.pick(List.of("", "", "a"))), cutOff);
       for (int step = 0; step < STEPS; step++) {
         history.add(
             new Cut(
@@ -188,6 +199,8 @@ class FollowerModelTest {
       assertThat(dashboard.shown).as("seed %d", seed).isEqualTo(dashboard.answerAt(healed));
       readsAgain += dashboard.readsAgain;
     }
-    assertThat(compared).as("most pages need no new answer").isGreaterThan(readsAgain);
+    assertThat(compared)
+        .as("most pages need no new answer")
+        .isGreaterThan(withDetails ? readsAgain / 4 : readsAgain);
   }
 }

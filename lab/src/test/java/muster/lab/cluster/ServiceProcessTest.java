@@ -68,6 +68,7 @@ class ServiceProcessTest {
   void anEmptyDiskIsNewAtTheFirstStartAndLostAtAnyOther() throws Exception {
     HubFolder folder = HubFolder.open(cluster.hub(0));
     Files.move(folder.data(), temp.resolve("hidden"));
+    Files.createDirectory(folder.data());
     try (Hub _ = Hub.start(folder)) {
       assertThat(muster("append", cluster.unit(0), record, "--wait=60s").exitCode()).isZero();
     }
