@@ -22,6 +22,7 @@ import muster.hub.net.Threads;
 import muster.hub.net.Traffic;
 import muster.hub.read.HubGauges;
 import muster.hub.read.PauseWatch;
+import muster.hub.read.ReadLimiter;
 import muster.hub.read.ReadService;
 import muster.hub.sample.ColumnFiles;
 import muster.hub.sample.SampledReads;
@@ -101,7 +102,7 @@ public final class Hub implements AutoCloseable {
             },
             failure::complete));
     own(threads);
-    index = own(QueryIndex.start(folder.index()));
+    index = own(QueryIndex.start(folder.index(), ReadLimiter::lend));
     sampler = own(new Sampler(parts.clock()));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
     RosterEnquiry enquiry = new RosterEnquiry(node.key(), node.cluster(), () -> view, loop::ingest);

@@ -5,15 +5,18 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What some verdicts at one frontier rest on: a range of positions of each unit, and some
- * conditions. They hold at any frontier with the same records there and the same conditions, until
- * {@link Touches} names one of those records.
+ * What some verdicts at one frontier rest on: the positions of the judged records, a range of each
+ * unit with the others that were looked at, and some conditions. They hold at any frontier with the
+ * same records there and the same conditions, until {@link Touches} names one of those records.
  */
 final class Dependencies {
   /** Something that holds of a frontier or not, and is cheap to test again. */
   interface Condition {
     boolean holdsIn(QuerySource source);
   }
+
+  /** The judged records have their own range, since all may depend on one that is far from them. */
+  private record Part(long unit, boolean judged) {}
 
   private record Range(long first, long last) {
     Range with(Range other) {
@@ -29,13 +32,14 @@ final class Dependencies {
   }
 
   /** What a frontier has of a unit's range. */
-  private record Seen(long unit, Range range, List<Span> all, List<Span> standing, boolean forked) {
-    static Seen at(Scope scope, long unit, Range range) {
+  private record Seen(Part part, Range range, List<Span> all, List<Span> standing, boolean forked) {
+    static Seen at(Scope scope, Part part, Range range) {
+      long unit = part.unit();
       UnitScope held = scope.unit(unit);
       return held == null
-          ? new Seen(unit, range, List.of(), List.of(), false)
+          ? new Seen(part, range, List.of(), List.of(), false)
           : new Seen(
-              unit, range, range.cut(held.all()), range.cut(held.standing()), scope.isForked(unit));
+              part, range, range.cut(held.all()), range.cut(held.standing()), scope.isForked(unit));
     }
   }
 
@@ -55,21 +59,29 @@ final class Dependencies {
 
     boolean isTouched(Touches touches, long since) {
       return seen.stream()
-          .anyMatch(one -> touches.last(one.unit, one.range.first, one.range.last) > since);
+          .anyMatch(one -> touches.last(one.part.unit, one.range.first, one.range.last) > since);
     }
 
     boolean holdsIn(QuerySource source) {
-      return seen.stream().allMatch(one -> one.equals(Seen.at(source.scope(), one.unit, one.range)))
+      return seen.stream().allMatch(one -> one.equals(Seen.at(source.scope(), one.part, one.range)))
           && conditions.entrySet().stream()
               .allMatch(known -> source.holds(known.getKey()) == known.getValue());
     }
   }
 
-  private final Map<Long, Range> byUnit = new HashMap<>();
+  private final Map<Part, Range> ranges = new HashMap<>();
   private final Map<Condition, Boolean> conditions = new HashMap<>();
 
-  void add(long unit, long first, long last) {
-    byUnit.merge(unit, new Range(first, last), Range::with);
+  void addJudged(long unit, long first, long last) {
+    ranges.merge(new Part(unit, true), new Range(first, last), Range::with);
+  }
+
+  void add(Slot slot) {
+    Range judged = ranges.get(new Part(slot.unit(), true));
+    if (judged == null || slot.position() < judged.first || slot.position() > judged.last) {
+      ranges.merge(
+          new Part(slot.unit(), false), new Range(slot.position(), slot.position()), Range::with);
+    }
   }
 
   void add(Condition condition, boolean holds) {
@@ -77,13 +89,13 @@ final class Dependencies {
   }
 
   void addAll(Frozen other) {
-    other.seen.forEach(one -> byUnit.merge(one.unit, one.range, Range::with));
+    other.seen.forEach(one -> ranges.merge(one.part, one.range, Range::with));
     conditions.putAll(other.conditions);
   }
 
   Frozen at(Scope scope) {
     return new Frozen(
-        byUnit.entrySet().stream()
+        ranges.entrySet().stream()
             .map(range -> Seen.at(scope, range.getKey(), range.getValue()))
             .toList(),
         Map.copyOf(conditions));

@@ -175,7 +175,7 @@ final class DoubtReader {
       new BatchDoubts(series, onTop, this::note).findRivalVersions();
     }
     if (!source.scope().lackingCutOff().isEmpty()) {
-      selector.totals(RecordDoubts.OnSuspect.RECORDS).values().stream()
+      selector.totals(RecordDoubts.OnSuspect.at(source.scope())).values().stream()
           .map(some -> new Spot(some.strand(), some.first()))
           .min(source.idOrder())
           .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));

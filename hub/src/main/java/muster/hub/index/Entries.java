@@ -15,8 +15,8 @@ final class Entries {
   private final List<Pair> pairs = new ArrayList<>();
   private final List<Slot> touched = new ArrayList<>(0);
 
-  /** What {@link #putIfAbsent} has met. */
-  private final Map<Bytes, byte[]> firsts = new HashMap<>();
+  /** The values that {@link #get} has found or {@link #put} was given. */
+  private final Map<Bytes, byte[]> values = new HashMap<>();
 
   Entries(BufferedStore store) {
     this.store = store;
@@ -40,6 +40,14 @@ final class Entries {
   /** Has readers judge a record of a series by itself. */
   void mark(byte[] series, Slot slot) {
     pairs.add(new Pair(IndexKeys.mark(series, slot), new byte[0]));
+    if (ReadAhead.notesSeries(slot.position())) {
+      pairs.add(new Pair(IndexKeys.heavy(series), new byte[0]));
+    }
+  }
+
+  /** The same for a record that the hub lacks, in whichever series it turns out to be. */
+  void markUnknown(Slot slot) {
+    pairs.add(new Pair(IndexKeys.mark(IndexKeys.unknownSeries(), slot), new byte[0]));
   }
 
   /** The same for one that they may have judged already. */
@@ -48,14 +56,13 @@ final class Entries {
     touched.add(slot);
   }
 
-  /** Returns the value that the key had, if any. */
-  byte @Nullable [] putIfAbsent(byte[] key, byte[] value) {
-    Bytes wrapped = Bytes.of(key);
-    byte[] before = firsts.computeIfAbsent(wrapped, _ -> store.uses(key));
-    if (before == null) {
-      firsts.put(wrapped, value);
-      postings.add(new Pair(key, value));
-    }
-    return before;
+  /** The value under a key that is only looked up. */
+  byte @Nullable [] get(byte[] key) {
+    return values.computeIfAbsent(Bytes.of(key), _ -> store.uses(key));
+  }
+
+  void put(byte[] key, byte[] value) {
+    values.put(Bytes.of(key), value);
+    postings.add(new Pair(key, value));
   }
 }

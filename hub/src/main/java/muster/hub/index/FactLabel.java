@@ -1,25 +1,12 @@
 package muster.hub.index;
 
 import muster.proof.codec.Bytes;
-import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Subtraction;
 
 /** Something that records of one series may have in common, by which each finds the others. */
 record FactLabel(Bytes bytes) {
-  /** The first record that was indexed with a label, or the count that first included it. */
-  record First(boolean includer, RecordLink link) {
-    byte[] encode() {
-      return new Encoder(48).bool(includer).raw(link.encode()).toByteArray();
-    }
-
-    static First decode(byte[] bytes) {
-      Decoder in = new Decoder(bytes);
-      return new First(in.bool(), RecordLink.decode(in.raw(in.remaining())));
-    }
-  }
-
   private static final int NAME = 0;
   private static final int REQUEST_ID = 1;
   private static final int IDENTITY = 2;

@@ -33,7 +33,8 @@ final class FormerDoubts {
         clear = source.withSeries(series, open -> isPlain(open, keys));
       }
     }
-    if (!clear) {
+    Series sheet = new Series(keys.kind(), keys.text(), Op.SHEET);
+    if (!clear || source.withSeries(sheet, open -> !open.selector().groups().isEmpty())) {
       throw new OutdatedQueryException();
     }
     return new Answer(List.of(), null);

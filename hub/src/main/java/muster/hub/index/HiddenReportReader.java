@@ -21,13 +21,20 @@ import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Fate;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
-import muster.proof.roster.Roster;
 
 /** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
 final class HiddenReportReader {
   /** The counted records that another unit supersedes, or a record of a key like their own. */
   enum Settled implements Selection {
     RECORDS;
+
+    /** Whether one unit settles what another wrote even from an unrelated key. */
+    private record Settles(long writer, long superseder) implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return Fate.under(source.scope().roster(), writer, superseder, false) == Fate.SETTLED;
+      }
+    }
 
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
@@ -36,12 +43,12 @@ final class HiddenReportReader {
 
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
-      Roster roster = verdicts.source().scope().roster();
+
       return verdicts.isSuperseded(
               record,
               (by, writer) ->
-                  Fate.under(roster, writer, by.unit(), isLike(record.series(), by.series()))
-                      == Fate.SETTLED)
+                  isLike(record.series(), by.series())
+                      || verdicts.tracer().holds(new Settles(writer, by.unit())))
           && verdicts.counts(record);
     }
 

@@ -10,6 +10,7 @@ import muster.hub.index.kv.StoreHome;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -83,10 +84,19 @@ public final class Index implements AutoCloseable {
   }
 
   <T> @Nullable T read(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {
+    return ifOpen(index -> index.read(frontier, roster, reader));
+  }
+
+  /** See {@link ReadAhead#next}. */
+  @Nullable Series heavyAfter(@Nullable Series after) {
+    return ifOpen(index -> index.heavyAfter(after));
+  }
+
+  private <T> @Nullable T ifOpen(Function<OpenIndex, @Nullable T> reader) {
     inUse.readLock().lock();
     try {
       OpenIndex index = open;
-      return index == null ? null : index.read(frontier, roster, reader);
+      return index == null ? null : reader.apply(index);
     } finally {
       inUse.readLock().unlock();
     }

@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series              it has a take, a count or a batch, so it may be in doubt with no mark
  * f series epoch         a {@link Fold} of all chunks of the series up to and with that epoch
+ * h series              it is likely to have many marks; see {@link ReadAhead}
  * l series strand last  part of a {@link SortedPostings}
  * m series slot         a mark: others may bear on a record there, so readers must judge it
- * n label bool link       a record with a {@link FactLabel} that several have, or a count that includes it
+ * n label bool link       a record with a {@link FactLabel} that many have, a copy, or a count that includes it
  * o unit id-prefix link a take of Muster 0.2, whose request id would start with that
  * p                     {@link IndexProgress}
  * r unit request-id     the spot and digest of its first use on each branch
- * r roster 0 label      a link to the first record that was indexed with the label
+ * r roster 0 label      its {@link LabelHolders}
  * r roster 1 strand b   the number of a {@link ImportBatch}
  * r roster 2 strand n   the batch with that number
  * s record-id link      a record that supersedes that id
@@ -46,6 +47,7 @@ final class IndexKeys {
   private static final byte DOUBTFUL = 'd';
   private static final byte FOLD = 'f';
 
+  private static final byte HEAVY = 'h';
   private static final byte LISTING = 'l';
   private static final byte MARK = 'm';
   private static final byte LABELLED = 'n';
@@ -204,11 +206,20 @@ final class IndexKeys {
     return new Encoder(96).raw(labelled(label)).bool(includers).toByteArray();
   }
 
+  static byte[] heavy(byte[] series) {
+    return retagged(series, HEAVY);
+  }
+
+  /** Null if the key is no such note. */
+  static byte @Nullable [] seriesOfHeavy(byte @Nullable [] key) {
+    return key != null && key[0] == HEAVY ? retagged(key, CHUNK) : null;
+  }
+
   static byte[] doubtful(byte[] series) {
     return retagged(series, DOUBTFUL);
   }
 
-  static byte[] firstWith(FactLabel label) {
+  static byte[] holders(FactLabel label) {
     return lookedUp(0).raw(label.bytes().toArray()).toByteArray();
   }
 

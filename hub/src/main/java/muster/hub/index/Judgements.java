@@ -1,9 +1,9 @@
 package muster.hub.index;
 
-import java.util.Set;
+import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
-import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  * read judges only the stretches that are new, or of which something has changed. Thread-safe.
  */
 final class Judgements {
-  private static final long MAX_BYTES = 16 << 20;
+  /** Stretches are kept apart by their size, so that many small ones never push out a large one. */
+  private static final int SIZES = 4;
+
+  private static final int BITS_PER_SIZE = 4;
+  private static final long BYTES_PER_SIZE = 5 << 20;
   private static final int ENTRY_BYTES = 400;
   private static final int BYTES_PER_ITEM = 250;
 
   /** All that a judgement depends on, beside its stretch and its dependencies. */
-  record Question(Bytes series, Selection selection, Entry roster, Set<Long> lackingCutOff) {}
+  record Question(Bytes series, Selection selection) {}
 
   /**
    * @param selected null if no record is
@@ -31,9 +35,10 @@ final class Judgements {
   }
 
   private final Touches touches = new Touches();
-  private final BoundedCache<Key, Judgement> kept =
-      new BoundedCache<>(
-          MAX_BYTES, one -> ENTRY_BYTES + (long) BYTES_PER_ITEM * one.dependencies().items());
+  private final List<BoundedCache<Key, Judgement>> bySize =
+      Stream.generate(() -> new BoundedCache<Key, Judgement>(BYTES_PER_SIZE, Judgements::heldBytes))
+          .limit(SIZES)
+          .toList();
 
   Touches touches() {
     return touches;
@@ -41,7 +46,7 @@ final class Judgements {
 
   /** Null unless one is kept that holds at this frontier. */
   @Nullable Judgement get(Question question, Subtotal stretch, QuerySource source) {
-    Judgement known = kept.get(new Key(question, stretch));
+    Judgement known = keptWith(stretch).get(new Key(question, stretch));
     return known != null
             && !known.dependencies().isTouched(touches, known.since())
             && known.dependencies().holdsIn(source)
@@ -50,6 +55,16 @@ final class Judgements {
   }
 
   void put(Question question, Subtotal stretch, Judgement judgement) {
-    kept.put(new Key(question, stretch), judgement);
+    keptWith(stretch).put(new Key(question, stretch), judgement);
+  }
+
+  /** The first has those of under 256 records, the next of under 4,096, and so on. */
+  private BoundedCache<Key, Judgement> keptWith(Subtotal stretch) {
+    int bits = Long.SIZE - Long.numberOfLeadingZeros(stretch.count());
+    return bySize.get(Math.clamp((bits - 1) / BITS_PER_SIZE - 1, 0, SIZES - 1));
+  }
+
+  private static long heldBytes(Judgement judgement) {
+    return ENTRY_BYTES + (long) BYTES_PER_ITEM * judgement.dependencies().items();
   }
 }

@@ -8,6 +8,7 @@ import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +47,10 @@ final class OpenIndex implements AutoCloseable {
 
   Map<Long, IndexedLog> logs() {
     return follower.logs();
+  }
+
+  @Nullable Series heavyAfter(@Nullable Series after) {
+    return ReadAhead.next(store, after);
   }
 
   @Nullable StoreException writeFailure() {

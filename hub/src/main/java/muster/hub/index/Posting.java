@@ -9,9 +9,19 @@ import muster.proof.log.Op;
  *
  * @param timeMillis 0 unless it is a {@code set}, an {@code add} or a count, and no repeat
  * @param amount 0 unless it is an {@code add}, and no repeat
+ * @param marked true if its mark need not be looked for; taking a record for marked is never wrong
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Posting(byte[] series, Group group, long position, long timeMillis, BigInteger amount) {
+record Posting(
+    byte[] series, Group group, long position, long timeMillis, BigInteger amount, boolean marked) {
+  Posting(byte[] series, Group group, long position, long timeMillis, BigInteger amount) {
+    this(series, group, position, timeMillis, amount, false);
+  }
+
+  Posting asMarked() {
+    return new Posting(series, group, position, timeMillis, amount, true);
+  }
+
   static Posting at(byte[] series, Postings walk) {
     Op op = IndexKeys.opOf(series);
     if (walk.repeat() || !Fold.serves(op)) {
@@ -28,7 +38,7 @@ record Posting(byte[] series, Group group, long position, long timeMillis, BigIn
   static Posting of(byte[] series, RecordLink labelled) {
     Postings walk = new Postings(labelled.detail(), 0);
     walk.next();
-    return at(series, walk);
+    return at(series, walk).asMarked();
   }
 
   int strand() {

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
@@ -29,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link Index} on its own thread, and lets readers wait for it. Thread-safe. */
 public final class QueryIndex implements AutoCloseable {
+  /** A reader's turn, which another may use until this is closed. */
+  public interface Loan extends AutoCloseable {
+    @Override
+    void close();
+  }
+
   private static final System.Logger LOG = System.getLogger(QueryIndex.class.getName());
 
   /** A longer backlog is not worth a query's wait. */
@@ -48,6 +55,8 @@ public final class QueryIndex implements AutoCloseable {
 
   /** Reopening costs the entries that were in memory, so it is not tried at every retry. */
   private static final Duration REOPEN = Duration.ofSeconds(10);
+
+  private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
 
   /** More would outrun the thread that writes epochs. */
   private static final int MAX_READERS = 4;
@@ -69,6 +78,8 @@ public final class QueryIndex implements AutoCloseable {
 
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
+  private final Thread readingAhead = new Thread(this::readAhead, "query-index-reader");
+  private final LongReads longReads;
   private final AtomicInteger waiting = new AtomicInteger();
   private volatile @Nullable Holdings holdings;
   private volatile @Nullable Holdings gatheringSince;
@@ -79,7 +90,8 @@ public final class QueryIndex implements AutoCloseable {
   private volatile boolean idle;
   private volatile boolean closed;
 
-  private QueryIndex(StoreHome home) {
+  private QueryIndex(StoreHome home, Supplier<? extends Loan> lendTurn) {
+    this.longReads = new LongReads(lendTurn);
     this.index =
         new Index(
             home,
@@ -87,15 +99,26 @@ public final class QueryIndex implements AutoCloseable {
             new IndexHelpers(writer, readers, MAX_AWAITED_RECORDS));
   }
 
-  /** Starts an index that has this folder to itself. Deleting the folder loses only time. */
-  public static QueryIndex start(Path folder) {
-    return start(new RocksHome(folder));
+  /**
+   * Starts an index that has this folder to itself. Deleting the folder loses only time.
+   *
+   * @param lendTurn called on a reader's thread when its read turns out to be long
+   */
+  public static QueryIndex start(Path folder, Supplier<? extends Loan> lendTurn) {
+    return start(new RocksHome(folder), lendTurn);
   }
 
+  /** For readers who take no turns. */
   public static QueryIndex start(StoreHome home) {
-    QueryIndex started = new QueryIndex(home);
-    started.thread.setDaemon(true);
-    started.thread.start();
+    return start(home, () -> () -> {});
+  }
+
+  private static QueryIndex start(StoreHome home, Supplier<? extends Loan> lendTurn) {
+    QueryIndex started = new QueryIndex(home, lendTurn);
+    for (Thread own : List.of(started.thread, started.readingAhead)) {
+      own.setDaemon(true);
+      own.start();
+    }
     return started;
   }
 
@@ -212,7 +235,12 @@ public final class QueryIndex implements AutoCloseable {
     try {
       while (true) {
         CountDownLatch step = nextStep;
-        T answer = index.read(frontier, roster, reader);
+        T answer =
+            longReads.run(records ->
+                closed
+                    ? null
+                    : index.read(
+                        frontier, roster, source -> reader.apply(source.judgingAtMost(records))));
         if (answer != null) {
           return answer;
         }
@@ -250,8 +278,10 @@ public final class QueryIndex implements AutoCloseable {
   public void close() {
     closed = true;
     LockSupport.unpark(thread);
+    LockSupport.unpark(readingAhead);
     try {
       thread.join();
+      readingAhead.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -298,6 +328,40 @@ public final class QueryIndex implements AutoCloseable {
     writer.close();
     readers.close();
     nextStep.countDown();
+  }
+
+  /** After a short round it rests four times as long. */
+  private void readAhead() {
+    for (Holdings read = null; !closed; ) {
+      Holdings held = holdings;
+      long startNanos = System.nanoTime();
+      if (held != null && !held.equals(read) && !givingWay && readAhead(held)) {
+        read = held;
+      }
+      long spentNanos = System.nanoTime() - startNanos;
+      LockSupport.parkNanos(
+          READ_AHEAD_PAUSE.toNanos() + Math.min(4 * spentNanos, REOPEN.toNanos()));
+    }
+  }
+
+  /** Returns whether it has read at all of the holdings. */
+  private boolean readAhead(Holdings held) {
+    try {
+      Series first = index.heavyAfter(null);
+      if (first == null) {
+        return false;
+      }
+      boolean whole = index.backlogRecords(held) == 0;
+      Frontier reached = index.reflected(held, held.frontier());
+      for (Series series = first; series != null; series = index.heavyAfter(series)) {
+        for (Query query : ReadAhead.queriesOn(series)) {
+          answer(query, reached, held.roster(), Duration.ZERO);
+        }
+      }
+      return whole;
+    } catch (IndexBehindException | StoreException | DamagedException _) {
+      return false;
+    }
   }
 
   /** Returns whether there is more to do at once. */

@@ -39,6 +39,8 @@ final class QuerySource implements AutoCloseable {
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
+  private long judgementsLeft = Long.MAX_VALUE;
+
   QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs) {
     this.store = store;
     this.scope = scope;
@@ -76,6 +78,18 @@ final class QuerySource implements AutoCloseable {
   /** The {@link Touches#now} from before it looked at the store. */
   long since() {
     return since;
+  }
+
+  /** Lets it judge only so many records, and then throw {@link LongReads.SliceEnded}. */
+  QuerySource judgingAtMost(long records) {
+    judgementsLeft = records;
+    return this;
+  }
+
+  void spendJudgement() {
+    if (judgementsLeft-- == 0) {
+      throw new LongReads.SliceEnded();
+    }
   }
 
   boolean holds(Dependencies.Condition condition) {

@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import muster.proof.log.OldImport;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Content;
@@ -17,6 +18,9 @@ final class RecordDoubts {
   record ReusedId(@Nullable ListedLogs covers) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      if (!all.group().has(Trait.HAS_ID)) {
+        return Rule.NEVER;
+      }
       return covers == null
           ? Rule.ONLY_IF_MARKED
           : Rule.ONLY_IF_MARKED.and(covers.extentOf(all, verdicts).beyond());
@@ -78,8 +82,10 @@ final class RecordDoubts {
   }
 
   /** The standing records whose status a unit may have decided whose cut-off is lacking. */
-  enum OnSuspect implements Selection {
-    RECORDS;
+  record OnSuspect(Set<Long> suspects) implements Selection {
+    static OnSuspect at(Scope scope) {
+      return new OnSuspect(scope.lackingCutOff());
+    }
 
     private record OfSuspect(String kind, long unit, ImportBatch batch)
         implements Dependencies.Condition {
@@ -98,7 +104,8 @@ final class RecordDoubts {
     private record SuspectSheet(Series sheet) implements Dependencies.Condition {
       @Override
       public boolean holdsIn(QuerySource source) {
-        return source.withSeries(sheet, open -> !open.selector().totals(RECORDS).isEmpty());
+        return source.withSeries(
+            sheet, open -> !open.selector().totals(at(source.scope())).isEmpty());
       }
     }
 

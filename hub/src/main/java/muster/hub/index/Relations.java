@@ -3,19 +3,40 @@ package muster.hub.index;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One read's cursors over the marks and the {@link RecordLink}s. Each opens when it is first used.
  */
 final class Relations implements AutoCloseable {
+  /** Asks once about a series, for as long as no other comes between. */
+  private static final class LastAnswer {
+    private final Predicate<byte[]> question;
+    private byte[] series = {};
+    private boolean answer;
+
+    LastAnswer(Predicate<byte[]> question) {
+      this.question = question;
+    }
+
+    boolean test(byte[] asked) {
+      if (!Arrays.equals(asked, series)) {
+        answer = question.test(asked);
+        series = asked;
+      }
+      return answer;
+    }
+  }
+
   private final BufferedStore store;
 
   /** By the first byte of the keys, since each kind of key is mostly asked for in order. */
   private final Map<Byte, Seeker> seekers = new HashMap<>();
 
-  private byte[] lastSeries = {};
-  private boolean lastHasMarks;
+  private final LastAnswer marks = new LastAnswer(series -> hasKeys(IndexKeys.marks(series)));
+  private final LastAnswer origins =
+      new LastAnswer(series -> hasKeys(IndexKeys.labelled(FactLabel.ofAnyOrigin(series))));
   private @Nullable Boolean hasMarksOfUnknownSeries;
 
   Relations(BufferedStore store) {
@@ -23,11 +44,12 @@ final class Relations implements AutoCloseable {
   }
 
   boolean hasMarks(byte[] series) {
-    if (!Arrays.equals(series, lastSeries)) {
-      lastHasMarks = hasKeys(IndexKeys.marks(series));
-      lastSeries = series;
-    }
-    return lastHasMarks;
+    return marks.test(series);
+  }
+
+  /** Whether a series has a copy, or a count that includes a record by its id. */
+  boolean hasOrigins(byte[] series) {
+    return origins.test(series);
   }
 
   /**

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -138,20 +139,25 @@ final class RunIndexer {
     }
   }
 
-  /**
-   * The first record with a label costs one look-up and one entry. Only a second makes them links,
-   * and marks them.
-   */
+  /** The first record with a label costs one look-up and one entry. Only a second marks them. */
   private void join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
-    byte[] found =
-        entries.putIfAbsent(
-            IndexKeys.firstWith(label), new FactLabel.First(includes, own).encode());
-    if (found != null) {
-      FactLabel.First first = FactLabel.First.decode(found);
-      entries.pairs().add(first.link().under(IndexKeys.labelled(label, first.includer())));
-      entries.pairs().add(own.under(IndexKeys.labelled(label, includes)));
-      entries.markAgain(series, first.link().slot());
+    byte[] key = IndexKeys.holders(label);
+    LabelHolders before = LabelHolders.decode(entries.get(key));
+    List<LabelHolders.Holder> all = new ArrayList<>(before.first());
+    all.add(new LabelHolders.Holder(includes, own));
+    if (all.size() > 1) {
+      entries.markAgain(series, all.getFirst().link().slot());
       entries.mark(series, own.slot());
+    }
+    if (all.size() <= LabelHolders.MAX_LISTED) {
+      entries.put(key, new LabelHolders(all, false).encode());
+      return;
+    }
+    for (LabelHolders.Holder holder : before.overflowed() ? List.of(all.getLast()) : all) {
+      entries.pairs().add(holder.link().under(IndexKeys.labelled(label, holder.includer())));
+    }
+    if (!before.overflowed()) {
+      entries.put(key, new LabelHolders(before.first(), true).encode());
     }
   }
 
@@ -164,7 +170,7 @@ final class RunIndexer {
   private void markSuperseded(byte[] ownSeries, RecordId target) {
     byte[] series = seriesOf(target);
     if (series == null) {
-      entries.mark(IndexKeys.unknownSeries(), Slot.of(target));
+      entries.markUnknown(Slot.of(target));
     }
     entries.markAgain(series == null ? ownSeries : series, Slot.of(target));
   }
@@ -194,14 +200,13 @@ final class RunIndexer {
     return batchNumbers.computeIfAbsent(
         batch,
         _ -> {
-          byte[] own = new Encoder().varint(position + 1).toByteArray();
-          byte[] known = entries.putIfAbsent(IndexKeys.numberOf(strand.id(), batch), own);
+          byte[] key = IndexKeys.numberOf(strand.id(), batch);
+          byte[] known = entries.get(key);
           if (known != null) {
             return new Decoder(known).varint();
           }
-          entries
-              .postings()
-              .add(new Pair(IndexKeys.batch(strand.id(), position + 1), batch.encode()));
+          entries.put(key, new Encoder().varint(position + 1).toByteArray());
+          entries.put(IndexKeys.batch(strand.id(), position + 1), batch.encode());
           return position + 1;
         });
   }

@@ -192,9 +192,7 @@ final class Selector {
       this.selection = selection;
       this.range = range;
       this.visitor = visitor;
-      this.question =
-          new Judgements.Question(
-              Bytes.of(series), selection, scope.roster().entry(), scope.lackingCutOff());
+      this.question = new Judgements.Question(Bytes.of(series), selection);
     }
 
     void visit(SeriesStretch stretch, Predicate<Group> groups) {
@@ -248,7 +246,7 @@ final class Selector {
     /** Returns false if it takes a look at the parts. */
     private boolean addAtOnce(SeriesStretch stretch, Subtotal all, Draft draft) {
       if (draft.dependencies != null) {
-        draft.dependencies.add(scope.unitOf(all.strand()), all.first(), all.last());
+        draft.dependencies.addJudged(scope.unitOf(all.strand()), all.first(), all.last());
       }
       Rule rule = ruleFor(all, draft.verdicts);
       if (rule == Rule.NEVER || (rule != Rule.MIXED && !isMarked(all))) {
@@ -256,7 +254,8 @@ final class Selector {
         return true;
       }
       if (stretch instanceof SeriesStretch.Single(Posting record)) {
-        draft.add(selection.includes(record, draft.verdicts) ? all : null);
+        source.spendJudgement();
+        draft.add(selection.includes(record.asMarked(), draft.verdicts) ? all : null);
         return true;
       }
       Judgements.Judgement known = judgements.get(question, all, source);

@@ -33,7 +33,8 @@ final class SumRecordDoubts {
     }
 
     private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {
-      return !group.has(Trait.COUNT)
+      return (group.has(Trait.HAS_ID) || group.has(Trait.OLD_TAKE))
+          && !group.has(Trait.COUNT)
           && !group.has(Trait.ZERO)
           && !group.has(Trait.OLD_CORRECTION)
           && !(verdicts.source().batchOf(group) instanceof ImportBatch.Old old
@@ -50,11 +51,9 @@ final class SumRecordDoubts {
                   && !(other.has(Trait.NAMED) && record.has(Trait.NAMED))
                   && mayBeEnteredTwice(other.group(), verdicts)
                   && verdicts.counts(other);
-      return !requestId.isEmpty()
-          && verdicts
-              .tracer()
-              .anyWith(
-                  record.series(), FactLabel.ofRequestId(record.series(), requestId), false, same);
+      return verdicts
+          .tracer()
+          .anyWith(record.series(), FactLabel.ofRequestId(record.series(), requestId), false, same);
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {

@@ -1,23 +1,29 @@
 package muster.hub.index;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.protocol.view.Holdings;
 
 /**
- * When each part of each log last had a record that a newly indexed one bears on. Time is counted
- * in such events. The parts widen as a log grows, so a touch may also pass for one of its
- * neighbours. Thread-safe.
+ * When each record last had a newly indexed one bear on it. Time is counted in such events. Only a
+ * log's latest touches are exact. Earlier ones are known by the part of the log in which they lie,
+ * so they also pass for touches of their neighbours. Thread-safe.
  */
 final class Touches {
   private static final int PARTS = 512;
+  private static final int EXACT = 128;
+
+  private record Touch(long position, long time) {}
 
   private static final class Log {
     /** The last stands for all positions past the others. */
     private final long[] times = new long[PARTS + 1];
 
+    private final Deque<Touch> latest = new ArrayDeque<>();
     private int widthBits;
 
     void note(long position, long size, long time) {
@@ -26,10 +32,19 @@ final class Touches {
           times[i] = 2 * i < PARTS ? Math.max(times[2 * i], times[2 * i + 1]) : times[PARTS];
         }
       }
-      times[partOf(position)] = time;
+      latest.addLast(new Touch(position, time));
+      if (latest.size() > EXACT) {
+        Touch oldest = latest.removeFirst();
+        times[partOf(oldest.position())] = oldest.time();
+      }
     }
 
     long last(long first, long last) {
+      for (Touch touch : latest.reversed()) {
+        if (first <= touch.position() && touch.position() <= last) {
+          return touch.time();
+        }
+      }
       return Arrays.stream(times, partOf(first), partOf(last) + 1).max().orElseThrow();
     }
 

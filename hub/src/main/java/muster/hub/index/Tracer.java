@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class Tracer {
   /** What was found for a key earlier in the read, and what that rests on. */
   record Finding(Optional<Spot> found, Dependencies.Frozen dependencies) {}
+
+  private record RosterIs(Entry roster) implements Dependencies.Condition {
+    @Override
+    public boolean holdsIn(QuerySource source) {
+      return source.scope().roster().entry().equals(roster);
+    }
+  }
 
   private final QuerySource source;
   private final Scope scope;
@@ -108,7 +116,7 @@ final class Tracer {
     return !with(series, label, includers, test, 1).isEmpty();
   }
 
-  /** Each strand's first record with a label that passes a test, and is not excluded. */
+  /** At least each strand's first record with a label that passes a test, and is not excluded. */
   List<Spot> firstOnEachStrand(byte[] series, FactLabel label, Predicate<Posting> test) {
     return with(series, label, false, test, Integer.MAX_VALUE);
   }
@@ -121,20 +129,19 @@ final class Tracer {
   /** A new record with a label touches the first that had it, so that one is always noted. */
   private List<Spot> with(
       byte[] series, FactLabel label, boolean includers, Predicate<Posting> test, int limit) {
-    byte[] stored = source.store().uses(IndexKeys.firstWith(label));
-    if (stored == null) {
-      return List.of();
-    }
-    FactLabel.First first = FactLabel.First.decode(stored);
-    note(first.link().slot());
+    LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
+    holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
-    byte[] prefix = IndexKeys.labelled(label, includers);
-    if (source.relations().hasKeys(prefix)) {
-      return firstOnEachStrand(prefix, wanted, limit);
+    if (holders.overflowed()) {
+      return firstOnEachStrand(IndexKeys.labelled(label, includers), wanted, limit);
     }
-    return first.includer() == includers && isWithin(first.link()) && wanted.test(first.link())
-        ? List.of(first.link().spot())
-        : List.of();
+    return holders.first().stream()
+        .filter(holder -> holder.includer() == includers)
+        .map(LabelHolders.Holder::link)
+        .filter(link -> isWithin(link) && wanted.test(link))
+        .limit(limit)
+        .map(RecordLink::spot)
+        .toList();
   }
 
   private List<Spot> firstOnEachStrand(byte[] prefix, Predicate<RecordLink> test, int limit) {
@@ -163,10 +170,15 @@ final class Tracer {
     return link.spot().position() < scope.standingEnd(link.spot().strand());
   }
 
-  /** A kept verdict is for one roster, so a unit that it lacks can change nothing. */
+  /** Records can name any number of units that do not exist, so those share one condition. */
   void note(Slot slot) {
-    if (dependencies != null && scope.roster().unit(slot.unit()) != null) {
-      dependencies.add(slot.unit(), slot.position(), slot.position());
+    if (dependencies == null) {
+      return;
+    }
+    if (scope.roster().unit(slot.unit()) != null) {
+      dependencies.add(slot);
+    } else {
+      holds(new RosterIs(scope.roster().entry()));
     }
   }
 }

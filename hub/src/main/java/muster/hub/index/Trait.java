@@ -15,6 +15,7 @@ enum Trait {
   /** A repeat that differs from the first use of its id. */
   REUSES_ID,
   NAMED,
+  HAS_ID,
   /** It adds 0. */
   ZERO,
   /** A take of any release. */
@@ -42,6 +43,7 @@ enum Trait {
   static int of(FieldRecord record, boolean oldTake) {
     Details details = record.details();
     int traits = details.name().isEmpty() ? 0 : NAMED.bit();
+    traits |= record.requestId().isEmpty() ? 0 : HAS_ID.bit();
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
     if (record.op() != Op.ADD) {

@@ -159,7 +159,7 @@ final class Verdicts {
     }
     RecordId origin = originOf(record);
     return (origin != null && tracer.anySuperseding(origin, test))
-        || (source.relations().hasKeys(IndexKeys.labelled(FactLabel.ofAnyOrigin(record.series())))
+        || (source.relations().hasOrigins(record.series())
             && anyCopyOf(
                 record.series(),
                 identityOf(record),
@@ -169,7 +169,8 @@ final class Verdicts {
   /** Whether others may bear on it. One that is not marked is alone with its name and identity. */
   boolean isMarked(Posting record) {
     long unit = scope.unitOf(record.strand());
-    return source.relations().isMarked(record.series(), unit, record.position(), record.position());
+    return record.marked()
+        || source.relations().isMarked(record.series(), unit, record.position(), record.position());
   }
 
   @Nullable RecordId originOf(Posting record) {

@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.client.read.ApiException;
+import muster.hub.index.QueryIndex;
 
 /**
  * Keeps reads from taking the cores that writes need. Only a few work at once, a bounded number
@@ -24,12 +25,6 @@ public final class ReadLimiter {
   /** All the work of one read. */
   public interface Read<T> {
     T run() throws IOException, InterruptedException;
-  }
-
-  /** A turn that another read may use until this is closed. */
-  interface Loan extends AutoCloseable {
-    @Override
-    void close();
   }
 
   private static final class Permits extends Semaphore {
@@ -106,7 +101,7 @@ public final class ReadLimiter {
   }
 
   /** Lends out this thread's turn, if it has one, for a wait. Getting it back is never refused. */
-  static Loan lend() {
+  public static QueryIndex.Loan lend() {
     Semaphore held = HELD.get();
     if (held == null) {
       return () -> {};

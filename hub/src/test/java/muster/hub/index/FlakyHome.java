@@ -17,6 +17,7 @@ final class FlakyHome implements StoreHome {
   boolean corrupt;
   int erasures;
   int cursorMoves;
+  long bytesRead;
 
   /** The next opening lacks some of the newest writes. */
   void losePower(Random random) {
@@ -34,7 +35,8 @@ final class FlakyHome implements StoreHome {
     return new OrderedStore() {
       @Override
       public byte[] get(byte[] key) {
-        return store.get(key);
+        cursorMoves++;
+        return counted(store.get(key));
       }
 
       @Override
@@ -59,6 +61,11 @@ final class FlakyHome implements StoreHome {
     };
   }
 
+  private byte[] counted(byte[] value) {
+    bytesRead += value == null ? 0 : value.length;
+    return value;
+  }
+
   private OrderedStore.Cursor counting(OrderedStore.Cursor cursor) {
     return new OrderedStore.Cursor() {
       @Override
@@ -75,7 +82,7 @@ final class FlakyHome implements StoreHome {
 
       @Override
       public byte[] value() {
-        return cursor.value();
+        return counted(cursor.value());
       }
 
       @Override

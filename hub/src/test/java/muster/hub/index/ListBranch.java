@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
@@ -19,12 +20,19 @@ final class ListBranch implements Branch {
   private final List<FieldRecord> records;
   private final List<Hash> roots;
   private final Set<FieldRecord> damaged;
+  private final AtomicLong recordsRead;
 
-  ListBranch(long unit, List<FieldRecord> records, List<Hash> roots, Set<FieldRecord> damaged) {
+  ListBranch(
+      long unit,
+      List<FieldRecord> records,
+      List<Hash> roots,
+      Set<FieldRecord> damaged,
+      AtomicLong recordsRead) {
     this.unit = unit;
     this.records = List.copyOf(records);
     this.roots = List.copyOf(roots);
     this.damaged = damaged;
+    this.recordsRead = recordsRead;
   }
 
   @Override
@@ -57,6 +65,7 @@ final class ListBranch implements Branch {
     if (readable.isEmpty()) {
       throw new DamagedException("record " + from + " is damaged");
     }
+    recordsRead.addAndGet(readable.size());
     return readable;
   }
 

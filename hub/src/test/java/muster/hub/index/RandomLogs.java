@@ -10,9 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Gatherers;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import muster.hub.index.kv.StoreHome;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -62,6 +63,16 @@ final class RandomLogs {
       return new Log(unit, records.subList(0, size), roots.subList(0, size));
     }
 
+    Log plus(List<FieldRecord> more) {
+      List<Hash> allRoots = new ArrayList<>(roots);
+      Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
+      for (FieldRecord record : more) {
+        peaks = peaks.append(record.leafHash());
+        allRoots.add(peaks.root());
+      }
+      return new Log(unit, Stream.concat(records.stream(), more.stream()).toList(), allRoots);
+    }
+
     Entry entry() {
       return new Entry(unit, size(), roots.isEmpty() ? Merkle.EMPTY : roots.getLast());
     }
@@ -94,6 +105,7 @@ final class RandomLogs {
 
   final Random random;
   final Set<FieldRecord> damaged = new HashSet<>();
+  final AtomicLong recordsRead = new AtomicLong();
   private final List<Log> branches = new ArrayList<>();
   private final List<RecordId> ids = new ArrayList<>();
   private final List<FieldRecord> written = new ArrayList<>();
@@ -148,13 +160,7 @@ final class RandomLogs {
   Cut of(List<List<FieldRecord>> byUnit) {
     List<Log> logs = new ArrayList<>();
     for (List<FieldRecord> records : byUnit) {
-      List<Hash> roots =
-          records.stream()
-              .gather(
-                  Gatherers.scan(() -> Peaks.EMPTY, (log, record) -> log.append(record.leafHash())))
-              .map(Peaks::root)
-              .toList();
-      logs.add(new Log(ROSTER.units().get(logs.size()).id(), records, roots));
+      logs.add(new Log(ROSTER.units().get(logs.size()).id(), List.of(), List.of()).plus(records));
     }
     return cut(logs, ROSTER);
   }
@@ -216,7 +222,7 @@ final class RandomLogs {
       List<Branch> own = new ArrayList<>();
       for (Log log : cut.logs()) {
         if (log.unit() == ROSTER.units().get(ordinal - 1).id() && log.size() > 0) {
-          own.add(new ListBranch(log.unit(), log.records(), log.roots(), damaged));
+          own.add(new ListBranch(log.unit(), log.records(), log.roots(), damaged, recordsRead));
           sizes[ordinal] = Math.max(sizes[ordinal], log.size());
         }
       }
@@ -233,7 +239,7 @@ final class RandomLogs {
         LongStream.rangeClosed(1, roster.size())
             .mapToObj(size -> roster.at(size).entry().root())
             .toList();
-    return new ListBranch(UnitId.ROSTER, roster.records(), roots, damaged);
+    return new ListBranch(UnitId.ROSTER, roster.records(), roots, damaged, recordsRead);
   }
 
   /** A roster and each that follows it, as units are revoked at cut-offs on any branch. */

@@ -78,7 +78,7 @@ class RocksIndexTest {
       default -> Files.write(victim, bytes);
     }
 
-    try (QueryIndex index = QueryIndex.start(folder)) {
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
       index.follow(logs.holdings(all));
       assertThat(index.answer(EVERYTHING, all.frontier(), all.roster(), PATIENCE))
           .isEqualTo(all.merge(EVERYTHING));
@@ -90,7 +90,7 @@ class RocksIndexTest {
     RandomLogs logs = new RandomLogs(5);
     List<Answer> expected = new ArrayList<>();
     List<Future<Answer>> answers = new ArrayList<>();
-    try (QueryIndex index = QueryIndex.start(folder);
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder));
         ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
       for (Cut held : logs.deliveries(30)) {
         for (int i = 0; i < 10; i++) {
@@ -137,7 +137,7 @@ class RocksIndexTest {
   void anIndexThatGivesWayStillWorksForAQuery() {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();
-    try (QueryIndex index = QueryIndex.start(folder)) {
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
       index.giveWay(true);
       index.follow(logs.holdings(all));
       assertThat(index.answer(EVERYTHING, all.frontier(), all.roster(), PATIENCE))
@@ -149,7 +149,7 @@ class RocksIndexTest {
   void saysSoWhenItDoesNotReflectAFrontierInTime() {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();
-    try (QueryIndex index = QueryIndex.start(folder)) {
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
       index.follow(logs.holdings(logs.deliveries(3).get(1)));
       assertThatThrownBy(
               () -> index.answer(EVERYTHING, all.frontier(), all.roster(), Duration.ofMillis(50)))

@@ -1,0 +1,38 @@
+package muster.hub.index;
+
+import java.util.List;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that have one {@link FactLabel}, and the counts that include it, in the order in
+ * which they were indexed. Most labels have one or two, which one look-up then finds.
+ *
+ * @param overflowed whether there are more, so that all are links under the label's own keys
+ */
+record LabelHolders(List<Holder> first, boolean overflowed) {
+  static final int MAX_LISTED = 4;
+
+  /** One of them. */
+  record Holder(boolean includer, RecordLink link) {}
+
+  byte[] encode() {
+    return new Encoder(48)
+        .bool(overflowed)
+        .list(first, (holder, out) -> out.bool(holder.includer).bytes(holder.link.encode()))
+        .toByteArray();
+  }
+
+  static LabelHolders decode(byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return new LabelHolders(List.of(), false);
+    }
+    Decoder in = new Decoder(bytes);
+    boolean overflowed = in.bool();
+    return new LabelHolders(
+        in.list(
+            MAX_LISTED, one -> new Holder(one.bool(), RecordLink.decode(one.bytes(bytes.length)))),
+        overflowed);
+  }
+}
