@@ -40,6 +40,12 @@ That needs a signed sign of who made an inventory:
 | A high bit of `disk mark` | 6 more bytes in each report, and a hub that went back to 0.3 would take its own last inventory for a newer disk, and be lost |
 | **Bit 35 of `counter` (chosen)** | The low 36 bits number the inventories of one run, from zero. At 40 a second, 0.3 would reach that bit after 27 years. Going back is safe, since the next run has a higher generation |
 
+It was tried on a real hub of 0.3, beside three of a private build that kept its links with it after the level, as a lying relay would. With a `max_age` of 5 s, the old hub was `complete` 3 s after the
+level, and `provisional` from 6 s on, although it held every record. The others stayed `complete`. `ReleaseFenceTest` holds the rule in the simulator.
+
+What 0.3's checker cannot parse, it still calls `INVALID`: a file with confirmations, or an audit that meets a version 2 record. A hub could refuse an old auditor instead, but cannot tell one from any other
+HTTP client, and a new parameter would be refused by hubs of 0.3. So checkers are upgraded first.
+
 The bit also tells `status` what a hub runs that is reached only through others.
 
 **For whoever adds a roster type that bears on answers.** The fence holds once `W` hubs hold the level, each with that bit in its inventories, and `max_age` has passed since. An old hub then finds at most

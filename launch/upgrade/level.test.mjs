@@ -83,7 +83,7 @@ test('old units, readers and checkers work in a new cluster', async (t) => {
   site.run(OLD, `join late ${TRUST} --via=127.0.0.1:${site.port}`);
   append(site, OLD, 'late', water(1), road('open'));
   append(site, OLD, unit(0), water(300));
-  append(site, NEW, unit(1), named(20, 'waybill-1'));
+  for (const i of [1, 2]) append(site, NEW, unit(i), named(20, 'waybill-1'));
 
   site.run(NEW, `prove ${hub(0)} --fresh=60s -o new.proof`);
   site.run(OLD, `verify new.proof ${TRUST}`);
@@ -91,4 +91,9 @@ test('old units, readers and checkers work in a new cluster', async (t) => {
   site.run(OLD, `verify road.proof ${TRUST}`);
   site.run(NEW, `verify road.proof ${TRUST} --audit=${hub(1)} --full`);
   assert.equal(waterAt(site, OLD, hub(1)), 321);
+
+  // An old dispatcher cannot judge the doubts on a key with names.
+  const decide = `decide late --hub=${hub(0)} --fresh=60s --require=road:R12:state=open`;
+  site.run(OLD, `${decide} --ref=PLAIN`);
+  assert.match(site.run(OLD, `${decide} --ref=NAMED --take=supply:water=1`, { exits: [1] }).text, /Upgrade it/);
 });

@@ -57,7 +57,9 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   append(site, NEW, unit(4), named(5, 'waybill-1'));
   await restart(NEW, hubs[2], 'SIGKILL');
   const history = await load.stop();
-  t.diagnostic(`${history.writes.length} writes, ${history.reads.length} reads, pauses: ${JSON.stringify(pauses(history))}`);
+  const seconds = Math.round((history.writes.at(-1).saved - history.writes[0].sent) / 1000);
+  const { records } = await site.status(hubs[0]);
+  t.diagnostic(`${records} records and ${history.reads.length} reads in ${seconds} s, with pauses of ${JSON.stringify(pauses(history))}`);
 
   const listing = async (node) => Object.fromEntries(await Promise.all(
     units.map(async (each) => [each, await site.wholeAnswer(node, `kind=${KIND}&key=${each}&history=true`)])));
