@@ -86,7 +86,10 @@ test(`what ${FROM} stored`, async (t) => {
     append(site, NEW, unit(0), { ...named(5, 'waybill-1'), kind: 'late' });
     site.run(NEW, `import ${unit(1)} stock.csv --kind=stock --op=add --key=place --value=value`);
     site.run(NEW, `carry ${unit(3)} heir --wait=60s`, { exits: [0, 2] });
-    if (CAN_UNDO_AND_TAKE) site.run(NEW, `decide ${unit(2)} ${AT_HUB} --require=road:R12:state=open --ref=SENT --take=stock:north=4`);
+    if (CAN_UNDO_AND_TAKE) {
+      const again = `decide ${unit(2)} ${AT_HUB} --require=road:R12:state=open --ref=SENT --take=stock:north=4`;
+      assert.match(site.run(NEW, again, { exits: [2] }).text, /already gone ahead/);
+    }
     await hasTheSameValues(HUB);
   });
 
