@@ -81,8 +81,16 @@ record ListedLogs(Spot count, boolean checked) {
       return true;
     }
     RecordId origin = verdicts.originOf(record);
-    Spot original = origin == null ? null : verdicts.tracer().find(origin);
-    return original != null && surelyHas(original, verdicts);
+    return origin != null && surelyHas(origin, verdicts);
+  }
+
+  boolean has(RecordId id, Verdicts verdicts) {
+    return surelyHas(id, verdicts) || id.position() < lackedEnd(id.unit(), verdicts);
+  }
+
+  boolean surelyHas(RecordId id, Verdicts verdicts) {
+    Spot spot = verdicts.tracer().find(id);
+    return spot != null && surelyHas(spot, verdicts);
   }
 
   /** Whether the record itself is in an entry that the frontier has. */

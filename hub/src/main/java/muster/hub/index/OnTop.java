@@ -78,7 +78,17 @@ record OnTop(@Nullable Spot count) implements Selection {
   }
 
   private static boolean has(Posting add, ListedLogs covers, Verdicts verdicts) {
-    return wasThere(add, covers, verdicts) || isListed(add, covers, verdicts);
+    boolean within =
+        covers.has(add, verdicts)
+            || verdicts
+                .tracer()
+                .anyWithOrigin(
+                    add.series(),
+                    verdicts.identityOf(add),
+                    false,
+                    copy -> covers.has(copy, verdicts));
+    return (within && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
+        || isListed(add, covers, verdicts);
   }
 
   /** Whether a count includes it, or a repeat of it is covered. */

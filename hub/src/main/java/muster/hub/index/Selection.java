@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.Set;
+
 /**
  * Some of the records of a series that are not excluded. Equal selections share their {@link
  * Judgements}, so one is a small value, and learns of the frontier only from the verdicts given.
@@ -39,6 +41,26 @@ interface Selection {
 
   default Selection without(Trait trait) {
     return new ByTrait(this, trait, false);
+  }
+
+  /** All of a selection's records but a few. */
+  record Except(Selection base, Set<Spot> few) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      Rule rule = base.ruleFor(series, all, verdicts);
+      boolean among =
+          few.stream()
+              .anyMatch(one ->
+                  one.strand() == all.strand()
+                      && all.first() <= one.position()
+                      && one.position() <= all.last());
+      return among ? rule.and(Rule.MIXED) : rule;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return !few.contains(record.spot()) && base.includes(record, verdicts);
+    }
   }
 
   /** See {@link #with}. */

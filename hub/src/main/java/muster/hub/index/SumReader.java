@@ -5,7 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import muster.proof.log.Entry;
+import muster.proof.log.RecordId;
+import muster.proof.merge.CountChoice;
 import muster.proof.merge.Mention;
 import muster.proof.merge.Part;
 import muster.proof.merge.Result;
@@ -19,7 +24,7 @@ final class SumReader {
   SumReader(OpenSeries sum) {
     this.sum = sum;
     this.source = sum.source();
-    this.counts = sum.hasAny(Trait.COUNT) ? candidates() : List.of();
+    this.counts = sum.hasAny(Trait.COUNT) ? new Counts().candidates() : List.of();
   }
 
   OpenSeries series() {
@@ -85,18 +90,32 @@ final class SumReader {
     return amounts;
   }
 
-  private List<Spot> candidates() {
-    List<Spot> lasts =
-        sum.selector().lastOnEachBranch(ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.COUNT));
-    TreeMap<Mention, Spot> ranked = new TreeMap<>(Mention.RANK.reversed());
-    lasts.forEach(
-        one -> ranked.put(new Mention(source.idAt(one), source.read(one).timeMillis()), one));
-    for (Spot count : lasts) {
-      ListedLogs covers = new ListedLogs(count, false);
-      ranked
-          .values()
-          .removeIf(one -> !one.equals(count) && covers.surelyHas(one, source.verdicts()));
+  private final class Counts implements CountChoice<Spot> {
+    @Override
+    public List<Spot> lastsBut(Set<Spot> taken) {
+      Selection all = ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.COUNT);
+      return sum.selector()
+          .lastOnEachBranch(taken.isEmpty() ? all : new Selection.Except(all, taken));
     }
-    return List.copyOf(ranked.values());
+
+    @Override
+    public Mention mentionOf(Spot count) {
+      return new Mention(source.idAt(count), source.read(count).timeMillis());
+    }
+
+    @Override
+    public List<Entry> coversOf(Spot count) {
+      return Objects.requireNonNull(source.read(count).details().count()).covers();
+    }
+
+    @Override
+    public Predicate<Spot> coveredBy(Spot count) {
+      ListedLogs covers = new ListedLogs(count, false);
+      return other -> {
+        RecordId origin = source.read(other).details().origin();
+        return covers.surelyHas(other, source.verdicts())
+            || (origin != null && covers.surelyHas(origin, source.verdicts()));
+      };
+    }
   }
 }

@@ -106,9 +106,13 @@ final class SumRecordDoubts {
           record.has(Trait.ZERO)
               ? record.has(Trait.CANCEL) && corrects(record, verdicts)
               : replacesLostRow(record.group(), verdicts)
-                  || (record.timeMillis() <= countedMillis && !checked().has(record, verdicts))
+                  || isLate(record, verdicts)
                   || corrects(record, verdicts);
       return crosses && new OnTop(count).includes(record, verdicts);
+    }
+
+    private boolean isLate(Posting record, Verdicts verdicts) {
+      return record.timeMillis() <= countedMillis && !checked().has(record, verdicts);
     }
 
     private ListedLogs checked() {
@@ -119,15 +123,17 @@ final class SumRecordDoubts {
       return lostRow && verdicts.source().batchOf(group) instanceof ImportBatch.Part;
     }
 
-    /** Whether it supersedes an add that the count takes in. */
+    /** Whether it supersedes an add that is late or taken in, or cancels a covered one. */
     private boolean corrects(Posting record, Verdicts verdicts) {
       byte[] series = record.series();
-      Predicate<Posting> takenIn = add -> add.isAdd() && new OnTop(count).takesIn(add, verdicts);
+      Predicate<Posting> takenIn =
+          add -> add.isAdd() && (isLate(add, verdicts) || new OnTop(count).takesIn(add, verdicts));
       for (RecordId id : verdicts.source().read(record.spot()).supersedes()) {
         Posting listed = verdicts.tracer().find(series, id);
         RecordId origin =
             listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
-        if (verdicts.anyWithIdentity(series, id, takenIn)
+        if ((record.has(Trait.CANCEL) && new ListedLogs(count, false).has(id, verdicts))
+            || verdicts.anyWithIdentity(series, id, takenIn)
             || (origin != null && verdicts.anyWithIdentity(series, origin, takenIn))) {
           return true;
         }

@@ -26,7 +26,8 @@ final class CountCoverage {
     sum.all().forEach(one -> noteListed(one, listed));
     facts = records.newTable();
     sum.standing()
-        .filter(one -> one.record().op() == Op.ADD && (wasThere(one) || isListed(one, listed)))
+        .filter(
+            one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || isListed(one, listed)))
         .forEach(one -> facts.add(LookupKey.ofFact(one)));
   }
 
@@ -58,6 +59,11 @@ final class CountCoverage {
 
   BigInteger total() {
     return added().map(PlacedRecord::amount).reduce(count.amount(), BigInteger::add);
+  }
+
+  private boolean wasThereOrACopy(PlacedRecord add) {
+    return Stream.concat(Stream.of(add), sum.frontier().allCopiesOf(add)).anyMatch(covers::has)
+        && !sheetsThen.leaveOut(add);
   }
 
   /** Notes what counts include, and the request ids of the repeats that are covered. */

@@ -88,6 +88,16 @@ public final class FrontierRecords {
             .map(op -> new Series(keys.kind(), keys.text(), op));
   }
 
+  Stream<PlacedRecord> countsOf(Series sum) {
+    return listed(held.countsOf(sum));
+  }
+
+  /** The copies in its series that have its identity, whatever their status. */
+  Stream<PlacedRecord> allCopiesOf(PlacedRecord record) {
+    return listed(held.copiesOf(record.identity()))
+        .filter(copy -> copy.series().equals(record.series()));
+  }
+
   ScratchTable newTable() {
     return new ScratchTable(held.scratch());
   }
@@ -125,9 +135,7 @@ public final class FrontierRecords {
   /** The standing records that supersede it, its origin or a copy. Some may come twice. */
   Stream<PlacedRecord> superseding(PlacedRecord record) {
     List<RecordId> ids = new ArrayList<>(List.of(record.id(), record.identity()));
-    listed(held.copiesOf(record.identity()))
-        .filter(copy -> copy.series().equals(record.series()) && stands(copy))
-        .forEach(copy -> ids.add(copy.id()));
+    allCopiesOf(record).filter(this::stands).forEach(copy -> ids.add(copy.id()));
     return ids.stream().distinct().flatMap(this::superseding);
   }
 

@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
 import muster.proof.scratch.Scratch;
@@ -86,6 +87,9 @@ public final class HeldRecords {
     if (inSeries && bySeries.add(LookupKey.of(series), address)) {
       byKind.add(LookupKey.of(series.kind()), address);
     }
+    if (inSeries && record.op() == Op.COUNT) {
+      bySeries.add(keyOfCounts(series), address);
+    }
     if (refers) {
       bySuperseded.add(ALL_REFERRING, address);
       record.supersedes().forEach(id -> bySuperseded.add(LookupKey.of(id), address));
@@ -138,6 +142,10 @@ public final class HeldRecords {
     return found(bySeries, LookupKey.of(series));
   }
 
+  Stream<PlacedRecord> countsOf(Series sum) {
+    return found(bySeries, keyOfCounts(sum));
+  }
+
   Stream<Series> seriesOf(String kind) {
     return found(byKind, LookupKey.of(kind)).map(PlacedRecord::series);
   }
@@ -161,6 +169,10 @@ public final class HeldRecords {
 
   private Stream<PlacedRecord> found(ScratchLists lists, Hash key) {
     return lists.get(key).mapToObj(this::at);
+  }
+
+  private static Hash keyOfCounts(Series sum) {
+    return LookupKey.of(new Series(sum.kind(), sum.key(), Op.COUNT));
   }
 
   private void noteFirstUse(HeldLog log, long position, FieldRecord record) {

@@ -37,11 +37,13 @@ final class ListedEntries {
     return !lacked.isEmpty();
   }
 
-  /** Whether the record itself is in an entry that the frontier has. */
+  /** Whether the record, or its origin, is in an entry that the frontier has. */
   boolean surelyHas(PlacedRecord record) {
     long position = record.id().position();
+    RecordId origin = record.details().origin();
     return held.getOrDefault(record.unit(), List.of()).stream()
-        .anyMatch(one -> position < one.size() && position < one.log().sharedWith(record.log()));
+            .anyMatch(one -> position < one.size() && position < one.log().sharedWith(record.log()))
+        || (origin != null && surelyHas(origin));
   }
 
   /** Whether a lacked entry reaches past the position of the record, or of its origin. */
@@ -51,8 +53,11 @@ final class ListedEntries {
 
   /** Whether the record or its origin lies within, or may. */
   boolean has(PlacedRecord record) {
-    RecordId origin = record.details().origin();
-    return surelyHas(record) || mayHave(record) || (origin != null && surelyHas(origin));
+    return surelyHas(record) || mayHave(record);
+  }
+
+  boolean has(RecordId id) {
+    return surelyHas(id) || mayHave(id);
   }
 
   private boolean mayHave(RecordId id) {

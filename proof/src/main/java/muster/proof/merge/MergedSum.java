@@ -2,8 +2,11 @@ package muster.proof.merge;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +21,7 @@ final class MergedSum {
 
   MergedSum(SeriesRecords sum) {
     this.sum = sum;
-    counts = candidates(sum);
+    counts = new Counts(sum).candidates();
     coverage = counts.isEmpty() ? null : new CountCoverage(sum, counts.getFirst());
   }
 
@@ -58,20 +61,30 @@ final class MergedSum {
     return new Result.Sum(sum.series(), List.copyOf(parts.values()));
   }
 
-  private static List<PlacedRecord> candidates(SeriesRecords sum) {
-    FrontierRecords records = sum.frontier();
-    List<PlacedRecord> lasts =
-        records.lastOnEachBranch(
-            sum.all()
-                .filter(one -> one.record().op() == Op.COUNT)
-                .filter(
-                    one -> sum.statusOf(one) == Report.Status.COUNTED && !sum.isSuperseded(one)));
-    TreeMap<Mention, PlacedRecord> ranked = new TreeMap<>(Mention.RANK.reversed());
-    lasts.forEach(one -> ranked.put(one.mention(), one));
-    for (PlacedRecord count : lasts) {
-      ListedEntries covers = new ListedEntries(records, CountCoverage.countOf(count).covers());
-      ranked.values().removeIf(covers::surelyHas);
+  private record Counts(SeriesRecords sum) implements CountChoice<PlacedRecord> {
+    @Override
+    public List<PlacedRecord> lastsBut(Set<PlacedRecord> taken) {
+      return sum.frontier()
+          .lastOnEachBranch(
+              sum.counts()
+                  .filter(one -> !taken.contains(one))
+                  .filter(
+                      one -> sum.statusOf(one) == Report.Status.COUNTED && !sum.isSuperseded(one)));
     }
-    return List.copyOf(ranked.values());
+
+    @Override
+    public Mention mentionOf(PlacedRecord count) {
+      return count.mention();
+    }
+
+    @Override
+    public List<Entry> coversOf(PlacedRecord count) {
+      return CountCoverage.countOf(count).covers();
+    }
+
+    @Override
+    public Predicate<PlacedRecord> coveredBy(PlacedRecord count) {
+      return new ListedEntries(sum.frontier(), coversOf(count))::surelyHas;
+    }
   }
 }

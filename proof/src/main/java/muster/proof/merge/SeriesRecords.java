@@ -51,6 +51,10 @@ final class SeriesRecords {
     return records.of(series);
   }
 
+  Stream<PlacedRecord> counts() {
+    return records.countsOf(series);
+  }
+
   Stream<PlacedRecord> standing() {
     return all().filter(records::stands);
   }

@@ -136,7 +136,11 @@ public final class SumDoubtFinder {
         .filter(one -> one.record().op() == Op.ADD && (coverage.takesIn(one) || late.test(one)))
         .flatMap(records::superseding)
         .forEach(one -> correcting.add(LookupKey.of(one.id())));
-    Predicate<PlacedRecord> corrects = one -> correcting.has(LookupKey.of(one.id()));
+    Predicate<PlacedRecord> corrects =
+        one ->
+            correcting.has(LookupKey.of(one.id()))
+                || (one.details().role() == RecordRole.CANCEL
+                    && one.record().supersedes().stream().anyMatch(coverage.covers()::has));
     coverage
         .added()
         .filter(one ->
