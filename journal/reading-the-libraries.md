@@ -23,7 +23,8 @@ For `netty-handler` and Bouncy Castle they were not, so we read stored copies of
   write wraps its own buffer. Names are looked up off the loop.
 - **RocksDB.** An iterator that outlives its database is not freed, so cursors must close first, as
   `RocksStore` requires. `close` drops errors, which costs only indexing again. After a failed flush the database refuses
-  writes until it is reopened.
+  writes until it is reopened, or resumes by itself if it judges that the error will pass. A flush "in the background" still waits
+  for earlier ones while `allowWriteStall` is off. Both cost only time, on the thread that writes epochs.
 - **Corretto.** It throws on a message over 1 MiB, which the portable engine would accept. The longest that a
   parser lets through is a receipt of under 200 KB. Only keys that it translated itself are freed when a
   `Signature` changes keys, so ours can be shared between threads. A bad signature is `false` or a

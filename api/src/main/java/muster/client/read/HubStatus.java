@@ -225,8 +225,9 @@ public record HubStatus(
    * @param lost of those sent
    * @param mended lost on their way here, and worked out from parity
    * @param bundlesDropped because a peer's link was too slow for them
+   * @param heldUp packets that found the socket's buffer full
    */
-  public record Datagrams(long sent, long lost, long mended, long bundlesDropped) {}
+  public record Datagrams(long sent, long lost, long mended, long bundlesDropped, long heldUp) {}
 
   /**
    * Where a hub's bytes have gone since its process started, and what waits now.

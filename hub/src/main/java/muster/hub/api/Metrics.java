@@ -78,6 +78,7 @@ final class Metrics {
         counter("muster_datagrams_sent", "To hubs and units", totals.datagrams().sent()),
         counter("muster_datagrams_lost", "Of those sent", totals.datagrams().lost()),
         counter("muster_datagrams_mended", "Worked out from parity", totals.datagrams().mended()),
+        counter("muster_datagrams_held_up", "By a full socket", totals.datagrams().heldUp()),
         counter("muster_bundles_dropped", "For slow peers", totals.datagrams().bundlesDropped()),
         perClass("muster_message_sent_bytes", "Each message once, by class", links.sentBytes()),
         counter("muster_resent_bytes", "After a loss, or as parity", links.resentBytes()),

@@ -1,5 +1,7 @@
 package muster.hub.net;
 
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -18,7 +20,7 @@ public final class CircuitHandle {
   private record Address(CircuitHandle line, SocketAddress address) implements Carrier {
     @Override
     public void carry(ByteBuffer packet) {
-      line.port.transmit(line.remote, packet, address);
+      line.port.transmit(line.remote, packet, line.source, address);
     }
   }
 
@@ -27,6 +29,7 @@ public final class CircuitHandle {
   private final Port port;
   private final Carrier stream;
   private @Nullable Circuit circuit;
+  private @Nullable InetAddress source;
   private volatile long heardAtMicros;
 
   CircuitHandle(Port port, Remote remote, int id, Consumer<byte[]> tunnel) {
@@ -87,6 +90,11 @@ public final class CircuitHandle {
         remote instanceof Remote.Hub(int hub)
             ? mesh.open(hub, setup, listener, Port.nowMicros())
             : mesh.endpoint().open(setup, listener, Port.nowMicros());
+  }
+
+  /** Has its packets leave from the address at which the caller reached this hub. */
+  void answerFrom(InetAddress local, InetSocketAddress caller) {
+    port.run(() -> source = port.sourceFor(local, caller));
   }
 
   Carrier at(SocketAddress address) {

@@ -3,13 +3,10 @@ package muster.hub.net;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.DatagramChannel;
-import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -26,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import jdk.net.ExtendedSocketOptions;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
@@ -41,9 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** A hub's UDP socket, and the thread that runs every circuit on it. */
 public final class Port implements AutoCloseable {
   private static final Logger LOG = System.getLogger("muster.hub.net");
-
-  /** Enough for a pause of 100 ms at 20,000 records a second. */
-  private static final int WANTED_BUFFER_BYTES = 4 << 20;
 
   /**
    * While there is traffic the thread works in rounds, since waking it and those it feeds for each
@@ -61,7 +54,7 @@ public final class Port implements AutoCloseable {
   private static final long BEHIND_BYTES = 32 << 20;
 
   /** Past this, so are packets that were let in earlier and have waited for this thread. */
-  private static final long FULL_BYTES = BEHIND_BYTES + WANTED_BUFFER_BYTES;
+  private static final long FULL_BYTES = BEHIND_BYTES + UdpSockets.WANTED_BUFFER_BYTES;
 
   /** Only one packet that completes a great many messages can take it past this. */
   private static final long FLOODED_BYTES = FULL_BYTES + 2L * Wire.MAX_FRAME_BYTES;
@@ -87,6 +80,7 @@ public final class Port implements AutoCloseable {
   private final Map<Integer, CircuitHandle> lines = new HashMap<>();
   private final Tally tally = new Tally();
   private final Mesh mesh;
+  private final Unsent unsent;
   private final List<Waiting> conditional = new ArrayList<>();
 
   /** What a round has brought for other threads. */
@@ -100,7 +94,7 @@ public final class Port implements AutoCloseable {
   private final AtomicLong leastWaitMicros = new AtomicLong(Long.MAX_VALUE);
   private volatile BroadcastListener broadcasts = (_, _, _) -> {};
   private volatile LinkState state = LinkState.UNMEASURED;
-  private volatile DatagramChannel socket;
+  private volatile UdpSockets sockets;
   private volatile boolean closed;
   private long cpuDueAtMicros = Long.MIN_VALUE;
 
@@ -108,7 +102,7 @@ public final class Port implements AutoCloseable {
   public Port(DatagramHooks hooks, Thread.UncaughtExceptionHandler failed) throws IOException {
     this.hooks = hooks;
     this.selector = Selector.open();
-    this.socket = openSocket();
+    this.sockets = new UdpSockets(selector);
     Mesh.Listener listener =
         new Mesh.Listener() {
           @Override
@@ -124,6 +118,7 @@ public final class Port implements AutoCloseable {
           }
         };
     this.mesh = new Mesh(Wire.MAX_FRAME_BYTES, tally, new SecureRandom(), listener, nowMicros());
+    this.unsent = new Unsent(mesh.endpoint());
     this.thread =
         Thread.ofPlatform()
             .name("datagrams")
@@ -132,39 +127,30 @@ public final class Port implements AutoCloseable {
             .unstarted(this::work);
   }
 
-  private DatagramChannel openSocket() throws IOException {
-    DatagramChannel opened = DatagramChannel.open();
-    opened.setOption(StandardSocketOptions.SO_RCVBUF, WANTED_BUFFER_BYTES);
-    opened.setOption(StandardSocketOptions.SO_SNDBUF, WANTED_BUFFER_BYTES);
-    // A probe must not pass as fragments (RFC 8899, 4.5).
-    opened.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
-    opened.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-    return opened;
-  }
-
   /** A second call moves the port. Circuits go on, as they do when a router gives another. */
   public void bind(InetSocketAddress address) throws IOException {
-    if (socket.getLocalAddress() != null) {
+    if (sockets.isBound()) {
       moveTo(address);
       return;
     }
-    socket.bind(address);
-    if (socket.getOption(StandardSocketOptions.SO_RCVBUF) < WANTED_BUFFER_BYTES) {
+    sockets.bind(address);
+    if (sockets.hasSmallBuffer()) {
       LOG.log(
           Logger.Level.WARNING,
           "The system gives datagrams a small buffer, so more will be sent twice under heavy load."
               + " Set the sysctls net.core.rmem_max and net.core.wmem_max to "
-              + WANTED_BUFFER_BYTES);
+              + UdpSockets.WANTED_BUFFER_BYTES);
     }
     thread.start();
   }
 
   private void moveTo(InetSocketAddress address) throws IOException {
-    DatagramChannel spare = openSocket();
+    UdpSockets spare = new UdpSockets(selector);
     try {
-      DatagramChannel bound = spare.bind(address);
-      spare = socket;
-      socket = bound;
+      UdpSockets bound = spare;
+      bound.bind(address);
+      spare = sockets;
+      sockets = bound;
     } finally {
       spare.close();
       CompletableFuture.runAsync(this::freeClosedSockets, this::run)
@@ -256,7 +242,7 @@ public final class Port implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     selector.close();
-    socket.close();
+    sockets.close();
   }
 
   static long nowMicros() {
@@ -295,15 +281,21 @@ public final class Port implements AutoCloseable {
     lines.remove(line.id, line);
   }
 
-  void transmit(Remote remote, ByteBuffer packet, SocketAddress address) {
+  /** As {@link UdpSockets#sourceFor}, on the port's thread. */
+  @Nullable InetAddress sourceFor(InetAddress local, InetSocketAddress caller) {
+    return sockets.sourceFor(local, caller);
+  }
+
+  void transmit(
+      Remote remote, ByteBuffer packet, @Nullable InetAddress source, SocketAddress address) {
     hooks.leaving(
         remote,
         packet,
         passed -> {
-          try {
-            socket.send(passed, address);
-          } catch (IOException _) {
-            // No route, like a packet too large for the link, is one more way to lose it.
+          if (Thread.currentThread().equals(thread)) {
+            unsent.send(passed, bytes -> sockets.send(bytes, source, address));
+          } else {
+            var _ = sockets.send(passed, source, address);
           }
         });
   }
@@ -333,6 +325,7 @@ public final class Port implements AutoCloseable {
       cpuDueAtMicros = nowMicros() + CPU_EVERY_MICROS;
       mesh.usedCpu(ProcessCpu.nanosForEachCore(), nowMicros());
     }
+    busy |= unsent.retry();
     long dueAtMicros = mesh.poll(nowMicros());
     state = mesh.state();
     conditional.removeIf(Port::runIfReady);
@@ -362,13 +355,7 @@ public final class Port implements AutoCloseable {
   }
 
   private boolean read() throws IOException {
-    SocketAddress source;
-    try {
-      source = socket.receive(in.clear());
-    } catch (ClosedChannelException _) {
-      // The port has just moved.
-      return false;
-    }
+    SocketAddress source = sockets.receive(in.clear());
     if (source == null) {
       return false;
     }

@@ -10,6 +10,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -129,6 +130,11 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
             protection,
             packet -> Threads.runOn(channel.eventLoop(), () -> tunnel(packet)),
             listener);
+    if (!tls.engine().getUseClientMode()
+        && channel.localAddress() instanceof InetSocketAddress local
+        && channel.remoteAddress() instanceof InetSocketAddress caller) {
+      line.answerFrom(local.getAddress(), caller);
+    }
     return line;
   }
 

@@ -27,7 +27,8 @@ public record HubGauges(
         packets.packetsSent(),
         packets.packetsLost(),
         packets.packetsMended(),
-        packets.messagesDropped());
+        packets.messagesDropped(),
+        packets.packetsHeldUp());
   }
 
   /** As a hub's status and its metrics give it. */

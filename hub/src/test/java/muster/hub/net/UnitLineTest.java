@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ import muster.proof.log.Head;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.protocol.node.Event;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 /** A real unit's link to a hub's network, whose datagrams are often lost. */
 @Timeout(120)
@@ -90,6 +94,21 @@ class UnitLineTest implements LinkHooks {
     link.close();
     assertThat(hub.await(Event.class)).isEqualTo(new Event.UnitDown(session));
     assertThatThrownBy(this::receive).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aHubOnEveryAddressAnswersFromTheOneThatTheUnitUsed() throws Exception {
+    var everywhere =
+        (InetSocketAddress) hub.network.listen(new InetSocketAddress(0)).localAddress();
+    HubInfo second =
+        new HubInfo(0, "h0", "", roster.hub(0).key(), "127.0.0.2", everywhere.getPort());
+    link = new TlsConnector().connect(second, InetAddress.ofLiteral(second.host()), unitKey);
+    session = hub.await(Event.UnitUp.class).session();
+
+    exchangeUntilBothHaveMoved();
+
+    assertThat(hub.unitSessions).containsExactly(session);
   }
 
   @Test

@@ -9,13 +9,18 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
  * A real file, whose calls no interrupt can stop. The JDK closes a plain channel for all threads
  * when one is interrupted inside it, so this uses an asynchronous one, on the caller's own thread.
+ * The JDK advises against that for the sake of completion handlers, of which there are none here.
+ * Should it ever leave a call unfinished, the caller waits for it.
  */
 final class ChannelFile implements DiskFile {
   /** The JDK copies heap buffers through a native one of equal size, which each thread keeps. */
@@ -23,6 +28,8 @@ final class ChannelFile implements DiskFile {
 
   private static final int PAGE_BYTES = 4096;
   private static final ExecutorService CALLER = new CallerRuns();
+  private static final ExecutorService SYNCS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("sync-", 0).daemon().factory());
 
   private final Path path;
   private final AsynchronousFileChannel channel;
@@ -62,12 +69,12 @@ final class ChannelFile implements DiskFile {
 
   @Override
   public void sync() throws IOException {
-    channel.force(false);
+    force(false);
   }
 
   /** Syncs the metadata too, which is all that a folder has. */
   void syncAll() throws IOException {
-    channel.force(true);
+    force(true);
   }
 
   @Override
@@ -96,13 +103,34 @@ final class ChannelFile implements DiskFile {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), most));
   }
 
-  private static int resultOf(Future<Integer> done) throws IOException {
-    if (done.state() != Future.State.FAILED) {
-      return done.resultNow();
+  /** A sync would hold a virtual thread's carrier, and with it every thread that needs one. */
+  private void force(boolean withMetadata) throws IOException {
+    Callable<Integer> sync =
+        () -> {
+          channel.force(withMetadata);
+          return 0;
+        };
+    int _ = resultOf((Thread.currentThread().isVirtual() ? SYNCS : CALLER).submit(sync));
+  }
+
+  /** Waits through any interrupt, and leaves that for the caller to find. */
+  static int resultOf(Future<Integer> call) throws IOException {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          return call.get();
+        } catch (InterruptedException _) {
+          interrupted = true;
+        } catch (ExecutionException e) {
+          throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
     }
-    throw done.exceptionNow() instanceof IOException cause
-        ? cause
-        : new IOException(done.exceptionNow());
   }
 
   private static final class CallerRuns extends AbstractExecutorService {

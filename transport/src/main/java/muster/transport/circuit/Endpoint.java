@@ -60,6 +60,7 @@ public final class Endpoint {
   private long urgentBytes;
 
   private long status;
+  private boolean socketFull;
 
   private Endpoint(
       boolean isUnit,
@@ -145,6 +146,18 @@ public final class Endpoint {
   /** The time of the call that is under way, or of the last. */
   public long nowMicros() {
     return nowMicros;
+  }
+
+  /**
+   * A packet has had to wait for its socket. No more are paced out until {@link #socketHasRoom}.
+   */
+  public void socketIsFull() {
+    socketFull = true;
+    tally.heldUp.increment();
+  }
+
+  public void socketHasRoom() {
+    socketFull = false;
   }
 
   /** Eight bytes that packets to other hubs carry from now on. */
@@ -251,7 +264,7 @@ public final class Endpoint {
       if (turn == null) {
         return Long.MAX_VALUE;
       }
-      if (!pacer.allows()) {
+      if (socketFull || !pacer.allows()) {
         return pacer.hold();
       }
       ArrayDeque<Circuit> queue = turns.get(turn.rank);

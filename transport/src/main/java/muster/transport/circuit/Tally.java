@@ -14,6 +14,7 @@ public final class Tally {
   final LongAdder sent = new LongAdder();
   final LongAdder lost = new LongAdder();
   final LongAdder mended = new LongAdder();
+  final LongAdder heldUp = new LongAdder();
   final LongAdder dropped = new LongAdder();
 
   LongAdder of(TrafficClass trafficClass) {
@@ -61,5 +62,10 @@ public final class Tally {
   /** Messages for a peer that had stopped taking them. */
   public long messagesDropped() {
     return dropped.sum();
+  }
+
+  /** Packets that found the socket's buffer full. */
+  public long packetsHeldUp() {
+    return heldUp.sum();
   }
 }

@@ -1,6 +1,11 @@
 package muster.hub.index.kv;
 
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +22,10 @@ import org.rocksdb.WriteOptions;
  * flushed. It must not be closed while another thread uses it.
  */
 final class RocksStore implements OrderedStore {
-  private static final Pattern LOST = Pattern.compile("No such file|While p?read");
+  /** These are RocksDB's own words, which no locale changes. Its Java API has no code for them. */
+  private static final Pattern MISSING = Pattern.compile("No such file or directory");
+
+  private static final Pattern UNREAD = Pattern.compile("While p?read[^:]*: (.*): [^:]*$");
 
   private final RocksSettings settings;
   private final RocksDB db;
@@ -64,7 +72,8 @@ final class RocksStore implements OrderedStore {
     try (WriteBatch batch = new WriteBatch()) {
       pairs.forEachOrdered(pair -> put(batch, pair));
       db.write(unlogged, batch);
-      // Or else the next write would, and a crash would cost one more epoch.
+      // Or else the next write would, and a crash would cost one more epoch. This may wait for
+      // earlier flushes, but only the thread that writes epochs comes here.
       db.flush(inBackground);
     } catch (RocksDBException e) {
       throw failure(e);
@@ -87,15 +96,37 @@ final class RocksStore implements OrderedStore {
     }
   }
 
-  /** Only the message tells a missing file or a bad sector from an I/O error that will pass. */
-  private static StoreException failure(RocksDBException e) {
+  /**
+   * Corruption erases the index, which may take an hour to rebuild, so nothing else may pass for
+   * it.
+   */
+  static StoreException failure(RocksDBException e) {
     Status status = e.getStatus();
-    Status.Code code = status == null ? Status.Code.Undefined : status.getCode();
-    boolean corrupt =
-        code == Status.Code.Corruption
-            || code == Status.Code.InvalidArgument
-            || LOST.matcher(String.valueOf(e.getMessage())).find();
-    return new StoreException(String.valueOf(e.getMessage()), corrupt, e);
+    String message = String.valueOf(e.getMessage());
+    return switch (status == null ? Status.Code.Undefined : status.getCode()) {
+      case Corruption -> new StoreException(message, true, e);
+      case IOError -> new StoreException(message, isLost(message), e);
+      case InvalidArgument ->
+          new StoreException(
+              message + " (if another release made data/index, stop the hub and delete that)",
+              false,
+              e);
+      default -> new StoreException(message, false, e);
+    };
+  }
+
+  /** Whether a file is gone, or has a sector that is still unreadable at a second try. */
+  private static boolean isLost(String message) {
+    Matcher unread = UNREAD.matcher(message);
+    if (!unread.find()) {
+      return MISSING.matcher(message).find();
+    }
+    try (InputStream in = new FileInputStream(unread.group(1))) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return false;
+    } catch (IOException _) {
+      return true;
+    }
   }
 
   private record RocksCursor(RocksIterator iterator) implements Cursor {
