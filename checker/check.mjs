@@ -7,19 +7,19 @@ import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs'
 
 /**
  * Judges the bytes of a proof file, given the cluster id, and perhaps the challenge sent to the hub
- * and a pinned entry of the roster.
+ * and a pinned entry of the roster. `recompute` is given the frontier, its roster and the reads, and adds to the verdict.
  * Returns `{valid: false, reason}`, or `{valid: true}` with what the proof shows.
  */
-export function check(data, cluster, challenge = null, pin = null) {
+export function check(data, cluster, challenge = null, pin = null, recompute = null) {
   try {
-    return judge(parse(data, proofFile), cluster, challenge, pin);
+    return judge(parse(data, proofFile), cluster, challenge, pin, recompute);
   } catch (error) {
     if (error instanceof Invalid) return { valid: false, reason: error.message };
     throw error;
   }
 }
 
-function judge({ proof, reads, confirmations }, cluster, challenge, pin) {
+function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompute) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
   demand(ascends(proof.entries, entryOrder), 'the entries are out of order');
   const logs = logsOf(proof.entries);
@@ -51,6 +51,8 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin) {
     unaccounted: shown.unaccounted.map((id) => context.roster.units.get(id)?.name ?? 'roster'),
     roster_forked: context.forked,
     forced: context.roster.epochs.some(({ forced }) => forced),
+    release: context.roster.release,
+    ...recompute?.(proof.entries, context.roster, reads),
   };
 }
 

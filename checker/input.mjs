@@ -13,7 +13,7 @@ export function hashFromHex(text, what) {
 }
 
 /** Calls `use` with a function that reads up to so many more bytes of the file. */
-function withFile(path, use) {
+export function withFile(path, use) {
   const file = openSync(path, 'r');
   const readUpTo = (count) => {
     const data = Buffer.allocUnsafe(count);

@@ -1,6 +1,7 @@
 // The structures of a proof file, as docs/formats.md lays them out. Step 1 of the check.
 import { MAX_VARINT, ascends, compare, demand, hex, parse, sha256, tag } from './codec.mjs';
-import { EMPTY_ROOT, foldTiles, leaf } from './trees.mjs';
+import { entry, record } from './record.mjs';
+import { EMPTY_ROOT, foldTiles } from './trees.mjs';
 
 const MIB = 2 ** 20;
 const MAX_ENTRIES = 2 ** 18;
@@ -11,26 +12,9 @@ const LABELS = ['complete', 'provisional', 'historical'];
 
 const hash = (r) => r.hash();
 export const hubId = (r) => r.upTo(MAX_HUBS - 1);
-export const entry = (r) => ({ unit: r.unit(), size: r.varint(), root: r.hash() });
 
 /** `encoded` is what the signature covers. */
 const signed = (r, fields) => ({ ...r.keeping(fields), signature: r.signature() });
-
-function recordHeader(r) {
-  r.version();
-  const op = r.u8();
-  demand(op <= 2, 'a record has an unknown op');
-  const [kind] = [r.text(128), r.text(1024), r.i64(), r.text(256), r.list(4096, entry)];
-  return { op, kind };
-}
-
-function record(r) {
-  const header = r.keeping(recordHeader);
-  const body = r.keeping(() => ({ value: r.bytes(), blob: r.bytes() }));
-  const isWhole = /^(0|-?[1-9][0-9]{0,99})$/.test(body.value.toString('latin1'));
-  demand(header.op !== 1 || isWhole, 'the value of an add is not a whole number');
-  return { kind: header.kind, value: body.value, blob: body.blob, leaf: leaf(header.encoded, sha256(body.encoded)) };
-}
 
 function standing(r) {
   const notice = () => signed(r, () => ({ hub: hubId(r), nonce: r.hash() }));
@@ -119,7 +103,7 @@ function withRoots(r, outline, witnessSizes) {
 function proof(r) {
   r.version();
   const cluster = r.hash();
-  const branch = () => r.list(Infinity, () => parse(r.bytes(MIB), record));
+  const branch = () => r.list(Infinity, record);
   const branches = r.list(256, branch);
   const outlined = outlines(r);
   const itsAnchor = r.optional(anchor);

@@ -1,6 +1,7 @@
 // The fold of log 0: "The roster" in docs/formats.md.
 import { Invalid, demand, hex, parse, sha256 } from './codec.mjs';
-import { MAX_HUBS, entry, hubId } from './parse.mjs';
+import { MAX_HUBS, hubId } from './parse.mjs';
+import { entry } from './record.mjs';
 import { EMPTY_ROOT, logRoot } from './trees.mjs';
 
 const MAX_UNITS = 100_000;
@@ -26,6 +27,8 @@ const CHANGES = [
   ['setMaxAge', maxAge],
   ['revoke', entry],
   ['resolveFork', (r) => r.list(256, entry)],
+  null,
+  ['setRelease', (r) => r.u8()],
 ];
 
 /** Each change makes all its checks before it alters anything, so an invalid one has no effect. */
@@ -36,6 +39,7 @@ export class Roster {
   /** Each has `since`, the size of the log at which it begins. */
   epochs = [];
   abandoned = [];
+  hasSecondCutOffRule = false;
   hasSecondForkRule = false;
   #keys = new Set();
   #lastToTakeName = new Map();
@@ -43,6 +47,8 @@ export class Roster {
   constructor(records) {
     for (const record of records) {
       this.leaves.push(record.leaf);
+      this.release ??= record.value.toString('latin1') === '0.4' ? '0.4' : '0.3';
+      this.hasSecondCutOffRule ||= record.value.toString('latin1') === '2';
       this.hasSecondForkRule ||= record.value.toString('latin1') === '3';
       try {
         this.#apply(record);
@@ -153,6 +159,11 @@ export class Roster {
     demand(this.units.has(cutOff.unit), 'the unit is not enrolled');
     demand(cutOff.size > 0n || cutOff.root.equals(EMPTY_ROOT), 'an empty cut-off has a root');
     this.units.get(cutOff.unit).cutOff = cutOff;
+  }
+
+  setRelease(level) {
+    demand(level === 4, 'the release level is unknown, or no higher');
+    this.release = '0.4';
   }
 
   resolveFork(tips) {

@@ -33,22 +33,35 @@ export function rootFromPath(leafHash, index, size, path) {
   return below && node(path.at(-1), below);
 }
 
+/** The peaks after one more tile, of that many leaves. */
+export function withTile(before, width, tile) {
+  const peaks = [...before];
+  let top = { width, hash: tile };
+  while (peaks.at(-1)?.width === top.width) top = { width: 2n * top.width, hash: node(peaks.pop().hash, top.hash) };
+  return [...peaks, top];
+}
+
+export const rootOfPeaks = (peaks) => peaks.map((peak) => peak.hash).reduceRight((right, left) => node(left, right));
+
+/** The widths of the tiles of a range. */
+export function tileWidths(from, to) {
+  const widths = [];
+  for (let at = from; at < to; at += widths.at(-1)) {
+    let width = 1n;
+    while (at % (2n * width) === 0n && at + 2n * width <= to) width *= 2n;
+    widths.push(width);
+  }
+  return widths;
+}
+
 /** Folds the tiles that `nextTile` gives up to each ascending size, and maps each to its root. */
 export function foldTiles(sizes, nextTile) {
   const roots = new Map();
-  const peaks = [];
-  let at = 0n;
-  for (const size of sizes) {
-    while (at < size) {
-      let width = 1n;
-      while (at % (2n * width) === 0n && at + 2n * width <= size) width *= 2n;
-      at += width;
-      let hash = nextTile();
-      for (; peaks.at(-1)?.width === width; width *= 2n) hash = node(peaks.pop().hash, hash);
-      peaks.push({ width, hash });
-    }
-    roots.set(size, peaks.map((peak) => peak.hash).reduceRight((right, left) => node(left, right)));
-  }
+  let peaks = [];
+  sizes.forEach((size, i) => {
+    for (const width of tileWidths(sizes[i - 1] ?? 0n, size)) peaks = withTile(peaks, width, nextTile());
+    roots.set(size, rootOfPeaks(peaks));
+  });
   return roots;
 }
 

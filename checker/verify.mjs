@@ -4,12 +4,13 @@ import { parseArgs } from 'node:util';
 import { check } from './check.mjs';
 import { Invalid } from './codec.mjs';
 import { hashFromHex, readProofFile, readTrust } from './input.mjs';
+import { recompute } from './recompute.mjs';
 
-const USAGE = 'Usage: node verify.mjs FILE --trust trust.json|CLUSTER_ID [--challenge HEX] [--json]';
+const USAGE = 'Usage: node verify.mjs FILE --trust trust.json|CLUSTER_ID [--challenge HEX] [--records EXPORT] [--json]';
 
 function readOptions() {
   const [text, flag] = [{ type: 'string' }, { type: 'boolean' }];
-  const options = { trust: text, challenge: text, json: flag, help: flag };
+  const options = { trust: text, challenge: text, records: text, json: flag, help: flag };
   const { values, positionals } = parseArgs({ options, allowPositionals: true });
   if (values.help) return null;
   if (positionals.length !== 1 || !values.trust) throw new Error('Name one file, and --trust.');
@@ -17,6 +18,7 @@ function readOptions() {
     ...readTrust(values.trust),
     file: positionals[0],
     challenge: values.challenge === undefined ? null : hashFromHex(values.challenge, 'The challenge'),
+    records: values.records,
     json: values.json,
   };
 }
@@ -39,13 +41,15 @@ function describe(verdict, unanswered) {
     verdict.lacked_cut_offs.length > 0 && `Revoked units whose cut-off is not shown: ${verdict.lacked_cut_offs.length}.`,
     verdict.roster_forked && 'The roster is forked.',
     verdict.forced && 'A change of hubs was forced, so older records may have been lost.',
-    'Not checked: that the hub holds the records, that an answer follows from them, and any decision.',
+    verdict.answer_recomputed && 'Its answers follow from the records.',
+    verdict.could_not_check && `COULD NOT CHECK ${verdict.could_not_check}.`,
+    `Not checked: that the hub holds the records, ${verdict.answer_recomputed ? '' : 'that an answer follows from them, '}and any decision.`,
   ].filter(Boolean).join('\n');
 }
 
-function judge({ file, cluster, challenge, pin }) {
+function judge({ file, cluster, challenge, pin, records }) {
   try {
-    return check(readProofFile(file), cluster, challenge, pin);
+    return check(readProofFile(file), cluster, challenge, pin, records && ((...shown) => recompute(records, ...shown)));
   } catch (error) {
     if (error instanceof Invalid) return { valid: false, reason: error.message };
     throw error;
@@ -62,7 +66,7 @@ function main() {
   const unanswered = options.challenge !== null && !verdict.after_challenge;
   console.log(options.json ? JSON.stringify(verdict) : describe(verdict, unanswered));
   if (!verdict.valid) return 1;
-  return verdict.status === 'provisional' || unanswered ? 3 : 0;
+  return verdict.status === 'provisional' || unanswered || verdict.could_not_check ? 3 : 0;
 }
 
 try {

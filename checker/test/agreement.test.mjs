@@ -7,6 +7,7 @@ import { after, test } from 'node:test';
 import { fileURLToPath } from 'node:url';
 import { check } from '../check.mjs';
 import { hex, join } from '../codec.mjs';
+import { recompute } from '../recompute.mjs';
 import { CASES, CHALLENGE, goodProof } from './cases.mjs';
 import { GENESIS, forge } from './forge.mjs';
 import { HANG_GUARD } from './hang.mjs';
@@ -61,6 +62,19 @@ test('made-up proofs', IN_PARALLEL, async (t) => {
   })));
 });
 
+test('an answer that the records do not give is invalid', () => {
+  const proof = goodProof();
+  proof.logs = proof.logs.map((each) => (each.records ? each : { name: each.name, log: [] }));
+  proof.witnesses = [];
+  const records = save(join('MUSTER-X', [1], [0, 0, 0, 1, 0, 0, 0, 0, 0], Buffer.alloc(8)));
+  const verdict = (answer) => {
+    proof.reads = [{ label: 2, query: Buffer.from('0100016b0000010000', 'hex'), answer: Buffer.from(answer) }];
+    return check(forge(proof), GENESIS.leaf, null, null, (...shown) => recompute(records, ...shown));
+  };
+  assert.equal(verdict([1, 0, 0]).answer_recomputed, true);
+  assert.match(verdict([1, 0, 1, 0, 0]).reason, /another answer/);
+});
+
 test('endless files are refused by their start', IN_PARALLEL, async () => {
   const good = save(forge(goodProof()));
   for (const checker of [[process.execPath, VERIFY], [MUSTER, 'verify']]) {
@@ -80,6 +94,7 @@ async function proofsOfRealHubs(cluster) {
   const line = (_, value) => JSON.stringify({ kind: 'supply', key: 'water', op: 'add', value });
   await muster('append', `${cluster}/units/u0`, save(Array.from({ length: 13 }, line).join('\n')), '--wait', '2m');
   await muster('query', hub, '--kind', 'supply', '--fresh', '60s', '-o', complete);
+  await muster('export', hub, '-o', `${folder}/export`);
   await muster('prove', hub, '--at', complete, '-o', historical);
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
   const reply = await fetch(`${url}/v1/prove?format=file&fresh_ms=60000&nonce=${hex(CHALLENGE)}`, {
@@ -110,6 +125,10 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const unanswered = await run(process.execPath, VERIFY, save(historical), '--trust', trust, '--challenge', hex(CHALLENGE));
   assert.equal(unanswered.code, 3, unanswered.out);
   assert.match(check(complete, GENESIS.leaf).reason, /another cluster/);
+  const withRecords = (records) => run(process.execPath, VERIFY, save(complete), '--trust', trust, '--records', records, '--json');
+  assert.equal(JSON.parse((await withRecords(`${folder}/export`)).out).answer_recomputed, true);
+  const exported = readFileSync(`${folder}/export`);
+  assert.equal((await withRecords(save(flipped(exported, exported.lastIndexOf('water'))))).code, 3);
   complete.forEach((_, i) => assert.equal(check(flipped(complete, i), id).valid, false, `byte ${i}`));
 
   await Promise.all([

@@ -39,7 +39,8 @@ export const enrol = (name, keyName = name) => change(1, list([unit(name, keyNam
 export const changeHubs = ({ add = [], retire = [], crashes = 1, liars = 0, forced = false }) =>
   change(2, list(add.map(hub)), list(retire.map(varint)), [crashes, liars, Number(forced)]);
 export const setMaxAge = (millis) => change(5, varint(millis));
-export const revoke = (cutOff) => change(6, entryBytes(cutOff));
+export const setRelease = (level) => change(9, [level]);
+export const revoke = (cutOff, value = 'null') => changeWithValue(value, 6, [entryBytes(cutOff)]);
 export const resolveFork = (records, value = 'null') =>
   changeWithValue(value, 7, [list([entryBytes(entryOf('authority', leavesOf(records)))])]);
 

@@ -3,10 +3,13 @@ import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { test } from 'node:test';
 import { check } from '../check.mjs';
-import { hex, join, parse } from '../codec.mjs';
+import { Invalid, hex, join, parse } from '../codec.mjs';
 import { hasPrimeOrder, verifies } from '../ed25519.mjs';
+import { fold } from '../merge/fold.mjs';
+import { Roster } from '../roster.mjs';
 import { CHALLENGE, anchored, goodProof } from './cases.mjs';
-import { GENESIS, ZERO, forge, publicKey } from './forge.mjs';
+import { GENESIS, ZERO, forge, publicKey, setRelease } from './forge.mjs';
+import { parseRecord } from './story.mjs';
 
 const P = 2n ** 255n - 19n;
 const L = 2n ** 252n + 27742317777372353535851937790883648493n;
@@ -43,6 +46,23 @@ test('a challenge needs R witnesses that follow it', () => {
   assert.match(check(forge(proof), GENESIS.leaf, ZERO).reason, /not after the challenge/);
   proof.witnesses[2].echoes[0] = ZERO;
   assert.match(check(forge(proof), GENESIS.leaf, CHALLENGE).reason, /not after the challenge/);
+});
+
+test('the release level is that of the genesis until a record raises it', () => {
+  const level = (...changes) => new Roster([GENESIS, ...changes].map(({ encoded }) => parseRecord(encoded))).release;
+  assert.deepEqual([level(), level(setRelease(5)), level(setRelease(4), setRelease(3))], ['0.3', '0.3', '0.4']);
+});
+
+test('a version 2 record reads as in the example, and only with known fields in order', () => {
+  const read = (details) => parseRecord(Buffer.from(`0201016b017800000000000000050000${details}013700`, 'hex'));
+  assert.equal(read('01016e00').name, 'n');
+  for (const bad of ['0700', '040101016e00', '010000', '040300']) assert.throws(() => read(bad), Invalid, bad);
+});
+
+test('folds join scripts and forms, and not letters of one script', () => {
+  assert.deepEqual(['R 12', 'r１2', 'Р\u200b12'].map(fold), ['r12', 'r12', fold('P12')]);
+  assert.equal(fold('e\u0301\u0323 한'), fold('Ẹ\u0301\u1112\u1161\u11ab'));
+  assert.notEqual(fold('B1'), fold('BL'));
 });
 
 test('deltas read as in the example, and only with zero padding', () => {

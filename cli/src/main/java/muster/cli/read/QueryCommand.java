@@ -136,7 +136,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
       return first;
     }
-    Reading first = client.prove(options);
+    Reading first = client.prove(currency.toReadOptions().withConfirmable(options.confirmable()));
     AnswerLabel label = new AnswerLabel(first);
     AnswerPrinter printer = printing.with(label);
     if (first.evidence() != null) {

@@ -1,0 +1,92 @@
+// "Pages" and "Bytes" in docs/queries.md.
+import { bytes, demand, i64, join, list, parse, sha256, varint } from '../codec.mjs';
+import { OPS, recordId } from '../record.mjs';
+import { highest, idOrder, sameContent } from './order.mjs';
+import { rowsOf } from './rows.mjs';
+
+const MIB = 2 ** 20;
+const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void'];
+export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets'];
+
+function queryOf(r) {
+  r.version();
+  const type = QUERY_TYPES[r.u8()];
+  demand(type, 'unknown type of query');
+  const about = type === 'unit' ? { unit: r.unit(), from: r.varint() } : { keys: { kind: r.text(128), key: r.text(1024), exact: r.bool() } };
+  if (type === 'newest') Object.assign(about, { until: r.i64(), anyChange: r.bool() });
+  if (type === 'requested') Object.assign(about, { unit: r.unit(), requestId: r.text(256) });
+  const [limit, flags] = [r.upTo(10_000), r.u8()];
+  demand(limit > 0 && flags <= 3, 'a page has no rows, or unknown flags');
+  const series = () => ({ kind: r.text(128), key: r.text(1024), op: OPS[r.u8()] });
+  const after = r.optional(() => ({ series: r.optional(series), id: r.optional(recordId) }));
+  return { type, ...about, limit, blobs: flags % 2 === 1, abridged: flags >= 2, after };
+}
+
+export const parseQuery = (data) => parse(data, queryOf);
+
+const optional = (item, encode) => (item ? join([1], encode(item)) : Buffer.from([0]));
+export const idBytes = ({ unit, position, root }) => join(i64(unit), varint(position), root);
+const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.indexOf(op)]);
+export const placeBytes = ({ series, id }) => join(optional(series, seriesBytes), optional(id, idBytes));
+const mentionBytes = ({ id, time }) => join(idBytes(id), i64(time));
+
+function contentBytes({ value, blob }, blobs) {
+  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], optional(blobs, () => blob));
+}
+
+function reportBytes(record, blobs) {
+  const { requestId, listed, status, version, superseded, details = [] } = record;
+  const flags = [STATUSES.indexOf(status) + (version === 2 ? 128 : 0), Number(superseded)];
+  return join(mentionBytes(record), bytes(requestId), list(listed.map(idBytes)), contentBytes(record, blobs), flags, details);
+}
+
+function partBytes({ unit, sum, count, position, time }) {
+  let length = 1;
+  while (BigInt.asIntN(8 * length, sum) !== sum) length++;
+  const digits = BigInt.asUintN(8 * length, sum).toString(16).padStart(2 * length, '0');
+  return join(i64(unit), bytes(Buffer.from(digits, 'hex')), varint(count), varint(position), i64(time));
+}
+
+function setBytes({ series, candidates }, { blobs, abridged }) {
+  const size = candidates.reduce((sum, { value, blob }) => sum + value.length + (blobs ? blob.length : 0), 0);
+  const winner = highest(candidates);
+  const two = [winner, candidates.find((one) => !sameContent(one, winner))];
+  const omitted = new Set(abridged && size > 4 * MIB ? candidates.filter((one) => !two.includes(one)) : []);
+  const shown = list(candidates.filter((one) => !omitted.has(one)).map((one) => join(mentionBytes(one), contentBytes(one, blobs))));
+  return omitted.size > 0 ? join([2], seriesBytes(series), shown, list([...omitted].map(mentionBytes))) : join([0], seriesBytes(series), shown);
+}
+
+/** As a result of its own. */
+function rowBytes(row, query) {
+  const { cause, series, record, parts } = row;
+  const start = cause === undefined ? [] : [3, cause];
+  if (record) return join(start, [1], seriesBytes(series), reportBytes(record, query.blobs));
+  return join(start, parts ? join([0], seriesBytes(series), list(parts.map(partBytes))) : setBytes(row, query));
+}
+
+const textOrder = (a, b) => Buffer.compare(Buffer.from(a), Buffer.from(b));
+const seriesOrder = (a, b) => textOrder(a.kind, b.kind) || textOrder(a.key, b.key) || OPS.indexOf(a.op) - OPS.indexOf(b.op);
+const absentFirst = (a, b, order) => (a && b ? order(a, b) : Boolean(a) - Boolean(b));
+const placeOrder = (a, b) => absentFirst(a.series, b.series, seriesOrder) || absentFirst(a.id, b.id, idOrder);
+
+/** The rows of one page, and the place after which the next starts if a row is left. */
+export function pageOf(records, query) {
+  const rows = rowsOf(records, query)
+    .map((row) => ({ ...row, place: { series: query.type === 'unit' ? null : row.series, id: row.record?.id } }))
+    .filter(({ place }) => !query.after || placeOrder(place, query.after) > 0)
+    .sort((a, b) => placeOrder(a.place, b.place));
+  let taken = 0;
+  for (let size = 0; taken < Math.min(rows.length, query.limit) && size < MIB; taken++) size += rowBytes(rows[taken], query).length;
+  return { rows: rows.slice(0, taken), next: taken < rows.length ? rows[taken - 1].place : null };
+}
+
+export function answerBytes(records, query) {
+  const { rows, next } = pageOf(records, query);
+  const results = rows.flatMap((row, i) => {
+    if (!row.inLog) return row.candidates?.length === 0 ? [] : [rowBytes(row, query)];
+    if (rows[i - 1]?.series === row.series) return [];
+    const entries = rows.filter(({ series }) => series === row.series);
+    return [join([0], seriesBytes(row.series), list(entries.map(({ record }) => reportBytes(record, query.blobs))))];
+  });
+  return join([1], list(results), optional(next, placeBytes));
+}

@@ -1,0 +1,194 @@
+// "Doubts" in docs/queries.md, with one function for each cause.
+import { hex } from '../codec.mjs';
+import { idText } from '../record.mjs';
+import { cancelOut } from './earlier.mjs';
+import { fold } from './fold.mjs';
+import { groupBy, highest, sameContent, total } from './order.mjs';
+import { seriesName } from './records.mjs';
+import { sumBy, sumOf } from './sums.mjs';
+
+/** In place of a record: the row is the series' value. */
+export const VALUE = Symbol('the value');
+
+const NO_SUM = { isCovered: () => false, takesIn: () => false, added: [], rivals: [], parts: [] };
+const MAX_RIVAL_COUNTS = 8;
+
+const isAdd = ({ op }) => op === 'add';
+const meet = (some, others) => [...some].some((each) => [...others].includes(each));
+export const looksLike = (a, b) => fold(a.kind) === fold(b.kind) && fold(a.key) === fold(b.key);
+
+function reusedId({ series, sum }) {
+  const digest = ({ seriesName: name, supersedes, value, blob, oldSample, op, name: fact }) =>
+    JSON.stringify([name, supersedes.map(idText), hex(value), oldSample ? '' : hex(blob), op, fact]);
+  const firstOnItsBranch = (record) => record.uses.find(({ branches }) => meet(branches, record.branches));
+  const differs = (repeat) => {
+    const lower = repeat.uses.slice(0, repeat.uses.indexOf(repeat));
+    const own = firstOnItsBranch(repeat);
+    const firsts = own === repeat ? lower.filter((use) => firstOnItsBranch(use) === use) : [own];
+    return firsts.some((first) => digest(first) !== digest(repeat));
+  };
+  const outlives = ([standing]) => standing.series === series && !standing.superseded;
+  return series.records
+    .filter((record) => record.status === 'repeat' && !sum.isCovered(record))
+    .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
+}
+
+const nameConflict = ({ series, sum }) =>
+  series.standing.filter((record) => record.namesake && !sameContent(record, record.namesake) && !sum.takesIn(record));
+
+function enteredTwice({ series, sum }) {
+  const counted = series.counted.filter(isAdd);
+  const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
+  const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${add.requestId}`;
+  const entries = groupBy(counted, entry);
+  const isTwice = (add) =>
+    add.amount !== 0n && entries.get(entry(add))?.some(({ id, name }) => id.unit !== add.id.unit && !(name && add.name));
+  const takes = groupBy(counted, ({ decision, id }) => decision && `${id.unit}/${decision}`);
+  const isRetaken = ({ isOldTake, decision, id }) => isOldTake && takes.get(`${id.unit}/${decision}`)?.length > 1;
+  return sum.added.filter((add) => isTwice(add) || isRetaken(add));
+}
+
+function disagree(some, others) {
+  if (some.length === 0 || others.length === 0) return some.length !== others.length;
+  const last = [some.at(-1), others.at(-1)];
+  if (last.every(isAdd)) return total(some.filter(isAdd)) !== total(others.filter(isAdd));
+  return last.some(isAdd) || !sameContent(...last) || some.length !== others.length;
+}
+
+function rivalVersions({ records, series, sum }) {
+  return [...groupBy(series.standing, ({ row, isSpare }) => !isSpare && row?.sheet)].flatMap(([name, rows]) => {
+    const { current, rivals } = records.sheets.of(series.kind, name);
+    const rowsOf = ({ sheet }) => rows.filter(({ row }) => sheet.parts.includes(row.part));
+    return rivals
+      .filter((rival) => disagree(rowsOf(rival), rowsOf(current)) && ![rival, current].every(sum.isCovered))
+      .map((rival) => rowsOf(rival)[0] ?? rowsOf(current)[0])
+      .filter(({ superseded }) => series.op === 'add' || !superseded);
+  });
+}
+
+function importedTwice({ records, series, sum }) {
+  const counted = series.counted.filter(isAdd);
+  const added = new Set(sum.added);
+  const undoers = new Set(counted.filter(({ isOldUndo }) => isOldUndo).map(({ origin, id }) => (origin ?? id).unit));
+  const sheets = [...groupBy(counted, ({ row }) => row?.sheet).values()];
+  const old = [...groupBy(counted, ({ oldImport }) => oldImport).values()].filter((adds) => !cancelOut(adds));
+  const imports = [...sheets, ...old]
+    .map((adds) => adds.filter(({ isOldUndo }) => !isOldUndo))
+    .filter((rows) => rows.length > 0)
+    .map((rows) => ({
+      first: rows[0],
+      firstAdded: rows.find((row) => added.has(row)),
+      sheet: rows[0].row && records.sheets.of(series.kind, rows[0].row.sheet).current.sheet,
+    }));
+  const mayOverlap = (one, other) => {
+    const firsts = [one.first, other.first];
+    if (meet(one.first.branches, other.first.branches)) return false;
+    if (one.sheet && other.sheet) return (one.sheet.unnamed || other.sheet.unnamed) && meet(one.sheet.sample, other.sheet.sample);
+    if (one.sheet || other.sheet) return (one.sheet ? other : one).firstAdded;
+    return (
+      one.first.importName.slice(0, 16) === other.first.importName.slice(0, 16) ||
+      meet(...firsts.map(({ oldSample }) => oldSample ?? [])) ||
+      (other.firstAdded && firsts.some(({ origin, id }) => undoers.has((origin ?? id).unit)))
+    );
+  };
+  return imports
+    .filter((one) => one.firstAdded && imports.some((other) => other !== one && mayOverlap(one, other)))
+    .map(({ firstAdded }) => firstAdded);
+}
+
+function oldCorrection({ sum }) {
+  const imports = [...groupBy(sum.added, ({ oldImport }) => oldImport).values()].filter((adds) => !cancelOut(adds));
+  const undos = imports.flatMap((adds) => adds.find(({ isOldUndo }) => isOldUndo) ?? []);
+  return [...sum.added.filter(({ isOldCorrection }) => isOldCorrection), ...undos];
+}
+
+const rivalCounts = ({ records, series, sum }) =>
+  sum.rivals.filter((rival) => sum.rivals.length >= MAX_RIVAL_COUNTS || sumBy(records, series, rival).total !== sum.total);
+
+function crossedCount({ records, series, sum }) {
+  if (!sum.winner) return [];
+  const standing = series.standing.filter(isAdd);
+  const names = new Set(series.counted.filter(isAdd).flatMap(({ name }) => name ?? []));
+  const rowIsLost = standing.some(
+    (add) => add.amount !== 0n && sum.wasThere(add) && records.sheets.leavesOut(add) && !names.has(add.name),
+  );
+  const isEarlier = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
+  const corrections = new Set(standing.filter(sum.takesIn).flatMap(({ superseders }) => superseders));
+  return sum.added.filter((add) =>
+    add.amount !== 0n ? isEarlier(add) || (add.row && rowIsLost) || corrections.has(add) : add.role === 'cancel' && corrections.has(add),
+  );
+}
+
+function lackedRecords({ records, series, sum }) {
+  const lacked = sum.winner?.count.covers.filter((entry) => records.lacks(entry)) ?? [];
+  const matters = series.standing.some((record) => records.isWithin(record, lacked)) || sum.added.some(({ name, row }) => name || row);
+  return lacked.length > 0 && matters ? [sum.winner] : [];
+}
+
+const overdrawn = ({ series, sum }) => (sum.total < 0n && series.standing.some(({ isTake }) => isTake) ? [VALUE] : []);
+
+function twoOps({ records, series, set }) {
+  const beside = records.series.get(seriesName(series.kind, series.key, 'add'));
+  const isWhole = /^-?[0-9]+$/.test(highest(set.candidates)?.value.toString('latin1'));
+  return isWhole && beside && sumOf(records, beside).total !== 0n ? [VALUE] : [];
+}
+
+function lackedCutOff({ records, series }) {
+  const isSuspects = ({ id }) => records.suspects.has(id.unit);
+  const isTouched = (record) => isSuspects(record) || record.superseders.some(isSuspects);
+  const first = series.standing.find(
+    (record) =>
+      isTouched(record) ||
+      records.sheets.replacersOf(record).some(isSuspects) ||
+      (record.row && records.sheets.of(series.kind, record.row.sheet).all.some(isTouched)),
+  );
+  return first ? [first] : [];
+}
+
+function hiddenReport({ records, series, set, isTheKey }) {
+  if (!isTheKey || series.op !== 'set') return [];
+  const nameOf = (unit) => records.roster.units.get(unit)?.name;
+  const holdsNameOf = (unit, author) => unit >= author && nameOf(unit) === nameOf(author);
+  const isSettled = (record) => record.supersessions.some(({ by, author }) => looksLike(by, record) || !holdsNameOf(by.id.unit, author));
+  return records.branches.flatMap((branch) => {
+    const own = series.counted.filter(({ branches }) => branches.has(branch));
+    const hidden = highest(own.slice(own.findLastIndex(isSettled) + 1).filter(({ superseded }) => !superseded));
+    const shown = own.at(-1)?.superseded ? set.candidates : own.slice(-1);
+    return hidden && shown.some((record) => !sameContent(record, hidden)) ? [hidden] : [];
+  });
+}
+
+/** By the number of each. */
+export const CAUSES = [
+  ['reused_id', reusedId],
+  ['name_conflict', nameConflict],
+  ['entered_twice', enteredTwice],
+  ['rival_versions', rivalVersions],
+  ['imported_twice', importedTwice],
+  ['old_correction', oldCorrection],
+  ['rival_counts', rivalCounts],
+  ['crossed_count', crossedCount],
+  ['lacked_records', lackedRecords],
+  ['overdrawn', overdrawn],
+  ['two_ops', twoOps],
+  ['lacked_cut_off', lackedCutOff],
+  ['hidden_report', hiddenReport],
+  ['look_alike'],
+];
+const LOOK_ALIKE = CAUSES.length - 1;
+
+/** Maps each record in doubt, and perhaps VALUE, to the number of its first cause. */
+export function doubtsOn(records, series, isTheKey) {
+  const sum = series.op === 'add' ? sumOf(records, series) : NO_SUM;
+  const set = series.op === 'set' ? records.setValue(series) : { candidates: [] };
+  const found = CAUSES.flatMap(([, find], cause) => (find?.({ records, series, sum, set, isTheKey }) ?? []).map((row) => [row, cause]));
+  return new Map(found.reverse());
+}
+
+/** The same for a series of a key that looks like the one that was asked for. */
+export function doubtsOnLookAlike(records, series) {
+  if (series.op === 'log') return new Map(series.counted.filter(({ superseded }) => !superseded).map((entry) => [entry, LOOK_ALIKE]));
+  if (series.op === 'set') return new Map(records.setValue(series).candidates.length > 0 ? [[VALUE, LOOK_ALIKE]] : []);
+  const found = doubtsOn(records, series, false);
+  return sumOf(records, series).total === 0n ? found : found.set(VALUE, LOOK_ALIKE);
+}

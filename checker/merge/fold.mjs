@@ -1,0 +1,40 @@
+// "Folds" in docs/queries.md.
+import { readFileSync } from 'node:fs';
+
+const TABLES = new URL('../../proof/src/main/resources/muster/proof/merge/folds.txt', import.meta.url);
+const [HANGUL_FIRST, HANGUL_COUNT] = [0xac00, 11_172];
+let tables;
+
+function readTables() {
+  const read = {};
+  let table;
+  for (const line of readFileSync(TABLES, 'utf8').split('\n')) {
+    if (line.startsWith('[')) table = read[line.slice(1, -1)] = new Map();
+    if (!/^[0-9a-f]/.test(line)) continue;
+    const [range, ...to] = line.split(' ');
+    const [first, last = first] = range.split(/[-+]/).map((digits) => parseInt(digits, 16));
+    for (let code = first; code <= last; code++) {
+      table.set(code, to.map((digits) => parseInt(digits, 16) + (range.includes('+') ? code - first : 0)));
+    }
+  }
+  return read;
+}
+
+function jamo(code) {
+  const index = code - HANGUL_FIRST;
+  if (index < 0 || index >= HANGUL_COUNT) return [code];
+  const last = index % 28;
+  return [0x1100 + Math.floor(index / 588), 0x1161 + Math.floor((index % 588) / 28), ...(last ? [0x11a7 + last] : [])];
+}
+
+export function fold(text) {
+  const { letters, classes, common } = (tables ??= readTables());
+  const codes = [...text].map((each) => each.codePointAt(0)).flatMap((code) => letters.get(code) ?? [code]).flatMap(jamo);
+  const runs = [];
+  for (const code of codes) {
+    if (classes.has(code) && classes.has(runs.at(-1)?.[0])) runs.at(-1).push(code);
+    else runs.push([code]);
+  }
+  const sorted = runs.flatMap((run) => run.sort((a, b) => classes.get(a)[0] - classes.get(b)[0]));
+  return String.fromCodePoint(...sorted.flatMap((code) => common.get(code) ?? [code])).replace(/i\u0307+/g, 'i');
+}

@@ -1,0 +1,162 @@
+// "Which records count" in docs/queries.md.
+import { idText } from '../record.mjs';
+import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
+import { byId, groupBy } from './order.mjs';
+import { Sheets } from './sheets.mjs';
+
+export const seriesName = (kind, key, op) => JSON.stringify([kind, key, op]);
+
+/** All records at or below a frontier, each with its status. */
+export class Records {
+  /** In id order, as is every list here. */
+  all;
+  /** By name: `{kind, key, op, records}`. */
+  series = new Map();
+  /** Each has the records of one branch that are not excluded, in the log's order. */
+  branches = [];
+  suspects = new Set();
+  #byId = new Map();
+  #entries;
+  #listing;
+  #copies;
+
+  /**
+   * `logs` has the records of each of the frontier's entries but the roster's, each with its `id`.
+   * `roster` has `units`, and `hasSecondCutOffRule`.
+   */
+  constructor(logs, roster) {
+    this.roster = roster;
+    const entries = logs.filter((log) => log.length > 0).map((log) => log.map((record) => this.#take(record)));
+    entries.forEach(markOldTakes);
+    this.#entries = groupBy(entries, ([{ id }]) => id.unit);
+    this.all = [...this.#byId.values()].sort(byId);
+    for (const [name, records] of groupBy(this.all, ({ seriesName: each }) => each)) {
+      const [{ kind, key, op }] = records;
+      const series = { kind, key, op: op === 'count' ? 'add' : op, records };
+      this.series.set(name, series);
+      records.forEach((record) => (record.series = series));
+    }
+    this.#findStanding();
+    this.#findSuperseders();
+    this.sheets = new Sheets(this, () => true);
+    this.series.forEach((series) => this.#judge(series));
+  }
+
+  #take(parsed) {
+    const text = idText(parsed.id);
+    if (!this.#byId.has(text)) {
+      const isAmount = ['add', 'count'].includes(parsed.op);
+      this.#byId.set(text, {
+        ...parsed,
+        ...spelledBy(parsed),
+        text,
+        identity: idText(parsed.origin ?? parsed.id),
+        seriesName: seriesName(parsed.kind, parsed.key, isAmount ? 'add' : parsed.op),
+        amount: isAmount ? BigInt(parsed.value.toString()) : null,
+        supersedes: parsed.listed.filter((id) => !isMark(id)),
+        status: 'excluded',
+        branches: new Set(),
+      });
+    }
+    return this.#byId.get(text);
+  }
+
+  /** The records of one of the frontier's entries of which this one is a prefix. */
+  #logWith({ unit, size, root }) {
+    return this.#entries.get(unit)?.find((log) => log[Number(size) - 1]?.id.root.equals(root));
+  }
+
+  lacks(entry) {
+    return entry.unit !== 0n && entry.size > 0n && !this.#logWith(entry);
+  }
+
+  liesIn({ unit, position, root }, entry) {
+    if (unit !== entry.unit || position >= entry.size || unit === 0n) return false;
+    return this.#logWith(entry)?.[Number(position)].id.root.equals(root) ?? true;
+  }
+
+  isWithin({ id, origin }, entries) {
+    return entries.some((entry) => this.liesIn(id, entry) || (origin && this.liesIn(origin, entry)));
+  }
+
+  /** From each branch, the last of these records. */
+  lastOfEachBranch(records) {
+    const last = new Map(records.flatMap((record) => [...record.branches].map((branch) => [branch, record])));
+    return [...new Set(last.values())].sort(byId);
+  }
+
+  #branchesOf(unit, logs) {
+    const { cutOff } = this.roster.units.get(unit);
+    if (!cutOff) return logs;
+    const size = Number(cutOff.size);
+    if (!this.lacks(cutOff)) return [this.#logWith(cutOff)?.slice(0, size) ?? []];
+    this.suspects.add(unit);
+    return this.roster.hasSecondCutOffRule ? logs.map((log) => log.slice(0, size - 1)) : logs.filter((log) => log.length < size);
+  }
+
+  #findStanding() {
+    this.branches = [...this.#entries].flatMap(([unit, logs]) => this.#branchesOf(unit, logs));
+    this.branches.forEach((branch) => branch.forEach((record) => record.branches.add(branch)));
+    const left = this.all.filter(({ branches }) => branches.size > 0);
+    const uses = groupBy(left, ({ id, requestId }) => requestId && `${id.unit}/${requestId}`);
+    for (const record of left) {
+      record.uses = uses.get(`${record.id.unit}/${record.requestId}`) ?? [record];
+      record.stands = record.uses[0] === record;
+      record.status = record.stands ? 'counted' : 'repeat';
+    }
+    const standing = this.all.filter(({ stands }) => stands);
+    this.#copies = groupBy(standing, (record) => record.origin && record.seriesName + record.identity);
+    for (const record of standing.filter(({ origin }) => origin)) {
+      const original = this.#byId.get(record.identity);
+      const originalStands = original?.stands && !original.origin && original.series === record.series;
+      record.isSpare = originalStands || this.#copies.get(record.seriesName + record.identity)[0] !== record;
+    }
+  }
+
+  #findSuperseders() {
+    const pairs = this.all.filter(({ stands }) => stands).flatMap((by) => by.supersedes.map((id) => ({ by, id })));
+    this.#listing = groupBy(pairs, ({ id }) => idText(id));
+    for (const record of this.all) {
+      record.supersessions = this.#supersessionsOf(record);
+      record.superseders = [...new Set(record.supersessions.map(({ by }) => by))];
+      record.superseded = record.superseders.length > 0;
+    }
+  }
+
+  /** Each has the record that supersedes, and the unit whose word it takes away. */
+  #supersessionsOf(record) {
+    const copies = this.#copies.get(record.seriesName + record.identity) ?? [];
+    const names = [record.text, record.identity, ...copies.map(({ text }) => text)];
+    const author = (record.origin ?? record.id).unit;
+    const found = names.flatMap((text) => this.#listing.get(text) ?? []).map(({ by }) => ({ by, author }));
+    // An id has a hash of its record, so these steps cannot loop.
+    for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {
+      found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit })));
+    }
+    return found;
+  }
+
+  #judge(series) {
+    const voids = (by) => by.op === 'add' && by.series === series && (by.name || by.role === 'cancel');
+    const firstByName = new Map();
+    for (const record of series.records.filter(({ stands }) => stands)) {
+      if (record.isSpare) {
+        record.status = 'duplicate';
+      } else if (this.sheets.leavesOut(record) || (record.op === 'add' && record.superseders.some(voids))) {
+        record.status = 'void';
+      } else if (record.name && (record.op === 'add' || (record.op === 'log' && !record.superseded))) {
+        record.namesake = firstByName.get(record.name);
+        if (record.namesake) record.status = 'duplicate';
+        else firstByName.set(record.name, record);
+      }
+    }
+    series.standing = series.records.filter(({ stands }) => stands);
+    series.counted = series.records.filter(({ status }) => status === 'counted');
+  }
+
+  /** Of a `set` series: each branch's last counted record, and the candidates among them. */
+  setValue(series) {
+    const last = this.lastOfEachBranch(series.counted);
+    return { last, candidates: last.filter(({ superseded }) => !superseded) };
+  }
+}

@@ -1,0 +1,71 @@
+// The rows of each query at the top of docs/queries.md, before they are put in pages.
+// A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
+import { VALUE, doubtsOn, doubtsOnLookAlike, looksLike } from './doubts.mjs';
+import { byId, highest, sameContent } from './order.mjs';
+import { newestReport, sumOf } from './sums.mjs';
+
+const listed = (record) => ({ series: record.series, record });
+
+function selects({ kind, key, exact }, series) {
+  return series.kind === kind && (exact ? series.key === key : series.key.startsWith(key));
+}
+
+function valueRows(records, series) {
+  if (series.op === 'log') return series.counted.map((record) => ({ ...listed(record), inLog: true }));
+  if (series.op === 'add') return series.standing.length > 0 ? [{ series, parts: sumOf(records, series).parts }] : [];
+  return series.op === 'set' && series.counted.length > 0 ? [{ series, candidates: records.setValue(series).candidates }] : [];
+}
+
+function contestedRows(records, series) {
+  return (series.op === 'set' ? valueRows(records, series) : []).map(({ candidates }) => {
+    const winner = highest(candidates);
+    const rival = highest(candidates.filter((one) => !sameContent(one, winner)));
+    return { series, candidates: rival ? [winner, rival].sort(byId) : [] };
+  });
+}
+
+function overruledRows(records, series) {
+  if (series.op !== 'set' || series.counted.length === 0) return [];
+  const isOverruled = ({ supersessions }) => supersessions.some(({ by, author }) => by.id.unit !== author);
+  return [{ series, candidates: records.setValue(series).last.filter(isOverruled) }];
+}
+
+function sheetRows(records, series) {
+  if (series.op !== 'sheet') return [];
+  const { candidates, current, rivals } = records.sheets.of(series.kind, series.key);
+  const statusOf = (one) => (one === current ? 'counted' : rivals.includes(one) ? 'void' : 'duplicate');
+  return candidates.map((one) => listed({ ...one, status: statusOf(one) }));
+}
+
+function requestedRows(_, series, { unit, requestId }) {
+  const isPrefix = /^take:[^:]+:$/.test(requestId);
+  const matches = (record) =>
+    record.requestId === requestId ||
+    (isPrefix && (record.requestId.startsWith(requestId) || (record.isOldTake && `${record.decision}:` === requestId)));
+  return series.standing.filter((record) => record.id.unit === unit && matches(record)).map(listed);
+}
+
+function doubtRows(records, { keys }) {
+  return [...records.series.values()].filter(({ op }) => op !== 'sheet').flatMap((series) => {
+    const isLookAlike = !selects(keys, series) && keys.exact && looksLike(keys, series);
+    const found = selects(keys, series) ? doubtsOn(records, series, keys.exact) : isLookAlike ? doubtsOnLookAlike(records, series) : [];
+    return [...found].map(([row, cause]) => ({ ...(row === VALUE ? valueRows(records, series)[0] : listed(row)), cause }));
+  });
+}
+
+const OF_A_SERIES = {
+  values: valueRows,
+  history: (_, series) => series.records.map(listed),
+  contested: contestedRows,
+  overruled: overruledRows,
+  sheets: sheetRows,
+  requested: requestedRows,
+  newest: (_, series, { until, anyChange }) => [series.op === 'add' && newestReport(series, until, anyChange)].filter(Boolean).map(listed),
+};
+
+export function rowsOf(records, query) {
+  if (query.type === 'doubts') return doubtRows(records, query);
+  if (query.type === 'unit') return records.all.filter(({ id }) => id.unit === query.unit && id.position >= query.from).map(listed);
+  const selected = [...records.series.values()].filter((series) => selects(query.keys, series));
+  return selected.flatMap((series) => OF_A_SERIES[query.type](records, series, query));
+}

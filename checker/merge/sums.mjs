@@ -1,0 +1,60 @@
+// "Values", "Counts" and "The newest report" in docs/queries.md, for `add` series.
+import { idText } from '../record.mjs';
+import { byRank, groupBy, highest, total } from './order.mjs';
+import { Sheets } from './sheets.mjs';
+
+const NEWEST_AMONG = 10_000;
+
+const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
+const adds = (records) => records.filter(({ op }) => op === 'add');
+const liveCounts = ({ counted }) => counted.filter(({ op, superseded }) => op === 'count' && !superseded);
+
+/** The sum as it is if that count wins, or if there is none. */
+export function sumBy(records, series, winner) {
+  const covers = winner?.count.covers ?? [];
+  const isCovered = (record) => records.isWithin(record, covers);
+  const sheetsThen = winner && new Sheets(records, isCovered);
+  const wasThere = (add) => isCovered(add) && !sheetsThen.leavesOut(add);
+  const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
+  const ids = new Set(including.flatMap((count) => count.records.map(idText)));
+  const names = new Set(including.flatMap((count) => count.names));
+  const isTakenIn = (add) =>
+    wasThere(add) ||
+    add.uses.some((use) => use !== add && use.series === series && isCovered(use)) ||
+    ids.has(add.text) ||
+    ids.has(add.identity) ||
+    names.has(add.name ?? add.requestId);
+  const facts = new Set(adds(series.standing).filter(isTakenIn).map(factOf));
+  const takesIn = (add) => facts.has(factOf(add));
+  const added = adds(series.counted).filter((add) => !takesIn(add));
+  return { winner, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+}
+
+export function sumOf(records, series) {
+  const last = records.lastOfEachBranch(liveCounts(series));
+  const holds = (other, one) => other.count.covers.some((entry) => !records.lacks(entry) && records.liesIn(one.id, entry));
+  const left = last.filter((one) => !last.some((other) => other !== one && holds(other, one)));
+  const sum = sumBy(records, series, highest(left));
+  const parts = [...groupBy(series.standing, ({ id }) => id.unit)].map(([unit, own]) => {
+    const { position } = own.at(-1).id;
+    return {
+      unit,
+      sum: total([...sum.added, ...(sum.winner ? [sum.winner] : [])].filter(({ id }) => id.unit === unit)),
+      count: own.length,
+      position,
+      time: highest(own.filter(({ id }) => id.position === position)).time,
+    };
+  });
+  return { ...sum, parts, rivals: left.filter((count) => count !== sum.winner) };
+}
+
+export function newestReport(series, until, anyChange) {
+  const undos = groupBy(series.records, ({ isOldUndo, status, oldImport }) => isOldUndo && status !== 'excluded' && oldImport);
+  const isUndone = ({ isOldRow, oldImport, id }) => isOldRow && undos.get(oldImport)?.[0].id.position >= id.position;
+  const isReport = (record) => !record.isTake && record.role !== 'cancel' && !record.isOldUndo && !isUndone(record);
+  return series.standing
+    .filter(({ time }) => time <= until)
+    .sort(byRank)
+    .slice(-NEWEST_AMONG)
+    .findLast((record) => record.status === 'counted' && !record.superseded && (anyChange || isReport(record)));
+}

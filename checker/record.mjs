@@ -1,0 +1,94 @@
+// "Records" in docs/formats.md.
+import { demand, hex, parse, sha256 } from './codec.mjs';
+import { leaf } from './trees.mjs';
+
+const MIB = 2 ** 20;
+export const OPS = ['set', 'add', 'log', 'count', 'sheet'];
+export const ROLES = [null, 'take', 'cancel', 'copy of version 1'];
+
+export const entry = (r) => ({ unit: r.unit(), size: r.varint(), root: r.hash() });
+export const recordId = (r) => ({ unit: r.unit(), position: r.varint(), root: r.hash() });
+export const idText = ({ unit, position, root }) => `${unit.toString(16)}-${position}-${hex(root)}`;
+
+const hashText = (r) => hex(r.hash());
+
+function name(r, max = 256) {
+  const text = r.text(max);
+  demand(text !== '', 'a name is empty');
+  return text;
+}
+
+function role(r) {
+  const found = ROLES[r.u8()];
+  demand(found, 'a record has an unknown role');
+  return found;
+}
+
+function oldImport(r) {
+  const [unit, digits] = [r.unit(), r.text(256)];
+  demand(/^[0-9a-f]{16,}$/.test(digits), "an old import's name is not hexadecimal");
+  return `${unit}/${digits}`;
+}
+
+const sheet = (r) => ({
+  version: hashText(r),
+  parts: r.list(1024, hashText),
+  follows: r.list(1024, hashText),
+  replaces: r.list(1024, oldImport),
+  unnamed: r.bool(),
+  sample: r.list(1024, () => hex(r.raw(4))),
+});
+
+const count = (r) => ({
+  covers: r.list(16_384, entry),
+  names: r.list(16_384, name),
+  records: r.list(16_384, recordId),
+  checked: r.list(16_384, entry),
+});
+
+/** By tag. */
+const FIELDS = [
+  null,
+  ['name', name],
+  ['row', (r) => ({ sheet: name(r, 1024), part: hashText(r) })],
+  ['origin', recordId],
+  ['role', role],
+  ['sheet', sheet],
+  ['count', count],
+];
+
+function fieldsOf(r) {
+  const fields = {};
+  for (let last = 0, tag = r.u8(); tag !== 0; last = tag, tag = r.u8()) {
+    demand(tag > last && FIELDS[tag], "a record's fields are unknown or out of order");
+    fields[FIELDS[tag][0]] = FIELDS[tag][1](r);
+  }
+  return { fields };
+}
+
+function header(r) {
+  const version = r.version(2);
+  const op = OPS.slice(0, version === 1 ? 3 : 5)[r.u8()];
+  demand(op, 'a record has an unknown op');
+  const start = { version, op, kind: r.text(128), key: r.text(1024), time: r.i64(), requestId: r.text(256) };
+  const listed = r.list(4096, recordId);
+  const { fields = {}, encoded: details } = version === 2 ? r.keeping(fieldsOf) : {};
+  demand((op === 'sheet') === 'sheet' in fields && (op === 'count') === 'count' in fields, 'an op lacks its field');
+  demand(!fields.row || (op !== 'sheet' && listed.length === 0), 'a row is a sheet, or supersedes');
+  const isBareCopy = fields.origin && Object.keys(fields).length === 2;
+  demand(!fields.role || (fields.role === ROLES[3] ? isBareCopy : op === 'add'), 'a role does not fit its record');
+  return { ...start, listed, details, ...fields };
+}
+
+function whole(r) {
+  const { encoded: headerBytes, ...fields } = r.keeping(header);
+  const { encoded: bodyBytes, value, blob } = r.keeping(() => ({ value: r.bytes(), blob: r.bytes() }));
+  const isWhole = /^(0|-?[1-9][0-9]{0,99})$/.test(value.toString('latin1'));
+  demand(!['add', 'count'].includes(fields.op) || isWhole, 'an amount is not a whole number');
+  const allowance = fields.version === 1 ? 0 : fields.origin ? 64 : 3;
+  demand(headerBytes.length + bodyBytes.length <= MIB + allowance, 'a record is too large');
+  return { ...fields, value, blob, leaf: leaf(headerBytes, sha256(bodyBytes)) };
+}
+
+/** A record inside another structure. Its optional fields are absent, or are properties of its own. */
+export const record = (r) => parse(r.bytes(MIB + 64), whole);

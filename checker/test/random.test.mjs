@@ -1,0 +1,121 @@
+// Demands the same bytes from this merge and from the Java one, on random histories. SEEDS sets how many.
+import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
+import { test } from 'node:test';
+import { fileURLToPath } from 'node:url';
+import { bytes, hex, i64, join, list, sha256, varint } from '../codec.mjs';
+import { QUERY_TYPES, answerBytes, pageOf, parseQuery, placeBytes } from '../merge/answer.mjs';
+import { CAUSES } from '../merge/doubts.mjs';
+import { idText } from '../record.mjs';
+import { EMPTY_ROOT } from '../trees.mjs';
+import { HANG_GUARD } from './hang.mjs';
+import { Story } from './story.mjs';
+
+const SEEDS = Number(process.env.SEEDS ?? 600);
+const JAVA = process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : 'java';
+const here = (path) => fileURLToPath(new URL(path, import.meta.url));
+const KEYS = ['water', 'Water', 'rice'];
+const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
+const TAKE = `take:${OLD[0]}`;
+
+/** Each seed favours a few kinds of line, so that rare combinations come up. */
+function history(seed) {
+  let draws = 0;
+  const below = (n) => sha256(`${seed}/${draws++}`).readUInt32BE() % n;
+  const any = (choices) => choices[below(choices.length)];
+  const maybe = (oneIn, make) => (below(oneIn) === 0 ? make() : '');
+  const some = (choices) => choices.filter(() => below(2) === 0).join(',');
+  const story = new Story();
+  const label = () => any([...story.labels.keys()]);
+  const labels = () => [...new Set([label(), label(), label()].slice(below(3)))].join(',');
+  const key = () => (below(4) > 0 ? KEYS[0] : any(KEYS));
+  const log = () => any([...story.logs.keys()]);
+  const value = () => any(['"open"', '"closed"', '5']);
+  const amount = () => any([0, 5, 5, 7, -5, -300]);
+  const id = () => maybe(3, () => `id=${any(['1', '2', 'WB1'])}`);
+  const name = () => maybe(2, () => `name=${any(['WB1', 'WB2'])}`);
+  const row = () => `row=${any(['s', 's', 't'])}/${any(['p', 'q'])}`;
+  const supersedes = () => maybe(3, () => `supersedes=${labels()}`);
+  const records = [
+    () => `add ${key()} ${amount()} ${id()} ${name()} ${supersedes()}`,
+    () => `${any(['set', 'log'])} ${key()} ${value()} ${id()} ${supersedes()} ${any([name(), 'v1'])}`,
+    () => `set ${key()} ${value()} ${supersedes()}`,
+    () => `add ${key()} ${amount()} ${row()} ${name()}`,
+    () => `${any(['set', 'log'])} ${key()} ${value()} ${row()}`,
+    () => `sheet ${any(['s', 's', 't'])} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +
+      `${maybe(2, () => 'unnamed')} sample=${some([1, 2])} ${maybe(4, () => `replaces=${log()}/${any(OLD)}`)} ${maybe(2, supersedes)}`,
+    () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +
+      `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,
+    () => `add ${key()} ${any([`-5 role=take ${maybe(2, () => `id=${TAKE}:0`)}`, `0 role=cancel supersedes=${label()}`])}`,
+    () => `copy ${label()}`,
+    () => `add ${key()} ${any([5, 7])} v1 id=import:${any(OLD)}:${below(3)} ${maybe(2, () => `blob=010000000${below(2)}`)}`,
+    () => `add ${key()} ${any([-5, -7])} v1 id=${any([`import:${any(OLD)}:undo:${below(2)}`, `resolve:${OLD[0]}:0`, `${TAKE}:1`])}`,
+    () => `set ${key()} ${value()} v1 id=${any([`import:${any(OLD)}:${below(3)}`, `restate1:${OLD[0]}:${idText(story.labels.get(label()).id)}`])}`,
+    () => any([`log T {} kind=decision id=${TAKE} v1 time=77`, `add ${key()} -5 v1 time=77`, `add ${key()} -7 v1 time=77`]),
+  ];
+  const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
+  const lines = [];
+  const play = (line) => lines.push(line.trim().replace(/ +/g, ' ')) && story.play(lines.at(-1).split(' '));
+  play(`r0: A add ${KEYS[0]} 5`);
+  for (let i = 1, count = 3 + below(25); i < count; i++) {
+    if (below(10) === 0) play(`fork F${i} ${label()}`);
+    const body = any(below(5) > 0 ? favoured : records)();
+    play(`r${i}: ${log()} ${body} ${body.includes('time=') ? '' : maybe(5, () => `time=${below(200)}`)}`);
+  }
+  if (below(4) === 0) play(`revoke ${label()}`);
+  if (below(3) === 0) play(`lack ${label()}`);
+  return { story, lines, below };
+}
+
+function queriesOn({ story, below }, records) {
+  const keys = (key, exact) => join(bytes('k'), bytes(key), [Number(exact)]);
+  const { unit } = story.logs.get('A');
+  const subjects = [
+    ...['values', 'history', 'contested', 'doubts', 'sheets'].map((type) => [type, keys('', false)]),
+    ...KEYS.slice(0, 2).flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
+    ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
+    ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),
+    ['unit', i64(unit), [below(3)]],
+  ];
+  return subjects.flatMap(([type, ...fields]) => {
+    const page = (limit, flags, after) => join([1, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
+    const short = page(1 + below(3), below(4));
+    const { next } = pageOf(records, parseQuery(short));
+    return [page(100, 0), ...(next ? [short, page(2, 1, next)] : [])];
+  });
+}
+
+function forJava(story, queries) {
+  const encoded = (records) => list(records.map((each) => bytes(each.encoded)));
+  const logs = story.entries().map((log) => join(i64(log[0].id.unit), varint(log.length), log.at(-1).id.root, encoded(log)));
+  const units = new Set([...story.logs.values()].map(({ unit }) => unit));
+  story.entries().forEach(([{ id }]) => units.delete(id.unit));
+  const empty = [...units].map((unit) => join(i64(unit), [0], EMPTY_ROOT, [0]));
+  return hex(join(encoded(story.changes), list([...logs, ...empty]), list(queries)));
+}
+
+test('both merges give the same bytes', () => {
+  execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
+  const cases = Array.from({ length: SEEDS }, (_, seed) => {
+    const made = history(seed);
+    const records = made.story.merged();
+    return { ...made, records, queries: queriesOn(made, records) };
+  });
+  const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
+  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('JavaMerge.java')];
+  const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();
+
+  const causes = new Set();
+  const differences = cases.flatMap(({ lines, records, queries }) =>
+    queries.map(parseQuery).flatMap((query) => {
+      const { rows } = pageOf(records, query);
+      rows.forEach(({ cause }) => causes.add(cause));
+      const java = answers.next().value;
+      const ours = rows.map(({ cause, record, series }) => `${CAUSES[cause]?.[0] ?? ''}:${record?.label ?? series.key}`);
+      return hex(answerBytes(records, query)) === java ? [] : [{ lines, query, ours, java }];
+    }),
+  );
+  if (process.env.DBG) globalThis.debug(differences, cases);
+  assert.deepEqual(differences.sort((a, b) => a.lines.length - b.lines.length).slice(0, 1), []);
+  assert.deepEqual(CAUSES.filter((_, cause) => !causes.has(cause)), [], 'causes that never came up');
+});
