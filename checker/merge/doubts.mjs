@@ -112,10 +112,10 @@ function crossedCount({ records, series, sum }) {
   const rowIsLost = standing.some(
     (add) => add.amount !== 0n && sum.wasThere(add) && records.sheets.leavesOut(add) && !names.has(add.name),
   );
-  const isEarlier = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
-  const corrections = new Set(standing.filter(sum.takesIn).flatMap(({ superseders }) => superseders));
+  const isLate = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
+  const corrections = new Set(standing.filter((add) => isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
   return sum.added.filter((add) =>
-    add.amount !== 0n ? isEarlier(add) || (add.row && rowIsLost) || corrections.has(add) : add.role === 'cancel' && corrections.has(add),
+    add.amount !== 0n ? isLate(add) || (add.row && rowIsLost) || corrections.has(add) : add.role === 'cancel' && corrections.has(add),
   );
 }
 

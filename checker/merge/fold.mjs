@@ -1,7 +1,7 @@
 // "Folds" in docs/queries.md.
 import { readFileSync } from 'node:fs';
 
-const TABLES = new URL('../../proof/src/main/resources/muster/proof/merge/folds.txt', import.meta.url);
+const TABLES = new URL('folds.txt', import.meta.url);
 const [HANGUL_FIRST, HANGUL_COUNT] = [0xac00, 11_172];
 let tables;
 

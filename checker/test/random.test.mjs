@@ -115,7 +115,6 @@ test('both merges give the same bytes', () => {
       return hex(answerBytes(records, query)) === java ? [] : [{ lines, query, ours, java }];
     }),
   );
-  if (process.env.DBG) globalThis.debug(differences, cases);
   assert.deepEqual(differences.sort((a, b) => a.lines.length - b.lines.length).slice(0, 1), []);
   assert.deepEqual(CAUSES.filter((_, cause) => !causes.has(cause)), [], 'causes that never came up');
 });
