@@ -7,7 +7,7 @@ An outsider who wants more than `b + 1` signatures must recompute an answer, and
 ## What was done
 
 The merge in `checker/merge` was written from that page and `docs/formats.md`. I did not read the Java merge. I had seen a draft of the rules, and for other work the Java types of queries and
-results. It is about 650 lines, holds everything in memory, and has one function for each cause of doubt.
+results. It is about 730 lines, holds everything in memory, and has one function for each cause of doubt.
 
 It passed all 55 transcripts at the first run. That showed little, since those are the cases that the page's author thought of. So `random.test.mjs` gives both merges
 the same random histories, with the Java one as a black box, and compares the bytes of every type of query, with short pages too. Each seed favours a few kinds of record, so that rare pairs meet.
@@ -18,12 +18,13 @@ the same random histories, with the Java one as a black box, and compares the by
 | 2 | 38 of 1,500 | The page did not say whose word a copy or a restatement is, when "another unit" supersedes it, nor that a restatement follows only the id that it spells. And I had overlooked that a take's `NAME` is hexadecimal |
 | 3 | 9 of 4,000 | The rest of the first of those, and an undo that "starts further on" at the same position of another branch |
 | 4 | 0 of 4,000 | |
+| 5, with keys in other scripts, rows over 4 MiB, the first rule of cut-offs and later holders of a name | 2 of 3,000 | A suspect that supersedes a restated record of another series raises no doubt on the restatement |
 
 Only the first would have shown in ordinary use. No difference was a fault of the Java merge. Each was settled by making the JavaScript follow it, and by reporting the sentence.
 
 ## What is not compared
 
-The histories have no row over 4 MiB or page over 1 MiB, no sum of over 10,000 records, no later holder of a name, no cut-off of the first rule and only ASCII keys. Those rules were written from the page and not checked against Java.
+The histories have no sum of over 10,000 records, no eight rival counts and no marks of a carry. Those rules were written from the page and not checked against Java. Folds are compared on eight keys only.
 
 ## Where it gets records
 

@@ -135,7 +135,7 @@ function twoOps({ records, series, set }) {
 
 function lackedCutOff({ records, series }) {
   const isSuspects = ({ id }) => records.suspects.has(id.unit);
-  const isTouched = (record) => isSuspects(record) || record.superseders.some(isSuspects);
+  const isTouched = (record) => isSuspects(record) || record.supersessions.some(({ by, restated }) => !restated && isSuspects(by));
   const first = series.standing.find(
     (record) =>
       isTouched(record) ||

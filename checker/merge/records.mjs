@@ -131,7 +131,7 @@ export class Records {
     const found = names.flatMap((text) => this.#listing.get(text) ?? []).map(({ by }) => ({ by, author }));
     // An id has a hash of its record, so these steps cannot loop.
     for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {
-      found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit })));
+      found.push(...(this.#listing.get(step.restates) ?? []).map(({ by, id }) => ({ by, author: id.unit, restated: true })));
     }
     return found;
   }

@@ -38,6 +38,7 @@ export const GENESIS = change(0, publicKey('authority'), ZERO, varint(30_000), l
 export const enrol = (name, keyName = name) => change(1, list([unit(name, keyName)]));
 export const changeHubs = ({ add = [], retire = [], crashes = 1, liars = 0, forced = false }) =>
   change(2, list(add.map(hub)), list(retire.map(varint)), [crashes, liars, Number(forced)]);
+export const rename = (id, name) => change(3, i64(id), bytes(name), bytes('r'), list([]));
 export const setMaxAge = (millis) => change(5, varint(millis));
 export const setRelease = (level) => change(9, [level]);
 export const revoke = (cutOff, value = 'null') => changeWithValue(value, 6, [entryBytes(cutOff)]);

@@ -8,15 +8,24 @@ import { QUERY_TYPES, answerBytes, pageOf, parseQuery, placeBytes } from '../mer
 import { CAUSES } from '../merge/doubts.mjs';
 import { idText } from '../record.mjs';
 import { EMPTY_ROOT } from '../trees.mjs';
+import { rename, revoke } from './forge.mjs';
 import { HANG_GUARD } from './hang.mjs';
 import { Story } from './story.mjs';
 
 const SEEDS = Number(process.env.SEEDS ?? 600);
 const JAVA = process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : 'java';
 const here = (path) => fileURLToPath(new URL(path, import.meta.url));
-const KEYS = ['water', 'Water', 'rice'];
+const KEYS = ['water', 'Water', 'rice', 'w\u0430\u00adt\uff45r', 'wa\u0301ter', 'wáter', '\u{1f4a7}', '\uff57'];
 const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
 const TAKE = `take:${OLD[0]}`;
+
+/** Transcripts have no words for the first rule of cut-offs, or for a unit that takes the revoked one's name. */
+function revokeIn(story, label, byFirstRule, heir, play) {
+  play(`revoke ${label}`);
+  const { unit, position, root } = story.labels.get(label).id;
+  if (byFirstRule) story.changes.splice(-1, 1, revoke({ unit, size: position + 1n, root }));
+  if (heir) story.changes.push(rename(heir, `u${(unit >> 32n) - 1n}`));
+}
 
 /** Each seed favours a few kinds of line, so that rare combinations come up. */
 function history(seed) {
@@ -28,7 +37,7 @@ function history(seed) {
   const story = new Story();
   const label = () => any([...story.labels.keys()]);
   const labels = () => [...new Set([label(), label(), label()].slice(below(3)))].join(',');
-  const key = () => (below(4) > 0 ? KEYS[0] : any(KEYS));
+  const key = () => (below(4) > 0 ? KEYS[0] : any(KEYS.slice(0, 2 + below(KEYS.length - 1))));
   const log = () => any([...story.logs.keys()]);
   const value = () => any(['"open"', '"closed"', '5']);
   const amount = () => any([0, 5, 5, 7, -5, -300]);
@@ -62,8 +71,15 @@ function history(seed) {
     const body = any(below(5) > 0 ? favoured : records)();
     play(`r${i}: ${log()} ${body} ${body.includes('time=') ? '' : maybe(5, () => `time=${below(200)}`)}`);
   }
-  if (below(4) === 0) play(`revoke ${label()}`);
-  if (below(3) === 0) play(`lack ${label()}`);
+  if (seed < 2) {
+    for (let i = 0; i < 6; i++) {
+      play(`fork L${i} r0`);
+      play(`large${i}: L${i} set ${KEYS[0]} "${any(['a', 'b']).repeat(900_000)}"`);
+    }
+  }
+  const cutOff = below(3) === 0 && label();
+  if (cutOff) revokeIn(story, cutOff, below(3) === 0, below(2) === 0 && story.logs.get(log()).unit, play);
+  if (below(3) === 0) play(`lack ${any([cutOff || label(), label()])}`);
   return { story, lines, below };
 }
 
@@ -72,7 +88,7 @@ function queriesOn({ story, below }, records) {
   const { unit } = story.logs.get('A');
   const subjects = [
     ...['values', 'history', 'contested', 'doubts', 'sheets'].map((type) => [type, keys('', false)]),
-    ...KEYS.slice(0, 2).flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
+    ...[...KEYS.slice(0, 2), KEYS[4]].flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
     ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
     ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),
     ['unit', i64(unit), [below(3)]],
@@ -81,7 +97,7 @@ function queriesOn({ story, below }, records) {
     const page = (limit, flags, after) => join([1, QUERY_TYPES.indexOf(type)], ...fields, [limit, flags], after ? join([1], placeBytes(after)) : [0]);
     const short = page(1 + below(3), below(4));
     const { next } = pageOf(records, parseQuery(short));
-    return [page(100, 0), ...(next ? [short, page(2, 1, next)] : [])];
+    return [page(100, 2), ...(next ? [short, page(2, 1, next)] : [])];
   });
 }
 
@@ -102,7 +118,7 @@ test('both merges give the same bytes', () => {
     return { ...made, records, queries: queriesOn(made, records) };
   });
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
-  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('JavaMerge.java')];
+  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../proof/src/test/java/muster/proof/merge/JavaMerge.java')];
   const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();
 
   const causes = new Set();

@@ -1,3 +1,5 @@
+package muster.proof.merge;
+
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -11,16 +13,16 @@ import muster.proof.codec.Decoder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
-import muster.proof.merge.Merge;
-import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 
 /**
- * Lets random.test.mjs ask the Java merge. Each line of input has, in hexadecimal, a roster, logs
- * and queries. For each query it prints a line with the answer.
+ * Lets checker/test/random.test.mjs ask the Java merge. Each line of input has, in hexadecimal, a
+ * roster, logs and queries. For each query it prints a line with the answer.
  */
 final class JavaMerge {
   private static final int MANY = 1 << 20;
+
+  private JavaMerge() {}
 
   public static void main(String[] arguments) throws IOException {
     var lines = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII));
