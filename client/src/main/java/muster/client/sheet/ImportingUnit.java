@@ -43,7 +43,7 @@ public interface ImportingUnit {
 
       @Override
       public Span append(Iterator<FieldRecord> records) throws IOException {
-        return unit.append(records, null);
+        return unit.append(null, records, null);
       }
     };
   }

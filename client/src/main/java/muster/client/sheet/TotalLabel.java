@@ -28,7 +28,20 @@ final class TotalLabel {
   private TotalLabel() {}
 
   static boolean isIn(String text) {
-    return LABEL.matcher(text).find();
+    return mayHaveWord(text) && LABEL.matcher(text).find();
+  }
+
+  /** Spares the pattern numbers, times and codes. No word has under three ASCII letters alone. */
+  private static boolean mayHaveWord(String text) {
+    int letters = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      letters = Character.isLetter(next) ? letters + 1 : 0;
+      if (letters == 3 || next > '~') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The first cell that has a label, or "". */
