@@ -1,8 +1,8 @@
 # An unclosed quote and a later inch mark make one cell of the rows between them
 
-Status: open
+Status: fixed
 
-Kind: Wrong, as in 0.2. **Found by** the work on [quotes](../quotes-and-totals.md). Most of it is fixed, and the rest is given up.
+Kind: Wrong, as in 0.2. **Found by** the work on [quotes](../quotes-and-totals.md).
 
 **How it showed.** `A, 1, "wet / B, 2, pipe 2"` was read as one row with a note of two lines, and B was lost. So was `A,"wet / B,pipe 2"`.
 
@@ -22,7 +22,7 @@ which [lost rows](stray-quote-swallows-row-with-no-amount.md).
 
 **Cost.** A valid note that has a comma with no space after it now needs `--multiline` in a file of two columns.
 
-**Why no fix is possible for the rest.** This file has two meanings:
+**Why no rule could tell the rest.** This file has two meanings:
 
 ```
 k,n,note
@@ -34,5 +34,6 @@ A spreadsheet writes it for one row, with a note on three wards. A person types 
 that takes [the valid one](note-ending-in-thousands-refused.md) loses the row. It is so wherever each swallowed comma lies between digits, or has a space that the row above lacks.
 The command names the line.
 
-**Test.** `CheckedRowsTest.anInchMarkDoesNotCloseAStrayQuote` and `RandomSheetsTest.anUnclosedQuoteAndAnInchMarkNeverSwallowARow` failed before.
-`CheckedRowsTest.norDoesOneInARowOfNumbers` is expected to fail, and `anOrdinaryFileGivesItsRows` has the same bytes as one row.
+**Fix in 0.4.** Both meanings are refused, and `--multiline` takes the valid one. [The guess about prose is gone](../asking-about-files.md).
+
+**Test.** `CheckedRowsTest.norDoesOneInARowOfNumbers` and `aValidFileWithTwoReadingsIsTakenOnceTheUserHasChosen`.

@@ -1,6 +1,6 @@
 # A late report that agrees with a fresh one makes the key old
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of clients, at d230d364.
 
@@ -16,4 +16,7 @@ A fix in `import` was then built in its narrowest form. After an older row that 
 the same sheet under another name. On real processes this case became a go. But the very same commands are given when a survey three days old is typed in with no time, and its sheet is imported afterwards to
 date it. That gave `@age<=6h` a go, "8 s ago", where there is now the right no-go. Leaving the row out would do the same. So it was not kept.
 
-**Test.** `OwnRecordsTest.aLateReportThatAgreesLeavesARoadAsYoungAsItWas`, expected to fail.
+**Fix in 0.4.** The importer asks: a row older than the unit's own report is refused even if they agree. `--older skip` is the late survey, and
+`--older keep` the mended date. An app that appends such a report itself still ages the key, which errs toward a no-go and is a stated limit.
+
+**Test.** `ImportedReportsTest.anOldSheetNeitherHidesNorAgesALaterReport`, and `OwnRecordsTest.aLateSheetThatAgreesLeavesARoadAsYoungAsItWas` with real hubs.

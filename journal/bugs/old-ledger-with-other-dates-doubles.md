@@ -1,6 +1,6 @@
 # A grown ledger counts twice if its old rows get other dates, and the unit has no hashes of their cells
 
-Status: open
+Status: fixed
 
 Kind: Wrong, as in 0.2. It is what the fix for [another zone](grown-ledger-in-other-zone-doubles.md) leaves.
 
@@ -19,4 +19,7 @@ old row by a day or more. With no `--replaces`, the old rows count twice.
 
 A new file meets every old import for as long as the unit lives, so either of the first two would stop daily scripts, which would then give `--separate` and lose every check.
 
-**Test.** `SameRowsTest.andOneWhoseDatesWereMisread`, expected to fail.
+**Fix in 0.4.** The second rule is now in use, against imports that have no hashes of their cells. Those are only the old ones with no note, since a
+sheet record carries its hashes. A script that is stopped can give `--sheet`, and keep its safety.
+
+**Test.** `OldImportsTest.aLedgerThatHasGrownIsKnownThoughItsTimesAreReadOtherwise`.

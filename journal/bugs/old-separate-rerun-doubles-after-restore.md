@@ -1,6 +1,6 @@
 # An import of 0.2 counts again on a rerun under `--separate`, if its note was made from the log
 
-Status: open
+Status: fixed
 
 Kind: Wrong. **Found by** an independent test at dddc9c07, on data that 0.2 wrote. It is what [the fix for reruns](separate-rerun-doubles-old-import.md) leaves.
 
@@ -15,6 +15,7 @@ Kind: Wrong. **Found by** an independent test at dddc9c07, on data that 0.2 wrot
 | The same keys and values | Every later sheet of a fixed ration is refused |
 | Those, at times less than a day away | A second equal load of that day is refused, and neither another name nor an option gets it in |
 
-**Way around.** Leave out `--separate` on a rerun. The file is then refused as a version of the import, which `--replaces` takes back.
+**Fix in 0.4.** The second option, for an old import whose file has this name or is not known, and all of whose rows match. Its objection is gone:
+`--sheet NAME --separate` gets a second equal load in. New imports carry their file's name in the log.
 
-**Test.** `SameRowsTest.aFileThatWasReadOtherwiseDoesNotCountAgainThoughItsNoteIsLost`, expected to fail.
+**Test.** `OldImportsTest.aFileThatWasReadOtherwiseDoesNotCountAgainUnderSeparate`.

@@ -1,9 +1,8 @@
 # A copy of a sheet in which most rows have changed doubles a sum at a second unit, with no doubt
 
-Status: open
+Status: fixed
 
 Kind: Wrong. It is what the fixes of [edited](j4-edited-copy-at-another-unit.md) and [respelt](respelt-copy-at-another-unit.md) copies leave.
-One more part is fixed, and the rest is given up.
 
 **How it shows.** A second unit imports a copy that has a new column with something in it, or over half of its rows edited. Just half is enough if both files
 have [only keys and round amounts](short-sheets-doubted-by-chance.md). So too with a copy of a sheet that 0.1 or 0.2 imported, whose rows have no
@@ -16,7 +15,7 @@ were renamed or translated, or that has a new empty column, is in doubt. Two row
 
 **Tried.** Comparing only key and amount finds a new column. It also doubted 277 of 13,908 pairs of real separate sheets, where whole rows doubted none.
 
-**Why no fix is possible for the rest.** One unit imports `item,n / water,500 / rice,71`. A second imports one of these:
+**Why no rule could tell the rest.** One unit imports `item,n / water,500 / rice,71`. A second imports one of these:
 
 | The second file | As a copy | As a sheet of its own |
 |---|---|---|
@@ -27,5 +26,7 @@ Each pair gives the same files, commands and records. To doubt the copy is to do
 add by import. For the first, it is every depot that follows the manual and names itself in a column. Hubs know only the key, amount and time of a row
 that 0.2 imported, so any copy of one that differs at all is such a pair too.
 
-**Test.** `ImportHistoryTest.aCopyWithOtherHeadingsAndAnEmptyColumnAtAnotherUnitIsInDoubt` failed before.
-`aCopyWithANewColumnAtAnotherUnitIsInDoubt` is expected to fail.
+**Fix in 0.4.** With [`--sheet`](../sheets.md), one version counts whatever was changed. With no name, one key and amount in common is enough for a doubt, so the
+first line of the table is in doubt. The second is a stated limit.
+
+**Test.** `UnnamedImportsTest.aReworkedCopyAtAnotherUnitIsInDoubt` and `NamedSheetsTest.rivalVersionsAreInDoubtUntilOneIsImportedWithAHub`.

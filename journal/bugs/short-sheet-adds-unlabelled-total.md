@@ -1,6 +1,6 @@
 # A total under an unknown word is added if the amounts show too little
 
-Status: open
+Status: fixed
 
 Kind: Wrong, as in 0.2. It is what the fix for [labels in other languages](excel-total-labels-count.md) leaves.
 
@@ -11,7 +11,10 @@ So too in a longer sheet with no grand total, if its subtotals leave some rows o
 
 **Tried.** Subtotals that cover a sheet are now found with no word. That rule needs two sums, and already refuses 1.5% of true sheets of six ones and twos.
 
-**Why no fix is possible for the rest.** `A,50 / B,50 / C,100` is three deliveries, or two and their total in a language that has `C` for it. A rule that refuses it refuses an ordinary sheet,
+**Why no rule could tell the rest.** `A,50 / B,50 / C,100` is three deliveries, or two and their total in a language that has `C` for it. A rule that refuses it refuses an ordinary sheet,
 and no list has every word that people type.
 
-**Test.** `CheckedRowsTest.norIsAShortSheetsOnlyTotalUnderAnUnknownWord`, expected to fail.
+**Fix in 0.4.** A first or last row that equals the rest is refused, if it has a word that its neighbour lacks. So is one subtotal that is neither
+small nor round. `--totals keep` takes the ordinary sheet. What the amounts cannot show at all is a stated limit, which `--total N` closes.
+
+**Test.** `CheckedRowsTest.norIsAShortSheetsOnlyTotalUnderAnUnknownWord`.

@@ -1,6 +1,6 @@
 # Subtotals that say "total" outside the key are added if the amounts do not show what they are
 
-Status: open
+Status: fixed
 
 Kind: Wrong, as in 0.2. **Found by** the work on [totals](../quotes-and-totals.md), and by an independent test of sums.
 
@@ -10,7 +10,7 @@ and North gets 7. So too if the only subtotals that add up have one row each. Un
 
 **Cause.** Only the amounts tell a subtotal from a row of `total` damage, and here they tell nothing.
 
-**Given up, since no fix is possible.** This file has two meanings:
+**Why no rule could tell.** This file has two meanings:
 
 ```
 district,damage,houses
@@ -24,4 +24,6 @@ and its options are the same. Any rule gives both one result: 7, which is wrong 
 [a bug too](total-damage-taken-for-a-total.md). The first file is correct, and the second has an error of its own, so the first is the one to serve.
 An earlier, stricter rule refused 121 of 500 such surveys. Going by a capital letter or by the row's place would only move the line, as each earlier rule did.
 
-**Test.** `CheckedRowsTest.aSubtotalThatIsOutOfDateIsNotAdded`, expected to fail. `anOrdinaryFileGivesItsRows` has the survey.
+**Fix in 0.4.** Both are refused, and `--totals keep` or `--totals-at` says which it is.
+
+**Test.** `CheckedRowsTest.aSubtotalThatIsOutOfDateIsNotAdded`.

@@ -1,6 +1,6 @@
 # A title that has the key's heading, and as many cells as the header, is taken for the header
 
-Status: open
+Status: fixed
 
 Kind: Wrong, as in 0.2. **Found by** the work on [titles](title-taken-for-header.md), whose fix leaves it.
 
@@ -8,7 +8,7 @@ Kind: Wrong, as in 0.2. **Found by** the work on [titles](title-taken-for-header
 
 **Cause.** The header is the first row that has all the named columns, unless a wider row below has them too.
 
-**Why no fix is possible.** `Road,Type / A1,road / A2,track` with `--key road` has the same shape: the name is in the first cell of the first row, and in the second of the next.
+**Why no rule could tell.** `Road,Type / A1,road / A2,track` with `--key road` has the same shape: the name is in the first cell of the first row, and in the second of the next.
 That file is plain, and its first row is the header. A rule gives both one result.
 
 | Rule | What it does to the plain file |
@@ -17,6 +17,6 @@ That file is plain, and its first row is the header. A rule gives both one resul
 | Refuse both | An ordinary file cannot be imported, since no option names the header's line |
 | Prefer the row that has the name in the same case | That is the later row in both |
 
-**The way around.** `--dry-run` shows the keys. Delete the title.
+**Fix in 0.4.** Both are refused, and the new `--header LINE` takes either.
 
-**Test.** `CheckedRowsTest.norIsOneAsWideAsTheHeader`, expected to fail.
+**Test.** `CheckedRowsTest.norIsOneAsWideAsTheHeader`.

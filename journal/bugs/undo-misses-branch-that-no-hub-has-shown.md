@@ -1,6 +1,6 @@
 # An undo misses the rows of a branch that no hub has yet shown to the unit
 
-Status: open
+Status: fixed
 
 Kind: Wrong. Found while [undo-on-forked-unit-does-nothing](undo-on-forked-unit-does-nothing.md) was fixed.
 
@@ -14,7 +14,7 @@ only refuse every undo that has no hub, or write what it writes now. Hubs could 
 use too. But `resolve` supersedes a repeat just in order to keep the first use, so that would change answers that are signed.
 Sums are not touched, since an opposite names its row by request id.
 
-**Given up, since hubs cannot fix it either.** The last idea was a new merge rule: an undo withdraws its import's rows on every branch. But take two
+**Nor could hubs, with the records of 0.3.** The last idea was a new merge rule: an undo withdraws its import's rows on every branch. But take two
 histories of one unit, and one unchanged `roads.csv`:
 
 | | First | Then, after a restore, with no hub | The user's last word |
@@ -27,10 +27,7 @@ drop a closure in 2. Only the unit's clock could tell them apart, and a restored
 
 Ids that differ each time would not help either: the first import's rows would still be unknown to the undo.
 
-**How bad it is.** A read of the key has the doubt `reused_id`, since its candidate shares an id with a withdrawn record. So no go rests on
-it. A read of the whole kind does not have that doubt.
+**Fix in 0.4.** An undo names a [sheet](../sheets.md) and the versions that it follows, not record ids. One file is one sheet on every branch, so history 1
+ends with no rows. In history 2 the import and the undo are rivals, and the key is in doubt in every read.
 
-**The way around.** `--undo --hub` now takes back what is left. Before, nothing did.
-
-**Test.** `PartOfTheLogTest.andRowsThatItHadFirst`, expected to fail, with `anUndoTakesBackRowsThatAnotherBranchRepeats` as its
-control. `butThoseAreInDoubt` shows the doubt, and `anImportWritesTheSameRecordsBeforeAndAfterAnotherBranchsUndo` the two histories.
+**Test.** `ImportMishapsTest.anUndoTakesBackTheRowsOfABranchThatNoHubHasShown` and `anImportBesideAnotherBranchsUndoOfItIsInDoubtUntilItIsRunWithAHub`.

@@ -1,6 +1,6 @@
 # A report that an undo of 0.2 brought back outlives its original
 
-Status: open
+Status: a limit, with a scan
 
 Kind: Wrong. **Found by** running the limits of [undo-revives-report-that-another-unit-withdrew](undo-revives-report-that-another-unit-withdrew.md) on real processes.
 
@@ -22,5 +22,5 @@ The rest was weighed on paper:
 | Doubt it after the unit's own withdrawal too | The same records come from undoing a bad sheet and typing in its good rows, which must give a go |
 | Find it in a read of a kind, or across logs | A hub would read the history of every key for each such read |
 
-**Test.** `DoubtRulesTest.andAReadOfItsWholeKindSaysSo`, expected to fail. `aReportThatIsSaidAgainAfterAnotherUnitSupersededItIsInDoubt` shows the doubt, and
-`soIsOneThatTheReleaseBeforeSaidAgainTwiceAndThatWasSupersededInBetween` failed before.
+**In 0.4** the doubt is gone too, since it read a key's whole history. No release since 0.3 can write such a record, so one look ends the matter:
+[Limits](../../docs/limits.md#reports-that-02-brought-back) has a scan of a kind's history, which also finds the cases that had no doubt.

@@ -231,13 +231,25 @@ class OwnRecordsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/late-sheet-ages-set-key.md")
-  void aLateReportThatAgreesLeavesARoadAsYoungAsItWas() throws IOException {
-    String late = "{'kind':'road','key':'%s','op':'set','value':'open','time':'2021-03-01'%s}";
+  void aLateSheetThatAgreesLeavesARoadAsYoungAsItWas(@TempDir Path desk) throws IOException {
+    String late = "{'kind':'road','key':'R13','op':'set','value':'open','time':'2021-03-01',%s}";
     cluster.save(1, ROAD.formatted("R12", "open"), ROAD.formatted("R13", "open"));
     String mistake = seen("road", "R13").substring("--seen=".length());
-    cluster.save(
-        1, late.formatted("R12", ""), late.formatted("R13", ",'supersedes':['" + mistake + "']"));
+    cluster.save(1, late.formatted("'supersedes':['" + mistake + "']"));
+    Path survey = Files.writeString(desk.resolve("survey.csv"), "k,v,t\nR12,open,2021-03-01");
+    for (String older : List.of("--json", "--older=skip")) {
+      muster(
+              "import",
+              cluster.folder.unit(1),
+              survey,
+              "--kind=road",
+              "--op=set",
+              "--key=k",
+              "--value=v",
+              "--time=t",
+              older)
+          .exitedWith(older.equals("--json") ? 2 : 0);
+    }
 
     decide("T1", "60s", "--require=road:R12:@age<=6h").exitedWith(0);
     assertThat(decide("T2", "60s", "--require=road:R13:@age<=6h").exitedWith(1).out())

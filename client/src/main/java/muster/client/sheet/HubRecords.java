@@ -10,7 +10,6 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
@@ -46,15 +45,7 @@ public final class HubRecords implements SavedRecords {
   @Override
   public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
       throws IOException {
-    visit(
-        Question.historyOf(kind, sheet),
-        report -> {
-          if (report.series().op() == Op.SHEET
-              && report.status().stands()
-              && !report.superseded()) {
-            visitor.accept(report);
-          }
-        });
+    visit(Question.ofSheets(kind, sheet), visitor);
   }
 
   private void visit(Question subject, Consumer<Report> visitor) throws IOException {

@@ -298,17 +298,6 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/undo-of-02-revived-a-report.md")
-  void andAReadOfItsWholeKindSaysSo() {
-    TestLog said = log(U1, set("open", 5));
-    TestLog again = log(said, set("closed", 3), set("open", 5));
-    TestLog withdrawing = log(U0, record("b", Op.SET, "open", 7, "", lastId(said)));
-
-    assertThat(ask(new Query.Doubts(Keys.all("k"), Page.FIRST), roster, again, withdrawing))
-        .isNotEmpty();
-  }
-
-  @Test
   void aReportThatNoLongerContestsAnotherBranchIsInDoubt() {
     TestLog hidden = log(U1, set("closed", 5), set("typo", 6));
     FieldRecord undo = record("b", Op.SET, "1", 8, "", lastId(hidden));
