@@ -1,5 +1,7 @@
 # The log as the truth about imports
 
+This describes 0.3. [The design of 0.4](sheets.md) replaced much of it.
+
 ## The problem
 
 Nine bugs had one cause. `imports/` said where each import lay and what had replaced it, and `--undo`, `--replaces` and a

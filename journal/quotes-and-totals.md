@@ -1,5 +1,7 @@
 # Stray quotes and totals: what a file cannot say for itself
 
+This describes 0.3. [The design of 0.4](asking-about-files.md) replaced much of it.
+
 ## The problem
 
 Two ditto marks make one valid cell of the rows between them. A row of `total` damage can equal the rows above it. In both cases two

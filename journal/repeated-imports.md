@@ -1,5 +1,7 @@
 # Telling an edited file from a new one
 
+This describes 0.3. [The design of 0.4](sheets.md) replaced much of it.
+
 ## The problem
 
 An import's id is a hash of its rows, so a file with one cell changed is a new import. We refused that when the

@@ -232,10 +232,10 @@ class OwnRecordsTest {
 
   @Test
   void aLateSheetThatAgreesLeavesARoadAsYoungAsItWas(@TempDir Path desk) throws IOException {
-    String late = "{'kind':'road','key':'R13','op':'set','value':'open','time':'2021-03-01',%s}";
+    String late = "{'kind':'road','key':'R13','op':'set','value':'open','time':'2021-03-01',";
     cluster.save(1, ROAD.formatted("R12", "open"), ROAD.formatted("R13", "open"));
     String mistake = seen("road", "R13").substring("--seen=".length());
-    cluster.save(1, late.formatted("'supersedes':['" + mistake + "']"));
+    cluster.save(1, late + "'supersedes':['" + mistake + "']}");
     Path survey = Files.writeString(desk.resolve("survey.csv"), "k,v,t\nR12,open,2021-03-01");
     for (String older : List.of("--json", "--older=skip")) {
       muster(

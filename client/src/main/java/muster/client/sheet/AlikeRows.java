@@ -199,9 +199,22 @@ final class AlikeRows {
     }
     boolean mayOverlap = !(about.timed() && rival.about().timed()) || isNear(rival.about());
     if (compared && mayOverlap && !separate && seen[index] < rival.about().written()) {
-      throw refusal(
-          rival, "some rows of that are " + (hasHub ? "not at hand" : "not seen without --hub"));
+      if (!rival.old() && itsRows <= CheckedRows.SAMPLE_MARKS && testsOf(rival).equals(Set.of(Likeness.AMOUNT))) {
+        compareSample(rival);
+        return;
+      }
+      throw refusal(rival, "some rows of that are " + (hasHub ? "not at hand" : "not seen without --hub"));
     }
+  }
+
+  /** The sheet record of a short import has a mark for each of its amounts. */
+  private void compareSample(KnownImport rival) {
+    Set<Integer> marks = Set.copyOf(rival.content().sample());
+    rows.forEach(row -> {
+      if (marks.contains((int) CheckedRows.markOf(row))) {
+        throw refusal(rival, "both have \"%s\"%s (%s)".formatted(row.key(), Likeness.AMOUNT.text, rows.at(row)));
+      }
+    });
   }
 
   private ImportRefusedException refusal(KnownImport rival, String cause) {

@@ -176,6 +176,11 @@ final class CheckedRows implements Closeable {
     return sample.hashes().stream().map(Long::intValue).toList();
   }
 
+  /** A hash of its key and value, whose low half may be in the sample. */
+  static long markOf(TableRow row) {
+    return Hash.of(new Encoder().text(row.key()).text(row.value())).w0();
+  }
+
   String path() {
     return file.path();
   }
@@ -283,12 +288,11 @@ final class CheckedRows implements Closeable {
   private void count(TableRow row) {
     times.accept(timeOf(row));
     someRows.add(row.cells());
-    Encoder fact = new Encoder().text(row.key()).text(row.value());
     // Sheets of one template share their zeros.
     if (op == Op.ADD && !row.value().equals("0")) {
-      sample.add(Hash.of(fact).w0());
+      sample.add(markOf(row));
     }
-    rowHashes = Fingerprint.sum(rowHashes, Hash.of(fact.i64(row.timeMillis()).text(row.name())));
+    rowHashes = Fingerprint.sum(rowHashes, Hash.of(new Encoder().text(row.key()).text(row.value()).i64(row.timeMillis()).text(row.name())));
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
     if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
       firstRows.put(row.number(), row);

@@ -1,5 +1,9 @@
 package muster.client.sheet;
 
+import muster.client.outbox.DiskRefusedException;
+import muster.proof.roster.RosterChange;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,10 +88,18 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load(file, "add");
     u0.trim();
     assertThat(u0.load(file, "add").changed()).isFalse();
-    assertThat(u0.refusal("rice,7", "add")).contains("not seen without --hub");
-    u0.load("rice,7", "add --hub");
+    assertThat(u0.refusal(site.table("k,v,x~water,100,x~rice,7,x"), "add")).contains("with one amount");
+    u0.load("rice,7", "add");
     u0.load(file, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=7 water=0");
+  }
+
+  @Test
+  void aLongImportThatWasTrimmedIsComparedAtAHub() throws IOException {
+    u0.load(IntStream.range(0, 300).mapToObj(i -> "item" + i + ",1").collect(Collectors.joining("~")), "add");
+    u0.trim();
+    assertThat(u0.refusal("rice,7", "add")).contains("not seen without --hub");
+    assertThat(u0.load("rice,7", "add --hub").changed()).isTrue();
   }
 
   @Test
@@ -334,11 +346,11 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load("a,1~b,2~c,4", "add");
     SiteUnit heir = site.carry(u0, 2);
     assertThat(heir.refusal("a,1~b,2~c,5", "add")).contains("may be a version");
-    assertThat(heir.refusal("d,5", "add")).contains("--hub");
-    assertThat(heir.refusal(site.table("k,v,x~a,1,x~d,5,x"), "add --hub"))
+    heir.load("d,5", "add");
+    assertThat(heir.refusal(site.table("k,v,x~a,1,x~e,5,x"), "add --hub"))
         .contains("with one amount");
     heir.load("a,8~c,16", "add --hub");
-    assertThat(site.sureValues()).isEqualTo("a=9 b=2 c=20");
+    assertThat(site.sureValues()).isEqualTo("a=9 b=2 c=20 d=5");
   }
 
   @ParameterizedTest
@@ -391,7 +403,7 @@ class ImportMishapsTest extends OnAnImportSite {
 
   /**
    * The model is a list of the reports that stand. A refusal, or a command that is run again, must
-   * leave every value as it was. Under set, half of the restores fork the log, and so contest keys.
+   * leave every value as it was.
    */
   @ParameterizedTest
   @MethodSource("seeds")
@@ -472,6 +484,64 @@ class ImportMishapsTest extends OnAnImportSite {
           .containsExactlyElementsOf(expected.entrySet().stream().map(Object::toString).toList());
     }
     assertThat(withdrawals).isPositive();
+  }
+
+  /** The unit is restored again and again. Its clock is right, so the latest report must win. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theLatestReportThatWasNotTakenBackWinsOnEveryBranch(int seed) throws IOException {
+    record Said(String sheet, String key, int step) {}
+    Random random = new Random(new Random(seed).nextLong());
+    List<Said> truth = new ArrayList<>();
+    List<String> sheets = new ArrayList<>();
+    List<SiteUnit.Backup> backups = new ArrayList<>();
+    for (int step = 1; step <= 40; step++) {
+      backups.add(u0.backup());
+      int draw = random.nextInt(10);
+      String key = "R" + random.nextInt(3);
+      if (draw < 2) {
+        u0.revert(backups.get(random.nextInt(backups.size())));
+      } else if (draw < 4) {
+        u0.report(key, "" + step);
+        truth.add(new Said("", key, step));
+      } else if (draw < 7 || sheets.isEmpty()) {
+        sheets.add("s" + step);
+        u0.load(key + "," + step + "~S," + step, "set --sheet " + sheets.getLast());
+        truth.addAll(List.of(new Said(sheets.getLast(), key, step), new Said(sheets.getLast(), "S", step)));
+      } else {
+        String sheet = sheets.remove(random.nextInt(sheets.size()));
+        u0.undo("--hub --sheet " + sheet);
+        truth.removeIf(said -> said.sheet().equals(sheet));
+      }
+      Map<String, Integer> latest = new TreeMap<>();
+      truth.forEach(said -> latest.put(said.key(), said.step()));
+      assertThat(site.sureValues().replace("?", ""))
+          .as("step %d", step)
+          .isEqualTo(latest.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
+    }
+  }
+
+  @Test
+  void aFullDiskRefusesAnImportWhole() throws IOException {
+    u0.load("water,5", "add");
+    TableFile file = site.sheet("rice,7");
+    u0.disk.setFull(true);
+    assertThatThrownBy(() -> u0.load(file, "add")).isInstanceOf(DiskRefusedException.class);
+    u0.disk.setFull(false);
+    assertThat(u0.load(file, "add").changed()).isTrue();
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=5");
+  }
+
+  @Test
+  void aRenamedHeirStillKnowsItsImport() throws IOException {
+    TableFile file = site.sheet("a,1~b,2");
+    u0.load(file, "add");
+    SiteUnit heir = site.carry(u0, 3);
+    site.change(new RosterChange.SetUnit(heir.id, "north", "", List.of(0)));
+    heir.load(file, "add");
+    assertThat(site.sureValues()).isEqualTo("a=1 b=2");
+    heir.load(file, "add --undo");
+    assertThat(site.sureValues()).isEqualTo("a=0 b=0");
   }
 
   static IntStream seeds() {

@@ -197,9 +197,11 @@ final class SiteUnit implements ImportingUnit {
 
   @Override
   public Lineage place(Entry entry) throws IOException {
-    try (Outbox outbox = open()) {
-      return outbox.place(entry);
+    if (entry.size() > log.size()) {
+      return Lineage.BEYOND_END;
     }
+    boolean isOwn = entry.equals(ImportSite.entryOf(id, log.subList(0, (int) entry.size())));
+    return isOwn ? Lineage.ON_LOG : Lineage.OFF_LOG;
   }
 
   @Override
