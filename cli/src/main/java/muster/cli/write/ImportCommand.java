@@ -25,7 +25,6 @@ import muster.client.sheet.ImportingUnit;
 import muster.client.sheet.SavedRecords;
 import muster.client.sheet.TableFile;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -124,10 +123,10 @@ public final class ImportCommand implements Callable<Integer> {
             ? null
             : TableFile.of(file);
     try {
-      return flags.runOn(importer, table);
+      return flags.runOn(importer, submitter.folder(), table);
     } catch (DiskRefusedException _) {
       submitter.makeRoom();
-      return flags.runOn(importer, table);
+      return flags.runOn(importer, submitter.folder(), table);
     }
   }
 
@@ -135,7 +134,7 @@ public final class ImportCommand implements Callable<Integer> {
     return new ImportingUnit() {
       @Override
       public UnitFolder folder() throws IOException {
-        return UnitFolder.read(submitter.folder().path(), UnitOptions.defaults());
+        return submitter.folder().readAgain();
       }
 
       @Override

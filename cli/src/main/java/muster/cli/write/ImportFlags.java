@@ -5,17 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import muster.cli.CommandFailure;
+import muster.cli.read.ProofFiles;
+import muster.client.count.CountBasis;
 import muster.client.sheet.ImportRequest;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.sheet.Imported;
 import muster.client.sheet.Importer;
 import muster.client.sheet.TableFile;
+import muster.client.unit.UnitFolder;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -25,7 +30,7 @@ final class ImportFlags {
   @Option(names = "--kind", required = true, paramLabel = "K", description = "The records' kind.")
   private String kind;
 
-  @Option(names = "--op", paramLabel = "OP", description = "set, add or log.")
+  @Option(names = "--op", paramLabel = "OP", description = "set, add, log or count.")
   private @Nullable Op op;
 
   @Option(
@@ -62,6 +67,12 @@ final class ImportFlags {
       description =
           "The columns that name a row, such as a waybill number. A name counts once for a key, at any unit.")
   private List<String> nameBy = new ArrayList<>();
+
+  @Option(
+      names = "--seen",
+      paramLabel = "PROOF",
+      description = "Under count, a proof from before the counting began.")
+  private @Nullable Path seen;
 
   @Option(
       names = "--date-format",
@@ -106,7 +117,7 @@ final class ImportFlags {
       names = "--older",
       paramLabel = "skip|keep",
       description =
-          "Under set, what to do with rows that are older than a report of this unit (default: refuse them).")
+          "Under set or count, what to do with rows that are older than a report of this unit (default: refuse them).")
   private @Nullable Treatment older;
 
   @Option(
@@ -152,7 +163,7 @@ final class ImportFlags {
   private boolean dryRun;
 
   /** Imports the file or takes it back, as the options say. */
-  Imported runOn(Importer importer, @Nullable TableFile file) throws IOException {
+  Imported runOn(Importer importer, UnitFolder unit, @Nullable TableFile file) throws IOException {
     ImportRequest request =
         new ImportRequest(kind)
             .op(op)
@@ -169,6 +180,7 @@ final class ImportFlags {
             .totalsAt(totalsAt)
             .total(total)
             .older(older)
+            .seen(basisFor(unit))
             .encoding(encoding)
             .header(header)
             .multiline(multiline)
@@ -184,6 +196,16 @@ final class ImportFlags {
           "There is no file to import.", "Only --undo can do without one.");
     }
     return importer.run(request, file);
+  }
+
+  private @Nullable CountBasis basisFor(UnitFolder unit) throws IOException {
+    try {
+      return seen == null ? null : CountBasis.of(ProofFiles.read(seen), unit);
+    } catch (MalformedException e) {
+      throw CommandFailure.badInput(
+          "Nothing was written: " + e.getMessage() + ".",
+          "--seen takes a file that `muster query -o` wrote.");
+    }
   }
 
   boolean undo() {

@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,12 +40,20 @@ final class ImportRoute {
   /** The parameters that are no options of the command. */
   private static final Set<String> OWN = Set.of("file", "saved", "hub", "wait");
 
+  private static final String UPLOAD = ".upload";
+
   private final Unit unit;
   private final DispatchRoutes dispatch;
 
-  ImportRoute(Unit unit, DispatchRoutes dispatch) {
+  ImportRoute(Unit unit, DispatchRoutes dispatch) throws IOException {
     this.unit = unit;
     this.dispatch = dispatch;
+    try (DirectoryStream<Path> leftByAKill =
+        Files.newDirectoryStream(unit.folder().path(), UPLOAD + "*")) {
+      for (Path upload : leftByAKill) {
+        Files.delete(upload);
+      }
+    }
   }
 
   JsonReply answer(InputStream body, Map<String, List<String>> parameters, Saving saving)
@@ -57,7 +66,7 @@ final class ImportRoute {
         isOn(parameters, "hub") ? new HubRecords(dispatch.openHub(), unit.roster()) : null;
     long savedMillis = saved == null ? System.currentTimeMillis() : Times.ISO_UTC.millis(saved);
     Imported imported;
-    Path upload = Files.createTempFile(unit.folder().path(), ".upload", "");
+    Path upload = Files.createTempFile(unit.folder().path(), UPLOAD, "");
     try {
       long bytes = receive(body, upload);
       // Two uploads with no name are not one file.
@@ -66,7 +75,9 @@ final class ImportRoute {
       MalformedException.require(
           name != null || !isOn(parameters, "separate"),
           "separate needs file, so that a retry counts once");
-      imported = flags.runOn(new Importer(ImportingUnit.of(unit), hub), bytes == 0 ? null : file);
+      imported =
+          flags.runOn(
+              new Importer(ImportingUnit.of(unit), hub), unit.folder(), bytes == 0 ? null : file);
     } finally {
       Files.delete(upload);
     }

@@ -107,6 +107,7 @@ final class LocalRoutes {
   private final Path folder;
   private final UnitHandle.Local handle;
   private final DispatchRoutes dispatch;
+  private final ImportRoute imports;
   private final NearMisses nearMisses;
   private final byte[] token;
   private final Consumer<String> log;
@@ -122,6 +123,7 @@ final class LocalRoutes {
     this.nearMisses = NearMisses.after(unit);
     this.handle = handle;
     this.dispatch = dispatch;
+    this.imports = new ImportRoute(handle.unit(), dispatch);
     this.token = token.getBytes(UTF_8);
     this.log = log;
   }
@@ -254,8 +256,7 @@ final class LocalRoutes {
     Duration wait =
         waitOf(Map.of("wait", parameters.getOrDefault("wait", List.of("30s")).getLast()), "");
     DispatchRoutes.JsonReply reply =
-        new ImportRoute(handle.unit(), dispatch)
-            .answer(app.body(), parameters, (from, to) -> sent(app, from, to, wait));
+        imports.answer(app.body(), parameters, (from, to) -> sent(app, from, to, wait));
     app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
   }
 

@@ -1,6 +1,7 @@
 package muster.cli.write;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.cli.Main;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.client.unit.Unit;
@@ -103,6 +106,53 @@ class ImportTest {
             cluster.folder.hub(0))
         .exitedWith(0);
     assertThat(values("ledger")).isEqualTo("A=0");
+  }
+
+  @Test
+  void aSheetOfCountsCoversWhatItsProofHas() throws IOException {
+    run(0, "shelf", csv("depot,n\nA,40\n"), ADD).exitedWith(0);
+    Path proof = temp.resolve("before.proof");
+    muster("query", cluster.folder.hub(0), "--kind=shelf", "--fresh=60s", "-o", proof)
+        .exitedWith(0);
+    String count = "--op count --key depot --value n --seen ";
+    Path found = csv("depot,n\nA,35\n");
+    assertThat(run(1, "shelf", found, count + found).exitedWith(2).err()).contains("--seen takes");
+    run(1, "shelf", found, count + proof).exitedWith(0);
+    run(0, "shelf", csv("depot,n\nA,2\n"), ADD).exitedWith(0);
+    assertThat(values("shelf")).isEqualTo("A=37");
+  }
+
+  /** The rows alone would take three times its heap. */
+  @Test
+  void aLongFileNeedsLittleMemory() throws Exception {
+    Path file =
+        Files.write(
+            temp.resolve("long.csv"),
+            IntStream.range(-1, 1_000_000)
+                .mapToObj(row -> row < 0 ? "k,v" : "h" + row + ",1")
+                .toList());
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process command =
+        new ProcessBuilder(
+                java,
+                "-Xmx48m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "import",
+                cluster.folder.unit(2).toString(),
+                file.toString(),
+                "--kind=long",
+                "--op=set",
+                "--key=k",
+                "--value=v",
+                "--dry-run")
+            .redirectErrorStream(true)
+            .start();
+    assertThat(new String(command.getInputStream().readAllBytes(), UTF_8))
+        .contains("1,000,000 rows");
+    assertThat(command.waitFor()).isZero();
   }
 
   @Test

@@ -87,6 +87,11 @@ public final class CountBasis {
         setAmounts);
   }
 
+  /** What a count says that includes nothing further, such as a row of a sheet. */
+  public Count plainCount() {
+    return new Count(covers, List.of(), List.of(), checked);
+  }
+
   public boolean isComplete() {
     return proof.label() == Label.COMPLETE;
   }
@@ -127,7 +132,7 @@ public final class CountBasis {
   }
 
   /** A time that has passed, by the clocks of enough hubs to prove a read. */
-  long asOfMillis() {
+  public long asOfMillis() {
     return Objects.requireNonNullElse(proof.currency().asOfMillis(), 0L);
   }
 }

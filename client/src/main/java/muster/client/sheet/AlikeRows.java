@@ -199,11 +199,14 @@ final class AlikeRows {
     }
     boolean mayOverlap = !(about.timed() && rival.about().timed()) || isNear(rival.about());
     if (compared && mayOverlap && !separate && seen[index] < rival.about().written()) {
-      if (!rival.old() && itsRows <= CheckedRows.SAMPLE_MARKS && testsOf(rival).equals(Set.of(Likeness.AMOUNT))) {
+      if (!rival.old()
+          && itsRows <= CheckedRows.SAMPLE_MARKS
+          && testsOf(rival).equals(Set.of(Likeness.AMOUNT))) {
         compareSample(rival);
         return;
       }
-      throw refusal(rival, "some rows of that are " + (hasHub ? "not at hand" : "not seen without --hub"));
+      throw refusal(
+          rival, "some rows of that are " + (hasHub ? "not at hand" : "not seen without --hub"));
     }
   }
 
@@ -212,7 +215,9 @@ final class AlikeRows {
     Set<Integer> marks = Set.copyOf(rival.content().sample());
     rows.forEach(row -> {
       if (marks.contains((int) CheckedRows.markOf(row))) {
-        throw refusal(rival, "both have \"%s\"%s (%s)".formatted(row.key(), Likeness.AMOUNT.text, rows.at(row)));
+        throw refusal(
+            rival,
+            "both have \"%s\"%s (%s)".formatted(row.key(), Likeness.AMOUNT.text, rows.at(row)));
       }
     });
   }

@@ -1,5 +1,7 @@
 package muster.client.sheet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -28,6 +30,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetVersion;
@@ -66,9 +69,14 @@ final class CheckedRows implements Closeable {
   private Hash rowHashes = Hash.ZERO;
 
   CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
-    if (request.op == null || !Op.OF_VALUES.contains(request.op) || request.key.isEmpty()) {
+    if (request.op == null || request.op == Op.SHEET || request.key.isEmpty()) {
       throw new ImportRefusedException(
-          "A file needs --op and --key.", "The op is set, add or log.");
+          "A file needs --op and --key.", "The op is set, add, log or count.");
+    }
+    if (request.op == Op.COUNT && request.seen == null) {
+      throw new ImportRefusedException(
+          "--op count needs to know what was on record before the counting began.",
+          "Give --seen, with a file that `muster query -o` wrote then.");
     }
     this.request = request;
     this.op = request.op;
@@ -119,7 +127,7 @@ final class CheckedRows implements Closeable {
         if (!again) {
           action.accept(row);
         }
-      } else if (op == Op.SET || seed.isEmpty()) {
+      } else if (op == Op.SET || op == Op.COUNT || seed.isEmpty()) {
         action.accept(row);
       } else {
         Encoder name =
@@ -145,7 +153,7 @@ final class CheckedRows implements Closeable {
   }
 
   Description description() {
-    Fingerprint print = Fingerprint.NONE;
+    Fingerprint print = new Fingerprint(Hash.ZERO, basis());
     for (Map.Entry<Label, Fingerprint> labelled : prints.entrySet()) {
       print = leftOut.contains(labelled.getKey()) ? print : print.with(labelled.getValue());
     }
@@ -168,7 +176,14 @@ final class CheckedRows implements Closeable {
 
   /** The same for the same records, whatever their order and the file's other columns. */
   Hash version() {
-    return Hash.of(new Encoder().u8(op.code()).hash(rowHashes));
+    return Hash.of(new Encoder().u8(op.code()).hash(Fingerprint.sum(rowHashes, basis())));
+  }
+
+  /** The same amounts, counted after another proof, are other counts. */
+  private Hash basis() {
+    return request.seen == null
+        ? Hash.ZERO
+        : Hash.of(new Encoder().list(request.seen.covers(), Entry::write));
   }
 
   /** See {@link SheetVersion#sample}. */
@@ -194,6 +209,20 @@ final class CheckedRows implements Closeable {
     return request.time == null ? untimedMillis : row.timeMillis();
   }
 
+  /** A row's record in version 2. A slow clock cannot date a count before its proof. */
+  FieldRecord record(TableRow row, Details details) {
+    return FieldRecord.of(
+        request.kind,
+        row.key(),
+        op,
+        Math.max(timeOf(row), request.seenMillis),
+        "",
+        List.of(),
+        row.value().getBytes(UTF_8),
+        new byte[0],
+        request.seen == null ? details : details.withCount(request.seen));
+  }
+
   long skipped() {
     return rowsRead - times.getCount();
   }
@@ -207,9 +236,7 @@ final class CheckedRows implements Closeable {
   }
 
   List<FieldRecord> preview() {
-    return firstRows.values().stream()
-        .map(row -> row.record(request.kind, op, timeOf(row), ""))
-        .toList();
+    return firstRows.values().stream().map(row -> record(row, Details.NONE)).toList();
   }
 
   @Override
@@ -242,7 +269,8 @@ final class CheckedRows implements Closeable {
     long millis = mapping.timeMillis(row);
     String name = Details.NONE.withName(mapping.name(row)).name();
     FieldRecord record =
-        new TableRow(key, value, millis, name, 0, 0, 0).record(request.kind, op, millis, "");
+        new TableRow(key, value, millis, name, 0, 0, 0)
+            .record(request.kind, op.series(), millis, "");
     Fingerprint print = Fingerprint.of(record, row.json());
     prints.merge(label, print, Fingerprint::with);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
@@ -292,7 +320,15 @@ final class CheckedRows implements Closeable {
     if (op == Op.ADD && !row.value().equals("0")) {
       sample.add(markOf(row));
     }
-    rowHashes = Fingerprint.sum(rowHashes, Hash.of(new Encoder().text(row.key()).text(row.value()).i64(row.timeMillis()).text(row.name())));
+    rowHashes =
+        Fingerprint.sum(
+            rowHashes,
+            Hash.of(
+                new Encoder()
+                    .text(row.key())
+                    .text(row.value())
+                    .i64(row.timeMillis())
+                    .text(row.name())));
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
     if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
       firstRows.put(row.number(), row);
@@ -317,6 +353,13 @@ final class CheckedRows implements Closeable {
           other,
           "the name \"" + one.name() + "\" is repeated from",
           " with the same key; add a column to --name-by");
+    }
+    if (op == Op.COUNT) {
+      return clash(
+          one,
+          other,
+          "the key \"" + one.key() + "\" is repeated from",
+          "; add them up in one row, or add a column to --key");
     }
     boolean timed = request.time != null;
     if (op == Op.SET

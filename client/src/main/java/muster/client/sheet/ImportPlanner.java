@@ -227,6 +227,7 @@ final class ImportPlanner {
   private List<KnownImport> rivalsOf(@Nullable KnownImport replaced) {
     return standing.stream()
         .filter(rival -> rival.kind().equals(request.kind) && rival.about().op() == about.op())
+        .filter(rival -> about.op() != Op.COUNT)
         .filter(rival -> about.op() != Op.SET || (request.separate && about.timed()))
         .filter(rival ->
             !hasContent(rival)

@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import muster.client.count.CountBasis;
 import muster.client.table.Numerals;
 import muster.client.table.Table;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.Count;
 import muster.proof.log.Op;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +43,8 @@ public final class ImportRequest {
   Set<Long> totalsAt = Set.of();
   @Nullable BigInteger total;
   @Nullable Treatment older;
+  @Nullable Count seen;
+  long seenMillis = Long.MIN_VALUE;
   Charset encoding = UTF_8;
   long header;
   boolean multiline;
@@ -117,6 +123,13 @@ public final class ImportRequest {
     return this;
   }
 
+  /** For {@link Op#COUNT}: what was on record before the counting began. */
+  public ImportRequest seen(@Nullable CountBasis basis) {
+    seen = basis == null ? null : basis.plainCount();
+    seenMillis = basis == null ? Long.MIN_VALUE : basis.asOfMillis();
+    return this;
+  }
+
   public ImportRequest encoding(Charset ofFile) {
     encoding = ofFile;
     return this;
@@ -164,6 +177,12 @@ public final class ImportRequest {
       throw new ImportRefusedException(
           "An option is empty.", "Name a kind, and each column or sheet.");
     }
+    try {
+      Keys _ = Keys.one(kind, Objects.requireNonNullElse(sheet, ""));
+    } catch (MalformedException e) {
+      throw new ImportRefusedException(
+          "--kind or --sheet will not do: " + e.getMessage() + ".", "");
+    }
     if (undo && (separate || newVersion)) {
       throw new ImportRefusedException("--undo does not go with --separate or --new-version.", "");
     }
@@ -182,13 +201,14 @@ public final class ImportRequest {
     requireUse("--totals", totals != null, "--op add", hasAmounts());
     requireUse("--totals-at", !totalsAt.isEmpty(), "--op add", hasAmounts());
     requireUse("--total", total != null, "--op add", hasAmounts());
-    requireUse("--older", older != null, "--op set", op == Op.SET);
+    requireUse("--older", older != null, "--op set or count", op == Op.SET || op == Op.COUNT);
+    requireUse("--seen", seen != null, "--op count", op == Op.COUNT);
     requireUse("--name-by", !nameBy.isEmpty(), "--op add or log", op == Op.ADD || op == Op.LOG);
     requireUse("--new-version", newVersion, "--sheet", sheet != null);
   }
 
   boolean hasAmounts() {
-    return op == Op.ADD;
+    return op == Op.ADD || op == Op.COUNT;
   }
 
   /** Every column that is named, with those of the key first. */

@@ -50,8 +50,8 @@ final class ImportTurn {
     Entry end = request.dryRun ? peek(unit.folder()) : unit.end();
     UnitFolder folder = unit.folder();
     hasSheets = folder.roster().allows(ReleaseLevel.V0_4);
-    if (!hasSheets && (request.sheet != null || !request.nameBy.isEmpty())) {
-      throw RecordVersions.needsRelease(request.sheet != null ? "--sheet" : "--name-by");
+    if (!hasSheets && saysWhatItIs()) {
+      throw RecordVersions.needsRelease("An import with --sheet, --name-by or --op count");
     }
     notes = ImportNotes.read(folder, end, request.dryRun ? _ -> Lineage.NOT_KEPT : unit::place);
     boolean needsLog =
@@ -122,7 +122,7 @@ final class ImportTurn {
   }
 
   private Imported write(Write plan, CheckedRows rows) throws IOException {
-    if (request.sheet == null && request.nameBy.isEmpty()) {
+    if (!saysWhatItIs()) {
       requireAllImportsKnown();
     }
     new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
@@ -226,6 +226,11 @@ final class ImportTurn {
       // The records are queued. As after a kill, the next import makes these notes from the log.
     }
     return span;
+  }
+
+  /** Whether its rows count once, whatever else the unit has imported. */
+  private boolean saysWhatItIs() {
+    return request.sheet != null || !request.nameBy.isEmpty() || request.op == Op.COUNT;
   }
 
   private void requireAllImportsKnown() throws IOException {

@@ -41,11 +41,12 @@ final class KeptParts implements Closeable {
   /** Whether any part of that version could serve for these rows. */
   static boolean mayServe(KnownImport last, Description about) {
     Description its = last.about();
-    // The rows of a report take the time of each saving.
+    // The rows of a report take the time of each saving, and counts cover what each proof has.
     return last.end() > 0
         && its.op() == about.op()
         && its.timed() == about.timed()
         && !about.reportsAsSaved()
+        && about.op() != Op.COUNT
         && last.content().parts().size() + SheetWriter.MAX_NEW_PARTS <= SheetVersion.MAX_ITEMS;
   }
 

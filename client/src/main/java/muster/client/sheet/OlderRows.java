@@ -11,7 +11,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import muster.client.sheet.ImportRequest.Treatment;
-import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Stops {@code set} rows that are older than a report of this unit. A unit's last record of a key
  * is its word, so such a row would hide the later report, or make it old if they agree. Readers are
  * told of any report that the outbox no longer has.
+ *
+ * <p>The same holds for counts, which must not be older than their proof either.
  */
 final class OlderRows implements Closeable {
   private final CheckedRows rows;
@@ -41,6 +42,7 @@ final class OlderRows implements Closeable {
   /** The last row, if it is older than the report. A later row of its key may yet come. */
   private @Nullable TableRow older;
 
+  private long seenMillis = Long.MIN_VALUE;
   private long skipped;
 
   /** It passes on the rows that are to be written. */
@@ -58,8 +60,10 @@ final class OlderRows implements Closeable {
   /**
    * Reads the unit's reports. Of imported ones, only those of {@code standing} will still count.
    */
-  void readReports(OwnRecords own, String kind, List<KnownImport> standing) throws IOException {
+  void readReports(OwnRecords own, ImportRequest request, List<KnownImport> standing)
+      throws IOException {
     imports = standing;
+    seenMillis = request.seenMillis;
     RowOwners owners = new RowOwners(standing);
     long firstMillis = rows.description().firstMillis();
     long self = own.end().unit();
@@ -74,9 +78,9 @@ final class OlderRows implements Closeable {
         }
       }
       if (!withdrawn
-          && record.op() == Op.SET
+          && record.op() == request.op
           && record.timeMillis() > firstMillis
-          && record.kind().equals(kind)) {
+          && record.kind().equals(request.kind)) {
         int owner = owners.indexOf(record);
         if (owner >= 0 || !RowOwners.isRow(record)) {
           reports.add(
@@ -105,6 +109,10 @@ final class OlderRows implements Closeable {
     }
     boolean isOlder =
         report != null && report.key().equals(row.key()) && report.timeMillis() > rows.timeOf(row);
+    if (rows.timeOf(row) < seenMillis) {
+      requireTreatment(row);
+      isOlder = true;
+    }
     older = isOlder && treatment == null ? row : null;
     if (isOlder && treatment == Treatment.SKIP) {
       skipped++;
@@ -141,6 +149,15 @@ final class OlderRows implements Closeable {
   @Override
   public void close() throws IOException {
     reports.close();
+  }
+
+  private void requireTreatment(TableRow count) {
+    if (treatment == null) {
+      throw new ImportRefusedException(
+          "%s: %s is dated %s, before the proof, so its count would swallow whatever came between."
+              .formatted(rows.path(), rows.at(count), Instant.ofEpochMilli(rows.timeOf(count))),
+          "Give a proof from before the counting. If nothing came between, give --older keep.");
+    }
   }
 
   private int offsetOf(long position) {

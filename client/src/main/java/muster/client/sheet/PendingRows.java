@@ -61,10 +61,10 @@ final class PendingRows implements Closeable {
     Treatment older = request.older == null && request.separate ? Treatment.KEEP : request.older;
     try (KeptParts kept = new KeptParts(scratch, last);
         OlderRows filter = new OlderRows(scratch, rows, older, this::add)) {
-      if (request.op == Op.SET && older != Treatment.KEEP) {
+      if ((request.op == Op.SET || request.op == Op.COUNT) && older != Treatment.KEEP) {
         filter.readReports(
             own,
-            request.kind,
+            request,
             known.standing().stream()
                 .filter(other -> !other.equals(replaced) && !heads.contains(other))
                 .toList());

@@ -1,7 +1,5 @@
 package muster.client.sheet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -9,7 +7,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -82,19 +79,11 @@ final class SheetWriter {
             sample.stream().limit(CheckedRows.SAMPLE_MARKS).toList());
     last.add(record(kind, plan.sheet(), content, replaced, about, rows.total()));
 
-    Op op = Objects.requireNonNull(about.op());
     return pending.records(
         Collections.emptyIterator(),
         (row, index) ->
-            FieldRecord.of(
-                kind,
-                row.key(),
-                op,
-                rows.timeOf(row),
-                "",
-                List.of(),
-                row.value().getBytes(UTF_8),
-                new byte[0],
+            rows.record(
+                row,
                 Details.NONE
                     .withName(row.name())
                     .withRow(new SheetRow(plan.sheet(), added.get((int) (index / partRows))))),

@@ -1,11 +1,8 @@
 package muster.client.sheet;
 
-import muster.client.outbox.DiskRefusedException;
-import muster.proof.roster.RosterChange;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,11 +15,13 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.roster.RosterChange;
 import org.assertj.core.api.Assertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -88,7 +87,8 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.load(file, "add");
     u0.trim();
     assertThat(u0.load(file, "add").changed()).isFalse();
-    assertThat(u0.refusal(site.table("k,v,x~water,100,x~rice,7,x"), "add")).contains("with one amount");
+    assertThat(u0.refusal(site.table("k,v,x~water,100,x~rice,7,x"), "add"))
+        .contains("with one amount");
     u0.load("rice,7", "add");
     u0.load(file, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=7 water=0");
@@ -96,7 +96,9 @@ class ImportMishapsTest extends OnAnImportSite {
 
   @Test
   void aLongImportThatWasTrimmedIsComparedAtAHub() throws IOException {
-    u0.load(IntStream.range(0, 300).mapToObj(i -> "item" + i + ",1").collect(Collectors.joining("~")), "add");
+    u0.load(
+        IntStream.range(0, 300).mapToObj(i -> "item" + i + ",1").collect(Collectors.joining("~")),
+        "add");
     u0.trim();
     assertThat(u0.refusal("rice,7", "add")).contains("not seen without --hub");
     assertThat(u0.load("rice,7", "add --hub").changed()).isTrue();
@@ -507,7 +509,8 @@ class ImportMishapsTest extends OnAnImportSite {
       } else if (draw < 7 || sheets.isEmpty()) {
         sheets.add("s" + step);
         u0.load(key + "," + step + "~S," + step, "set --sheet " + sheets.getLast());
-        truth.addAll(List.of(new Said(sheets.getLast(), key, step), new Said(sheets.getLast(), "S", step)));
+        truth.addAll(
+            List.of(new Said(sheets.getLast(), key, step), new Said(sheets.getLast(), "S", step)));
       } else {
         String sheet = sheets.remove(random.nextInt(sheets.size()));
         u0.undo("--hub --sheet " + sheet);
@@ -517,7 +520,8 @@ class ImportMishapsTest extends OnAnImportSite {
       truth.forEach(said -> latest.put(said.key(), said.step()));
       assertThat(site.sureValues().replace("?", ""))
           .as("step %d", step)
-          .isEqualTo(latest.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
+          .isEqualTo(
+              latest.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
     }
   }
 

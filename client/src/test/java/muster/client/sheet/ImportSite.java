@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
 import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Count;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
@@ -35,6 +36,7 @@ import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Units with real outboxes in memory, and the merge in place of hubs. Its clock moves when asked.
@@ -51,6 +53,8 @@ final class ImportSite implements SavedRecords {
 
   private final ClusterPlan plan;
   private final List<SiteUnit> units = new ArrayList<>();
+  @Nullable Count proved;
+  long provedMillis;
   private Roster roster;
   private long nowMillis = Instant.parse("2027-02-01T00:00:00Z").toEpochMilli();
   private int files;
@@ -104,6 +108,13 @@ final class ImportSite implements SavedRecords {
 
   void revoke(SiteUnit unit, int keep) {
     change(new RosterChange.Revoke(entryOf(unit.id, unit.log.subList(0, keep))));
+  }
+
+  /** Takes the proof that {@code --seen} stands for. */
+  void prove() {
+    proved =
+        new Count(branches.keySet().stream().sorted().toList(), List.of(), List.of(), List.of());
+    provedMillis = tick();
   }
 
   long tick() {

@@ -62,6 +62,11 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void aNameThatIsTooLongIsRefused() throws IOException {
+    assertThat(u0.refusal("water,1", "add --sheet " + "s".repeat(2000))).contains("--sheet");
+  }
+
+  @Test
   void anUndoNeedsNoFileNoNotesAndNoOutbox() throws IOException {
     u0.load("water,100", LEDGER);
     u0.trim();

@@ -75,10 +75,15 @@ final class SiteUnit implements ImportingUnit {
             () -> Instant.ofEpochMilli(site.tick()),
             site.random,
             new Importer.Listener() {});
+    ImportRequest request = request(words);
+    if (words.contains("--seen")) {
+      request.seen = site.proved;
+      request.seenMillis = site.provedMillis;
+    }
     try {
       return words.contains("--undo")
-          ? importer.undo(request(words), file)
-          : importer.run(request(words), Objects.requireNonNull(file));
+          ? importer.undo(request, file)
+          : importer.run(request, Objects.requireNonNull(file));
     } finally {
       dead = false;
     }
@@ -228,7 +233,10 @@ final class SiteUnit implements ImportingUnit {
 
   static ImportRequest request(List<String> words) {
     ImportRequest request =
-        new ImportRequest(ImportSite.KIND).op(Op.parse(words.getFirst())).key("k").value("v");
+        new ImportRequest(ImportSite.KIND)
+            .op(Op.valueOf(words.getFirst().toUpperCase(Locale.ROOT)))
+            .key("k")
+            .value("v");
     for (Iterator<String> rest = words.listIterator(1); rest.hasNext(); ) {
       switch (rest.next()) {
         case "--kind" ->
@@ -254,7 +262,7 @@ final class SiteUnit implements ImportingUnit {
         case "--replaces" -> request.replaces(rest.next());
         case "--separate" -> request.separate(true);
         case "--dry-run" -> request.dryRun(true);
-        case "--undo", "--hub" -> {}
+        case "--undo", "--hub", "--seen" -> {}
         default -> throw new AssertionError(words);
       }
     }

@@ -1,0 +1,76 @@
+package muster.client.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files of what was found on the shelves. */
+class CountSheetsTest extends OnAnImportSite {
+  private static final String COUNT = "count --seen";
+
+  @BeforeEach
+  void deliver() throws IOException {
+    u0.load("water,500~rice,70~oil,9", "add --sheet delivery");
+    site.prove();
+  }
+
+  @Test
+  void itStatesEachSumAndCountsOnceAtAnyUnit() throws IOException {
+    TableFile found = site.sheet("water,430~rice,0~tents,4");
+    u1.load(found, COUNT);
+    u0.load("water,200", "add --sheet later");
+    assertThat(u1.load(found, COUNT).changed()).isFalse();
+    u0.load(found, COUNT);
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=0 tents=4 water=630");
+  }
+
+  @Test
+  void itIsCorrectedAndUndoneAsAnySheet() throws IOException {
+    u1.load("water,43~rice,60", COUNT + " --sheet shelves");
+    u1.load("water,430", COUNT + " --sheet shelves");
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=70 water=430");
+    u1.undo("--sheet shelves");
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=70 water=500");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --sheet shelves"})
+  void theSameAmountsAfterAnotherProofAreAnotherCount(String options) throws IOException {
+    TableFile found = site.sheet("water,430");
+    u1.load(found, COUNT + options);
+    u0.load("water,200", "add --sheet later");
+    site.prove();
+    assertThat(u1.refusal(found, COUNT + options))
+        .contains("line 2", "before the proof", "--older keep");
+    u1.load(site.resaved(found), COUNT + options);
+    assertThat(site.sureValues()).endsWith("water=430");
+  }
+
+  @Test
+  void aDeliveryDuringTheCountingIsInDoubt() throws IOException {
+    u0.load("water,200", "add --sheet later");
+    u1.load("water,430~rice,60", COUNT);
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void anEarlierStocktakeHidesNoLaterOne() throws IOException {
+    TableFile earlier = site.sheet("water,430~rice,60");
+    u1.load("water,400", COUNT);
+    assertThat(u1.refusal(earlier, COUNT)).contains("would hide a later report");
+    u1.load(earlier, COUNT + " --older skip");
+    assertThat(site.sureValues()).isEqualTo("oil=9 rice=60 water=400");
+  }
+
+  @Test
+  void itNeedsAProofAndOneRowForEachKey() throws IOException {
+    assertThat(u1.refusal("water,1", "count")).contains("--seen");
+    assertThat(u1.refusal("water,1", "add --seen")).contains("--seen does nothing");
+    assertThat(u1.refusal("water,1~water,2", COUNT)).contains("line 3", "repeated");
+    assertThat(u1.refusal("water,1~rice,2~Total,3", COUNT)).contains("looks like a total");
+  }
+}
