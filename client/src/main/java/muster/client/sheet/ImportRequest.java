@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import muster.client.count.CountBasis;
 import muster.client.table.Numerals;
 import muster.client.table.Table;
-import muster.proof.codec.MalformedException;
 import muster.proof.log.Count;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
@@ -179,7 +178,7 @@ public final class ImportRequest {
     }
     try {
       Keys _ = Keys.one(kind, Objects.requireNonNullElse(sheet, ""));
-    } catch (MalformedException e) {
+    } catch (IllegalArgumentException e) {
       throw new ImportRefusedException(
           "--kind or --sheet will not do: " + e.getMessage() + ".", "");
     }
