@@ -15,11 +15,13 @@ test('a cluster with a history, one node at a time', async (t) => {
   ];
   const IMPORT = `import ${unit(1)} stock.csv --kind=stock --op=add --key=depot --value=count`;
   const answers = [];
-  const remember = (question) => {
-    const file = `${answers.length}.proof`;
-    const { root, results } = site.json(OLD, `query ${hub(1)} ${question} --fresh=60s -o ${file}`);
-    assert.notEqual(results.length, 0, question);
-    answers.push({ question, file, root, results });
+  const remember = async (...questions) => {
+    const files = questions.map((_, i) => `${answers.length + i}.proof`);
+    const pages = await site.allJson(OLD, questions.map((question, i) => `query ${hub(1)} ${question} --fresh=60s -o ${files[i]}`));
+    pages.forEach(({ root, results }, i) => {
+      assert.notEqual(results.length, 0, questions[i]);
+      answers.push({ question: questions[i], file: files[i], root, results });
+    });
   };
   let total = 0;
   const UNSENT = 2000 + 4000;
@@ -29,11 +31,11 @@ test('a cluster with a history, one node at a time', async (t) => {
   };
 
   await t.test('the old release takes records, forks, imports, decisions and roster changes', async () => {
-    for (let i = 0; i < 5; i++) await site.start(OLD, 'hub', hub(i));
+    await Promise.all([0, 1, 2, 3, 4].map((i) => site.start(OLD, 'hub', hub(i))));
     append(site, OLD, unit(0), ...Array.from({ length: 3000 }, (_, i) => counted(1, `w-${i}`)), road('open'));
     append(site, OLD, unit(0), { kind: 'note', key: 'photo', op: 'log', value: 'bridge', blob: 'AAECAw==' });
     append(site, OLD, unit(1), road('closed'));
-    remember('--kind=road');
+    await remember('--kind=road');
     const decide = `${DECIDE} --hub=${hub(0)}`;
     site.run(OLD, `${decide} --ref=TRUCK-1`, { exits: [1] });
     site.run(OLD, `${decide} --ref=TRUCK-2 --override=escorted`, { exits: [4] });
@@ -55,7 +57,7 @@ test('a cluster with a history, one node at a time', async (t) => {
     site.run(OLD, 'flush clone --wait=60s');
     site.run(OLD, `flush ${unit(2)} --wait=60s`);
     append(site, OLD, unit(3), counted(100), water(900));
-    remember('--kind=supply');
+    await remember('--kind=supply');
 
     change(site, OLD, `revoke c/authority u3 --keep=1 --hub=${hub(1)}`);
     forkRoster(site, 'set rival --max-age=50s');
@@ -67,10 +69,10 @@ test('a cluster with a history, one node at a time', async (t) => {
     await site.stop(hub(4));
     site.run(OLD, 'keygen late -o late.request');
     change(site, OLD, 'add c/authority --name=late --request=late.request');
-    for (let i = 0; i < 8; i++) if (i !== 3) site.run(OLD, `join ${unit(i)} ${TRUST} --roster=change`);
+    await site.allJson(OLD, [0, 1, 2, 4, 5, 6, 7].map((i) => `join ${unit(i)} ${TRUST} --roster=change`));
 
     site.run(OLD, `token add ${hub(0)} --name=desk --role=read${FROM === '0.1.0' ? '' : ' --all-kinds'} -o desk.json`);
-    QUESTIONS.forEach(remember);
+    await remember(...QUESTIONS);
     site.run(OLD, `export ${hub(0)} -o old.export`);
     assert.equal(waterAt(site, OLD, 'h4-new'), total);
     assert.deepEqual(site.json(OLD, `status ${hub(0)}`).forks, ['(roster)', 'u2']);

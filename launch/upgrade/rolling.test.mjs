@@ -4,7 +4,7 @@ import { test } from 'node:test';
 import { broken, pauses } from './judge.mjs';
 import { KIND, startLoad } from './load.mjs';
 import { NEW, OLD, Site, eventually } from './site.mjs';
-import { TRUST, TURN_ON, append, change, hub, named, unit, waterAt } from './steps.mjs';
+import { TRUST, TURN_ON, append, change, hub, named, road, unit, waterAt } from './steps.mjs';
 
 const RECORDS_IN_A_STEP = 20;
 
@@ -15,7 +15,7 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   const units = [0, 1, 2, 3].map(unit);
   await Promise.all(hubs.map((each) => site.start(OLD, 'hub', each)));
   await Promise.all(units.map((each, i) => site.start(i < 3 ? OLD : NEW, 'unit', each)));
-  site.run(OLD, `append ${unit(4)} --wait=60s`, { records: [{ kind: 'note', key: 'start', op: 'log', value: 1 }] });
+  append(site, OLD, unit(4), road('open'));
   const load = startLoad(t, site, { units, hubs });
 
   const proofs = [];
@@ -34,6 +34,8 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   };
 
   await restart(NEW, hubs[0], 'SIGTERM');
+  // The new hub asks its peers to confirm, which none of them would understand.
+  for (const at of [0, 1]) site.run(NEW, `decide ${unit(4)} --hub=${hubs[at]} --fresh=60s --require=road:R12:state=open --ref=MIXED-${at}`);
   await restart(NEW, hubs[1], 'SIGKILL');
   await restart(OLD, hubs[1], 'SIGKILL');
   await restart(NEW, hubs[1], 'SIGTERM');
@@ -67,11 +69,12 @@ test('hubs go to this release one at a time, with kills, while saving and provin
   assert.deepEqual(broken(history, logs).slice(0, 5), []);
   for (const each of hubs) {
     assert.ok(history.reads.some((read) => read.hub === each && read.status === 'complete'), `${each} was never read`);
+    assert.doesNotMatch(site.read(`${each}.log`), /malformed/);
     const { lost, suspects, forks, release } = await site.status(each);
     assert.deepEqual({ lost, suspects, forks, release }, { lost: false, suspects: [], forks: [], release: '0.4' });
   }
   assert.equal(waterAt(site, NEW, hubs[3]), 5);
-  proofs.forEach((file, i) => site.run(NEW, `verify ${file} ${TRUST} --audit=${hubs[i % hubs.length]} --full`));
+  await site.allJson(NEW, proofs.map((file, i) => `verify ${file} ${TRUST} --audit=${hubs[i % hubs.length]} --full`));
   site.run(OLD, `verify ${proofs.at(-1)} ${TRUST}`);
 
   const lastRead = history.reads.findLast((read) => read.fresh && read.status === 'complete');

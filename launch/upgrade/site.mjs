@@ -1,10 +1,11 @@
 // A cluster of real processes in a temporary folder, whose nodes may run either of two releases.
 import assert from 'node:assert/strict';
-import { spawn, spawnSync } from 'node:child_process';
+import { execFile, spawn, spawnSync } from 'node:child_process';
 import { once } from 'node:events';
 import { cpSync, mkdtempSync, openSync, readFileSync, realpathSync, rmSync, writeFileSync } from 'node:fs';
 import { tmpdir } from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
 import { HANG_GUARD } from '../../checker/test/hang.mjs';
 import { freePorts } from '../../checker/test/ports.mjs';
 
@@ -13,6 +14,7 @@ export const [FROM] = spawnSync(OLD, ['--version'], { encoding: 'utf8' }).stdout
 export const NEW = realpathSync(new URL('../../.build/current/bin/muster', import.meta.url));
 
 const PATIENCE_MILLIS = 120_000;
+const COMMANDS_AT_ONCE = 4;
 
 export async function eventually(check) {
   for (const deadline = Date.now() + PATIENCE_MILLIS; ; await sleep(200)) {
@@ -44,6 +46,19 @@ export class Site {
       spawnSync(release, command.split(' '), { cwd: this.folder, encoding: 'utf8', input, ...HANG_GUARD });
     assert.ok(exits.includes(status), `${release} ${command} gave ${status}:\n${stdout}${stderr}`);
     return { status, stdout, text: stdout + stderr };
+  }
+
+  /** Runs commands that must each exit with 0, a few at a time, and gives what they printed as JSON. */
+  async allJson(release, commands) {
+    const printed = [];
+    const waiting = commands.entries();
+    await Promise.all(Array.from({ length: COMMANDS_AT_ONCE }, async () => {
+      for (const [i, command] of waiting) {
+        const options = { cwd: this.folder, maxBuffer: Infinity, ...HANG_GUARD };
+        printed[i] = JSON.parse((await promisify(execFile)(release, `${command} --json`.split(' '), options)).stdout);
+      }
+    }));
+    return printed;
   }
 
   read(file) {

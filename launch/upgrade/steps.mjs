@@ -35,7 +35,7 @@ export function forkRoster(site, rivalCommand) {
 
 export async function threeHubs(t) {
   const site = await Site.create(t, '--hubs=3 --units=2 --crashes=1 --liars=0');
-  for (const i of [0, 1, 2]) await site.start(OLD, 'hub', hub(i));
+  await Promise.all([0, 1, 2].map((i) => site.start(OLD, 'hub', hub(i))));
   append(site, OLD, unit(0), water(1));
   return site;
 }

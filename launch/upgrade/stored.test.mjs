@@ -7,6 +7,7 @@ import { NOT_YET, TRUST, TURN_ON, append, change, hub, named, queue, road, unit,
 const HUB = hub(0);
 const AT_HUB = `--hub=${HUB} --fresh=60s`;
 const KINDS = ['supply', 'road', 'stock', 'shelter', 'visit', 'fuel', 'rice', 'decision'];
+const REFS = ['STOPPED', 'ESCORTED', 'SENT'];
 const CAN_UNDO_AND_TAKE = FROM !== '0.1.0';
 
 function importSheets(site) {
@@ -58,8 +59,9 @@ test(`what ${FROM} stored`, async (t) => {
   site.run(OLD, `export ${HUB} -o first.export`);
   resolveAndDecide(site);
   revokeAndCarry(site);
-  const answers = KINDS.map((kind) => ({ kind, ...site.json(OLD, `query ${HUB} --kind=${kind} --fresh=60s -o ${kind}.proof`) }));
-  for (const ref of ['STOPPED', 'ESCORTED', 'SENT']) site.run(OLD, `query ${HUB} --kind=decision --key=${ref} --fresh=60s -o ${ref}.proof`);
+  const pages = await site.allJson(OLD, KINDS.map((kind) => `query ${HUB} --kind=${kind} --fresh=60s -o ${kind}.proof`));
+  const answers = KINDS.map((kind, i) => ({ kind, ...pages[i] }));
+  await site.allJson(OLD, REFS.map((ref) => `query ${HUB} --kind=decision --key=${ref} --fresh=60s -o ${ref}.proof`));
   site.run(OLD, `export ${HUB} -o second.export --since=first.export`);
   await site.stop(HUB, 'SIGKILL');
   queue(site, OLD, unit(4), { ...water(4000), kind: 'late' });
@@ -93,13 +95,14 @@ test(`what ${FROM} stored`, async (t) => {
     await hasTheSameValues(HUB);
   });
 
-  await t.test('gives the same answers at its frontiers, and its proofs and decisions pass a full audit', () => {
-    for (const { kind, root, results } of answers) {
-      const again = site.json(NEW, `query ${HUB} --kind=${kind} --at=${kind}.proof`);
-      assert.deepEqual([again.root, valuesIn(again.results)], [root, valuesIn(results)], kind);
-      assert.ok(site.json(NEW, `verify ${kind}.proof ${TRUST} --audit=${HUB} --full`).answer_recomputed, kind);
-    }
-    for (const ref of ['STOPPED', 'ESCORTED', 'SENT']) {
+  await t.test('gives the same answers at its frontiers, and its proofs and decisions pass a full audit', async () => {
+    const again = await site.allJson(NEW, KINDS.map((kind) => `query ${HUB} --kind=${kind} --at=${kind}.proof`));
+    const audits = await site.allJson(NEW, KINDS.map((kind) => `verify ${kind}.proof ${TRUST} --audit=${HUB} --full`));
+    answers.forEach(({ kind, root, results }, i) => {
+      assert.deepEqual([again[i].root, valuesIn(again[i].results)], [root, valuesIn(results)], kind);
+      assert.ok(audits[i].answer_recomputed, kind);
+    });
+    for (const ref of REFS) {
       assert.match(site.run(NEW, `verify ${ref}.proof ${TRUST} --audit=${HUB} --full`).text, new RegExp(`Decision +${ref}`));
     }
   });
