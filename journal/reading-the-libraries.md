@@ -37,3 +37,19 @@ For `netty-handler` and Bouncy Castle they were not, so we read stored copies of
   cofactor. Our rule accepts a subset of both, and no honest signature falls outside it. A node's key also signs
   TLS handshakes and its certificate, which start with bytes that none of our tags does.
 - **RFC 6962,** section 2.1, likewise: the empty root, the two prefixes, the split and the order of a path.
+
+## Mismatches that the review of 0.3 found
+
+| Thing | What was assumed | Now | Test |
+|---|---|---|---|
+| `AsynchronousFileChannel` | That a call on the caller's own thread is finished when it returns | An unfinished call is awaited, through any interrupt. A virtual thread's sync runs on a platform thread, and holds no carrier | `ChannelFileTest` |
+| A non-blocking UDP `send` | That it always takes the packet. It returns 0 when the buffer is full, which passed for loss on the path | The packet waits, the pacer pauses, and a metric counts it | `UnsentTest` |
+| A socket on every address | That it answers from the address that was called | [It gets a second socket](bugs/j38-udp-stops-or-answers-from-elsewhere.md) | `UnitLineTest` |
+| RocksDB's errors | That `InvalidArgument`, and any failed read, mean corruption. Both erased the index | The first is reported, with the way out. A failed read is tried again on the whole file | `RocksStoreTest` |
+
+For files I also weighed `pread` and `pwrite` through `Libc`. That would leave units on macOS with a second path, and we would have to keep a descriptor
+from being closed and used again under a reader. A plain `FileChannel` that is reopened after an interrupt loses the errors of earlier writes. So the executor
+that runs on the caller stays, against the Javadoc's advice, but nothing now depends on which thread runs a call.
+
+Loopback never fills a UDP buffer, so the pause is tested with a socket that is made up, and has not been seen on a real interface. RocksDB's Java API has no code
+for a missing file. The words that are matched are RocksDB's own, and not the C library's, so no locale changes them.

@@ -16,7 +16,10 @@ thousands of units hold over 96 MiB, it refuses the fullest connections as busy.
 **Test.** `UnitMemoryTest`, and `ThinLinkTest.aLargeRecordWaitsForMemoryAtTheHub`. The script exits with 0 after
 the fix.
 
-**Cost.** Two new messages. A round trip before a large record, or before each 2 MiB of a backlog of them. About
-48 units that upload photos slowly can use up the budget of a hub; other large records then wait, or move to
-another hub after 15 s. An enrolled unit that ignores the rule is still bounded only for each connection, until
+**Cost.** Two new messages. A round trip before a large record, or before each 2 MiB of a backlog of them. An enrolled unit that ignores the rule is still bounded only for each connection, until
 its messages are whole.
+
+**Slow uploads** then held the whole budget: about 48 of them kept a quick unit's photo waiting for minutes. Taking a reservation back from any slow unit would
+let a crowd of them throw away each other's work for ever. So 4 MiB are kept for trials. Once the line has waited 5 s, its newest member gets one. If it has not used that
+within 5 s and another wants a trial, it is turned away, and after that waits its turn. A slow unit thus loses at most one short upload. The test is
+`UnitMemoryTest.aQuickUploadPassesACrowdOfSlowOnesWhoKeepTheirMemory`; no crowd of real thin links was run.

@@ -6,8 +6,8 @@ Status: fixed
 
 **How it showed.** `query --format csv` failed with a bare error, though `TMPDIR` named a folder that it could write.
 
-**Cause.** The columns are known only after the last page, so rows wait in a temporary file. Java does not read `TMPDIR`.
+**Cause.** The columns are known only after the last page, so rows waited in a temporary file. Java does not read `TMPDIR`.
 
-**Fix.** The launcher passes `TMPDIR` on. If the file still cannot be made, the error names the folder and the variable.
+**Fix.** The first 32 MiB of rows wait in memory. More go to `TMPDIR`, which the launcher passes on, or else to the current folder. If neither takes a file, the error names the variable.
 
-**Test.** `QueryFormatsTest.aFolderThatCannotHoldTheRowsIsNamedWithTheWayOut`.
+**Test.** `RowBufferTest`. Its last case replaces `QueryFormatsTest.aFolderThatCannotHoldTheRowsIsNamedWithTheWayOut`, whose method is gone.

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param reading the label, the records as its results, and the cursor to go on from
  * @param more whether the frontier has records that this page has not reached
  * @param rosterChanged whether records that were listed before may have stopped counting, through a
- *     change of the roster, a fork, or a record that the filter leaves out
+ *     change of the roster, a fork, a count, a sheet, a repeated name, or a record that the filter
+ *     leaves out
  */
 public record Changes(@JsonUnwrapped Reading reading, boolean more, boolean rosterChanged) {
   public FeedCursor cursor() {

@@ -101,7 +101,7 @@ final class ChangeFollower {
       records.forEach(record -> text.lines(record).forEach(output::line));
       if (readAgain) {
         output.line(
-            "The roster has changed, or records were withdrawn. Some that were shown may no longer count.");
+            "The roster has changed, or records were withdrawn, replaced or counted. Some that were shown may no longer count.");
       }
       if (relabelled) {
         ReadingText.lines(reading).forEach(output::line);

@@ -18,8 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -31,8 +33,10 @@ import muster.cli.Main;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiJson;
 import muster.client.read.ChangeFilter;
+import muster.client.read.ChangeStream;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
+import muster.client.read.HubClient;
 import muster.client.read.KeyDoubt;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -82,6 +86,46 @@ class DashboardTest {
     assertThat(page.reading().complete()).isTrue();
     assertThat(values).containsExactlyInAnyOrderElementsOf(IntStream.range(0, 40).boxed().toList());
     assertThat(values).filteredOn(value -> value < 20).isSorted();
+  }
+
+  @Test
+  void aStreamOfAQuietKindIsWokenByItsOwnRecordsAlone() throws Exception {
+    HubClient client = cluster.client(1);
+    ChangeFilter filter = ChangeFilter.ofKind("quiet");
+    List<ChangeStream> streams = new ArrayList<>();
+    try {
+      for (int follower = 0; follower < 50; follower++) {
+        streams.add(client.follow(filter, null, ReadOptions.RECENT));
+        streams.getLast().next();
+      }
+      long readsBefore = client.status().counters().reads();
+      long startNanos = System.nanoTime();
+      for (int batch = 0; batch < 10; batch++) {
+        log(0, "busy", 100 * batch, 100 * batch + 100);
+        Thread.sleep(300);
+      }
+      long reads = client.status().counters().reads() - readsBefore;
+      long heartbeats = 1 + (System.nanoTime() - startNanos) / 8_000_000_000L;
+      assertThat(reads).isLessThanOrEqualTo(streams.size() * (2 + heartbeats));
+
+      log(1, "quiet", 7, 8);
+      Set<String> cursors = new HashSet<>();
+      for (ChangeStream stream : streams) {
+        Changes page =
+            RunningCluster.eventually(stream::next, one -> !one.reading().results().isEmpty());
+        assertThat(page.reading().results())
+            .extracting(row -> row.path("value").asInt())
+            .containsExactly(7);
+        cursors.add(page.reading().cursor());
+      }
+      assertThat(cursors)
+          .as("one token's followers have one cursor, and so share pages")
+          .hasSize(1);
+    } finally {
+      for (ChangeStream stream : streams) {
+        stream.close();
+      }
+    }
   }
 
   @Test

@@ -62,7 +62,7 @@ public final class UnitDesk {
   private final LinkMonitor monitor;
   private final Turn turn;
   private final Map<Long, UnitSession> sessions = new LinkedHashMap<>();
-  private final UnitMemory memory = new UnitMemory(sessions.values());
+  private final UnitMemory memory;
   private final RosterUpdates rosterUpdates = new RosterUpdates();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
 
@@ -91,6 +91,7 @@ public final class UnitDesk {
     this.gatherer = gatherer;
     this.monitor = monitor;
     this.turn = turn;
+    this.memory = new UnitMemory(sessions.values(), turn);
   }
 
   public void open(long id, long unit) {

@@ -25,7 +25,7 @@ class UnitMemoryTest {
 
   private final Turn turn = new Turn(new Moment(0, 0));
   private final List<UnitSession> sessions = new ArrayList<>();
-  private final UnitMemory memory = new UnitMemory(sessions);
+  private final UnitMemory memory = new UnitMemory(sessions, turn);
   private final Append photo = photo();
 
   UnitMemoryTest() {
@@ -44,6 +44,33 @@ class UnitMemoryTest {
       assertThat(next.reservedBytes).isGreaterThanOrEqualTo(PHOTO_BYTES);
       next.reservedBytes = photo.leftOf(next.reservedBytes);
       memory.tick();
+    }
+  }
+
+  @Test
+  void aQuickUploadPassesACrowdOfSlowOnesWhoKeepTheirMemory() {
+    List<UnitSession> slow = sessions.subList(1, UNITS);
+    slow.forEach(session -> memory.ask(session, new Reserve(PHOTO_BYTES, PHOTO_BYTES)));
+    List<UnitSession> first = slow.stream().filter(each -> each.reservedBytes > 0).toList();
+    passSeconds(20);
+
+    UnitSession quick = sessions.getFirst();
+    memory.ask(quick, new Reserve(PHOTO_BYTES, PHOTO_BYTES));
+    for (int second = 0; second < 6 && quick.reservedBytes == 0; second++) {
+      passSeconds(1);
+    }
+
+    assertThat(quick.reservedBytes).isEqualTo(PHOTO_BYTES);
+    assertThat(first).hasSizeGreaterThan(40).noneMatch(session -> session.closed);
+  }
+
+  private void passSeconds(int seconds) {
+    for (int tick = 0; tick < 10 * seconds; tick++) {
+      turn.begin(new Moment(turn.now().monotonicNanos() + 100_000_000, 0));
+      memory.tick();
+      sessions.stream().filter(session -> session.closed).forEach(memory::closed);
+      assertThat(sessions.stream().mapToLong(session -> session.reservedBytes).sum())
+          .isLessThanOrEqualTo(UnitMemory.MAX_RESERVED_BYTES);
     }
   }
 
