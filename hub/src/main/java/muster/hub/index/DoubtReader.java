@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.Objects;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
@@ -175,10 +176,24 @@ final class DoubtReader {
       new BatchDoubts(series, onTop, this::note).findRivalVersions();
     }
     if (!source.scope().lackingCutOff().isEmpty()) {
-      selector.totals(RecordDoubts.OnSuspect.at(source.scope())).values().stream()
-          .map(some -> new Spot(some.strand(), some.first()))
-          .min(source.idOrder())
-          .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));
+      findOnSuspects(series.series().op() == Op.SET);
+    }
+  }
+
+  private void findOnSuspects(boolean set) {
+    Scope scope = source.scope();
+    Selection onSuspect = new RecordDoubts.OnSuspect(scope.lackingCutOff(), set);
+    selector.totals(onSuspect).values().stream()
+        .map(some -> new Spot(some.strand(), some.first()))
+        .min(source.idOrder())
+        .ifPresent(spot -> note(Cause.LACKED_CUT_OFF, spot));
+    for (Spot spot : set ? selector.lastOnEachBranch(ByStatus.COUNTED) : List.<Spot>of()) {
+      Posting last = Objects.requireNonNull(source.postingAt(spot));
+      Verdicts verdicts = source.verdicts();
+      if (onSuspect.includes(last, verdicts)
+          && !verdicts.anySuperseding(last, by -> !scope.lacksCutOff(by.spot().strand()))) {
+        note(Cause.LACKED_CUT_OFF, spot);
+      }
     }
   }
 

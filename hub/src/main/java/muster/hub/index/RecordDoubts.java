@@ -82,9 +82,9 @@ final class RecordDoubts {
   }
 
   /** The standing records whose status a unit may have decided whose cut-off is lacking. */
-  record OnSuspect(Set<Long> suspects) implements Selection {
+  record OnSuspect(Set<Long> suspects, boolean onlyLeftOut) implements Selection {
     static OnSuspect at(Scope scope) {
-      return new OnSuspect(scope.lackingCutOff());
+      return new OnSuspect(scope.lackingCutOff(), false);
     }
 
     private record OfSuspect(String kind, long unit, ImportBatch batch)
@@ -111,6 +111,9 @@ final class RecordDoubts {
 
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      if (onlyLeftOut && !verdicts.isLeftOut(series, all.group())) {
+        return Rule.NEVER;
+      }
       return ByStatus.STANDING
           .ruleFor(series, all, verdicts)
           .and(isSuspect(series, all.group(), verdicts) ? Rule.UNLESS_MARKED : Rule.ONLY_IF_MARKED);

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -77,12 +78,9 @@ public final class DoubtFinder {
         .filter(one -> series.conflictsByName(one) && (coverage == null || !coverage.takesIn(one)))
         .forEach(one -> found.accept(Cause.NAME_CONFLICT, one));
     RivalVersions.find(series, this::isCovered, one -> found.accept(Cause.RIVAL_VERSIONS, one));
-    Map<Series, Boolean> suspectSheets = new HashMap<>();
-    series
-        .standing()
-        .filter(one -> dependsOnSuspect(one, suspectSheets))
-        .min(Comparator.comparing(PlacedRecord::id))
-        .ifPresent(one -> found.accept(Cause.LACKED_CUT_OFF, one));
+    if (records.hasSuspects()) {
+      onSuspects().forEach(one -> found.accept(Cause.LACKED_CUT_OFF, one));
+    }
     if (sum != null) {
       SumDoubtFinder.find(sum, found);
     }
@@ -111,6 +109,22 @@ public final class DoubtFinder {
     }
     PlacedRecord first = series.isSuperseded(record) ? records.find(unit.firstUseOf(record)) : null;
     return first != null && first.series().equals(record.series()) && !series.isSuperseded(first);
+  }
+
+  /** Of a {@code set} value, an earlier report says nothing, and an honest unit can settle a last. */
+  private Stream<PlacedRecord> onSuspects() {
+    Map<Series, Boolean> suspectSheets = new HashMap<>();
+    Predicate<PlacedRecord> depends = one -> dependsOnSuspect(one, suspectSheets);
+    boolean set = series.series().op() == Op.SET;
+    Stream<PlacedRecord> first =
+        series
+            .standing()
+            .filter(one -> (!set || series.sheets().leaveOut(one)) && depends.test(one))
+            .min(Comparator.comparing(PlacedRecord::id))
+            .stream();
+    return set
+        ? Stream.concat(first, series.lasts().stream().filter(depends).filter(last -> records.superseding(last).allMatch(this::isSuspect)))
+        : first;
   }
 
   /** Whether a unit that is revoked at a lacked cut-off may have decided its status. */

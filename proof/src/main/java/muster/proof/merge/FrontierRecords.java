@@ -30,6 +30,7 @@ public final class FrontierRecords {
   private final HeldRecords held;
   private final Frontier frontier;
   private final Roster roster;
+  private final boolean hasSuspects;
   private final Map<Long, UnitBranches> units = new HashMap<>();
 
   /**
@@ -41,6 +42,7 @@ public final class FrontierRecords {
     this.frontier = frontier;
     this.roster = roster;
     frontier.entries().forEach(entry -> unit(entry.unit()));
+    hasSuspects = units.values().stream().anyMatch(UnitBranches::isSuspect);
   }
 
   public Roster roster() {
@@ -86,6 +88,10 @@ public final class FrontierRecords {
         ? held.wanted().like(keys, doubts.rules()).stream()
         : Stream.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)
             .map(op -> new Series(keys.kind(), keys.text(), op));
+  }
+
+  boolean hasSuspects() {
+    return hasSuspects;
   }
 
   Stream<PlacedRecord> countsOf(Series sum) {
