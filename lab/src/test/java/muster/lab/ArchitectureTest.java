@@ -72,6 +72,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyAFullAuditCallsTheRulesOfEarlierReleases() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("muster.proof.legacy")
+        .and()
+        .doNotHaveFullyQualifiedName("muster.proof.check.Recount")
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("muster.proof.legacy")
+        .check(SOURCE);
+  }
+
+  @Test
   void theProofsPackagesFormNoCycle() {
     slices().matching("muster.proof.(*)..").should().beFreeOfCycles().check(SOURCE);
   }

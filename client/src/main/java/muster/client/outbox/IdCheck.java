@@ -8,7 +8,7 @@ import muster.io.disk.Disk;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Restatement;
 import muster.proof.merge.Retries;
-import muster.proof.merge.SharedIds;
+import muster.proof.legacy.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /**

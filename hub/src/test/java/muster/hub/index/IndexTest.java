@@ -19,7 +19,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
-import muster.proof.merge.DoubleCounts;
+import muster.proof.legacy.DoubleCounts;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;

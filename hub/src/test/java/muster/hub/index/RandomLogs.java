@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import muster.proof.legacy.OldDoubts;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,8 +26,8 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
-import muster.proof.merge.CountTime;
-import muster.proof.merge.DoubleCounts;
+import muster.proof.legacy.CountTime;
+import muster.proof.legacy.DoubleCounts;
 import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Merge;
@@ -34,7 +35,7 @@ import muster.proof.merge.NewestReport;
 import muster.proof.merge.Page;
 import muster.proof.merge.Part;
 import muster.proof.merge.Query;
-import muster.proof.merge.SeenSum;
+import muster.proof.legacy.SeenSum;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Merkle;
@@ -99,7 +100,9 @@ final class RandomLogs {
       for (Log log : logs) {
         log.records().forEach(record -> merge.add(log.entry(), record));
       }
-      return merge.finish();
+      return query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD
+          ? OldDoubts.answer(doubts, merge.records())
+          : merge.finish();
     }
   }
 

@@ -1,5 +1,8 @@
 package muster.proof.check;
 
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Answer;
+import muster.proof.legacy.OldDoubts;
 import java.util.List;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Attestation;
@@ -41,10 +44,16 @@ record Recount(String name, Verdict.Valid verdict, List<Attestation> signed) {
     FrontierRecords records = new FrontierRecords(held, frontier(), verdict.roster());
     for (Attestation page : signed) {
       MalformedException.require(
-          Merge.answer(queryOf(page), records).hash().equals(page.answer()),
+          answer(queryOf(page), records).hash().equals(page.answer()),
           "the records give another answer than the one that the hub signed in " + name);
     }
     return true;
+  }
+
+  private static Answer answer(Query query, FrontierRecords records) {
+    return query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD
+        ? OldDoubts.answer(doubts, records)
+        : Merge.answer(query, records);
   }
 
   private static Query queryOf(Attestation page) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param name the id of the import or the correction; all takes of a unit are one batch, with none
  */
 public record BatchName(Role role, String name) {
+  /** How many digits of a name are the same for the same records at any unit. */
+  public static final int CONTENT_DIGITS = 16;
+
   private static final Pattern FORM =
       Pattern.compile("(import|resolve):([0-9a-f]{16,}+):(undo:)?+[0-9]++");
 
@@ -50,11 +53,11 @@ public record BatchName(Role role, String name) {
 
   /** What follows the content in the name. Not for takes. */
   public String suffix() {
-    return name.substring(SharedIds.CONTENT_DIGITS);
+    return name.substring(CONTENT_DIGITS);
   }
 
   /** The part of the name that is the same for the same records at any unit. Not for takes. */
   public String content() {
-    return name.substring(0, SharedIds.CONTENT_DIGITS);
+    return name.substring(0, CONTENT_DIGITS);
   }
 }

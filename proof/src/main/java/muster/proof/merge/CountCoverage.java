@@ -23,7 +23,7 @@ final class CountCoverage {
     covers = new ListedEntries(records, countOf(count).covers());
     sheetsThen = new CurrentSheets(records, covers::has);
     ScratchTable listed = records.newTable();
-    sum.all().forEach(one -> noteListed(one, listed));
+    Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(one -> noteListed(one, listed));
     facts = records.newTable();
     sum.standing()
         .filter(

@@ -72,9 +72,9 @@ public final class DoubtFinder {
           .forEach(one -> found.accept(Cause.LOOK_ALIKE, one));
       return;
     }
-    series.all().filter(this::reusesId).forEach(one -> found.accept(Cause.REUSED_ID, one));
+    series.with(Status.REPEAT).filter(this::reusesId).forEach(one -> found.accept(Cause.REUSED_ID, one));
     series
-        .all()
+        .with(Status.DUPLICATE)
         .filter(one -> series.conflictsByName(one) && (coverage == null || !coverage.takesIn(one)))
         .forEach(one -> found.accept(Cause.NAME_CONFLICT, one));
     RivalVersions.find(series, this::isCovered, one -> found.accept(Cause.RIVAL_VERSIONS, one));
@@ -101,7 +101,7 @@ public final class DoubtFinder {
 
   private boolean reusesId(PlacedRecord record) {
     UnitBranches unit = records.unit(record.unit());
-    if (unit.statusOf(record) != Status.REPEAT || isCovered(record)) {
+    if (isCovered(record)) {
       return false;
     }
     if (unit.clashes(record)) {

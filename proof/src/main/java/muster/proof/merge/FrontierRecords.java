@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import muster.proof.scratch.ScratchLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -102,6 +103,10 @@ public final class FrontierRecords {
   Stream<PlacedRecord> allCopiesOf(PlacedRecord record) {
     return listed(held.copiesOf(record.identity()))
         .filter(copy -> copy.series().equals(record.series()));
+  }
+
+  ScratchLists newLists() {
+    return new ScratchLists(held.scratch());
   }
 
   ScratchTable newTable() {

@@ -38,10 +38,9 @@ final class HiddenReportFinder {
 
   /** The counted records on the branch that ends with {@code last}. */
   private static Stream<PlacedRecord> upTo(PlacedRecord last, SeriesRecords set) {
-    return set.all()
+    return set.counted()
         .filter(one -> one.unit() == last.unit() && one.id().position() <= last.id().position())
-        .filter(one -> one.id().position() < one.log().sharedWith(last.log()))
-        .filter(one -> set.statusOf(one) == Report.Status.COUNTED);
+        .filter(one -> one.id().position() < one.log().sharedWith(last.log()));
   }
 
   private static boolean differ(PlacedRecord one, PlacedRecord other) {

@@ -35,7 +35,7 @@ public final class Merge {
   /** The query must be among those that the records were held for. */
   public static Answer answer(Query query, FrontierRecords records) {
     if (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD) {
-      return OldDoubts.answer(doubts, records);
+      throw new IllegalArgumentException("only an audit works out the doubts of earlier releases");
     }
     return new PageFiller(query, records).answer();
   }

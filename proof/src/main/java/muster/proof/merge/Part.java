@@ -17,7 +17,7 @@ public record Part(long unit, BigInteger sum, long count, long position, long ti
   private static final int MAX_SUM_BYTES = 64;
 
   /** The part over one record. */
-  static Part of(Report report) {
+  public static Part of(Report report) {
     BigInteger amount = new BigInteger(report.content().valueText());
     return new Part(report.id().unit(), amount, 1, report.id().position(), report.timeMillis());
   }
@@ -35,11 +35,11 @@ public record Part(long unit, BigInteger sum, long count, long position, long ti
     return new Part(unit, sum.add(amount), count, position, timeMillis);
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     out.i64(unit).bytes(sum.toByteArray()).varint(count).varint(position).i64(timeMillis);
   }
 
-  static Part read(Decoder in) {
+  public static Part read(Decoder in) {
     return new Part(in.i64(), readSum(in), in.varint(), in.varint(), in.i64());
   }
 

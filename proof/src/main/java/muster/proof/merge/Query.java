@@ -57,15 +57,10 @@ public sealed interface Query {
     }
   }
 
-  /**
-   * What the values of these keys leave out or count twice, each as a {@link Report}: records that
-   * lost their request id to a different one, and batches that two units added or corrected. Also
-   * each sum that takes have overdrawn. For one exact key, also reports that an older one hides,
-   * and the values of look-alike keys.
-   */
+  /** Why the values of these keys may mislead, each row as a {@link Result.Doubt}. */
   record Doubts(Keys keys, Page page, DoubtRules rules) implements Query {
     public Doubts(Keys keys, Page page) {
-      this(keys, page, DoubtRules.SECOND);
+      this(keys, page, DoubtRules.THIRD);
     }
 
     @Override

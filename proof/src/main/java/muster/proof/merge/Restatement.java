@@ -23,34 +23,13 @@ public final class Restatement {
     return PREFIX + undoneImport + ":" + original.text();
   }
 
-  /** The same for a record and its restatements. */
-  public static long hashOf(FieldRecord said) {
-    return FieldRecord.of(
-            said.kind(),
-            said.key(),
-            said.op(),
-            said.timeMillis(),
-            "",
-            List.of(),
-            said.value(),
-            said.blob())
-        .leafHash()
-        .w0();
-  }
-
   /** Those of Muster 0.2 have no request id. */
   public static boolean mayHaveId(String requestId) {
     return requestId.isEmpty() || isId(requestId);
   }
 
-  static boolean isId(String requestId) {
+  public static boolean isId(String requestId) {
     return FORM.matcher(requestId).matches();
-  }
-
-  /** The request id of a restatement, once its original has been copied to that id. */
-  public static String renamed(FieldRecord restatement, RecordId copy) {
-    String id = restatement.requestId();
-    return id.substring(0, id.lastIndexOf(':') + 1) + copy.text();
   }
 
   /** What a record names, or null if it is none. After a carry that may be another unit's. */

@@ -45,9 +45,9 @@ final class RivalVersions {
     FrontierRecords records = series.frontier();
     Map<Series, Map<RecordId, Rows>> bySheet = new HashMap<>();
     series
-        .all()
+        .standing()
         .filter(
-            one -> one.details().row() != null && records.stands(one) && !records.isSpareCopy(one))
+            one -> one.details().row() != null  && !records.isSpareCopy(one))
         .forEach(one -> note(one, series, bySheet));
     Predicate<Report> covered =
         sheet -> counted.test(Objects.requireNonNull(records.find(sheet.id())));

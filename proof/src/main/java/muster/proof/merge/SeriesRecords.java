@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import muster.proof.scratch.ScratchLists;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -11,6 +12,9 @@ import muster.proof.scratch.ScratchTable;
 
 /** The records of one series at a frontier, and the status of each. Streams are in no order. */
 final class SeriesRecords {
+  /** The list of those that count unless their name is taken. */
+  private static final String NAMED = "named";
+
   private final FrontierRecords records;
   private final CurrentSheets sheets;
   private final Series series;
@@ -19,20 +23,18 @@ final class SeriesRecords {
   /** The address of the record that counts for each name. */
   private final ScratchTable byName;
 
+  /** The records' addresses, so that the many passes over them judge each only once. */
+  private final ScratchLists byStatus;
+
   SeriesRecords(FrontierRecords records, CurrentSheets sheets, Series series) {
     this.records = records;
     this.sheets = sheets;
     this.series = series;
     superseded = records.supersededBy((_, _) -> true);
     byName = records.newTable();
-    all()
-        .filter(one -> sharesItsName(one) && statusByItself(one) == Status.COUNTED)
-        .forEach(one -> {
-          Hash name = LookupKey.ofFact(one);
-          if (!byName.has(name) || one.id().compareTo(countedFor(one).id()) < 0) {
-            byName.put(name, one.address());
-          }
-        });
+    byStatus = records.newLists();
+    all().forEach(this::sort);
+    listed(NAMED).forEach(one -> file(losesItsName(one) ? Status.DUPLICATE : Status.COUNTED, one));
   }
 
   Series series() {
@@ -56,11 +58,15 @@ final class SeriesRecords {
   }
 
   Stream<PlacedRecord> standing() {
-    return all().filter(records::stands);
+    return Stream.of(Status.COUNTED, Status.DUPLICATE, Status.VOID).flatMap(this::with);
   }
 
   Stream<PlacedRecord> counted() {
-    return all().filter(one -> statusOf(one) == Status.COUNTED);
+    return with(Status.COUNTED);
+  }
+
+  Stream<PlacedRecord> with(Status status) {
+    return listed(status.name());
   }
 
   Status statusOf(PlacedRecord record) {
@@ -110,6 +116,27 @@ final class SeriesRecords {
   /** The row of a {@code set} value with these candidates. */
   Result.Latest latest(List<PlacedRecord> candidates, Query query) {
     return SetRow.answering(query, series, candidates);
+  }
+
+  private void sort(PlacedRecord record) {
+    Status status = statusByItself(record);
+    if (status != Status.COUNTED || !sharesItsName(record)) {
+      file(status, record);
+      return;
+    }
+    byStatus.add(LookupKey.of(NAMED), record.address());
+    Hash name = LookupKey.ofFact(record);
+    if (!byName.has(name) || record.id().compareTo(countedFor(record).id()) < 0) {
+      byName.put(name, record.address());
+    }
+  }
+
+  private void file(Status status, PlacedRecord record) {
+    byStatus.add(LookupKey.of(status.name()), record.address());
+  }
+
+  private Stream<PlacedRecord> listed(String list) {
+    return byStatus.get(LookupKey.of(list)).mapToObj(records::at);
   }
 
   private Status statusByItself(PlacedRecord record) {

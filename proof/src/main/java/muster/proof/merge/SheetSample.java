@@ -20,26 +20,8 @@ public record SheetSample(Set<Integer> marks, boolean plain) {
   private static final byte PLAIN = 2;
   private static final int MAX_MARKS = 16;
 
-  /** Takes a sheet's rows in any order. */
-  public static final class Builder {
-    private final TreeSet<Long> lowest = new TreeSet<>();
-    private boolean plain = true;
-
-    public void add(Hash row, boolean isPlain) {
-      plain &= isPlain;
-      lowest.add(row.w0());
-      if (lowest.size() > MAX_MARKS) {
-        lowest.removeLast();
-      }
-    }
-
-    public SheetSample build() {
-      return new SheetSample(Set.copyOf(lowest.stream().map(Long::intValue).toList()), plain);
-    }
-  }
-
   /** Null unless the record is an import's row that has one. Those of Muster 0.2 have none. */
-  static @Nullable SheetSample of(FieldRecord record) {
+  public static @Nullable SheetSample of(FieldRecord record) {
     BatchName batch = BatchName.of(record.op(), record.requestId());
     return record.hasSpelledId() && batch != null && batch.role() == BatchName.Role.IMPORT
         ? decode(record.blob())
@@ -68,12 +50,12 @@ public record SheetSample(Set<Integer> marks, boolean plain) {
   }
 
   /** No sample that shares fewer marks is like this one. */
-  int fewestShared() {
+  public int fewestShared() {
     return Math.ceilDiv(marks.size(), 2);
   }
 
   /** Whether so many shared marks are at least half of each, and more if both are plain. */
-  boolean isLike(SheetSample other, int shared) {
+  public boolean isLike(SheetSample other, int shared) {
     return 2 * shared
         >= Math.max(marks.size(), other.marks.size()) + (plain && other.plain ? 1 : 0);
   }

@@ -317,6 +317,7 @@ class MergeTest {
 
   private List<String> doubts(String key, TestLog... logs) {
     return merge(new Query.Doubts(Keys.one("k", key), Page.FIRST), logs).results().stream()
+        .map(doubt -> ((Result.Doubt) doubt).subject())
         .map(row ->
             row.series().key()
                 + " "

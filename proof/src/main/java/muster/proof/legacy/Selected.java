@@ -1,5 +1,7 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.OldTakes;
+import muster.proof.merge.Report;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Originals;
+import muster.proof.merge.Fate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

@@ -1,5 +1,10 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Report;
+import muster.proof.merge.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

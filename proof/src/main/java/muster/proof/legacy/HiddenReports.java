@@ -1,5 +1,9 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Mention;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.Report;
+import muster.proof.merge.Fate;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

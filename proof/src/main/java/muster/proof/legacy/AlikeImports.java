@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.SheetSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Part;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,5 +1,7 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.SheetSample;
+import muster.proof.merge.BatchName;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import muster.proof.TestCluster;
 import muster.proof.crypto.Hash;
-import muster.proof.merge.AlikeImports.Sampled;
+import muster.proof.legacy.AlikeImports.Sampled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

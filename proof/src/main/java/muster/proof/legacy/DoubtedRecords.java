@@ -1,5 +1,8 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Result;
+import muster.proof.merge.Report;
+import muster.proof.merge.Query;
 import java.util.List;
 
 /** Gathers the rows of a {@link Query.Doubts} that are not the merged values of look-alike keys. */

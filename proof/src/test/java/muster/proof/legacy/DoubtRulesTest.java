@@ -1,5 +1,14 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.SheetSample;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.Page;
+import muster.proof.merge.Result;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Report;
+import muster.proof.merge.Query;
+import muster.proof.merge.Merge;
+import muster.proof.merge.Keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -705,7 +714,10 @@ class DoubtRulesTest {
     for (TestLog log : logs) {
       log.records().forEach(record -> merge.add(log.entry(), record));
     }
-    return merge.finish().results();
+    return (query instanceof Query.Doubts doubts
+            ? OldDoubts.answer(doubts, merge.records())
+            : merge.finish())
+        .results();
   }
 
   private static TestLog log(TestLog base, FieldRecord... records) {

@@ -1,5 +1,8 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Content;
+import muster.proof.merge.SheetSample;
+import muster.proof.merge.BatchName;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;

@@ -1,4 +1,4 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
 import java.util.List;
 

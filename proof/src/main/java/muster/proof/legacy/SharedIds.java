@@ -1,5 +1,9 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Series;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * same at any unit. If two units add to one key under such an id, the sum is probably doubled.
  */
 public final class SharedIds {
-  /** How many hexadecimal digits of a batch's name say what its records are. */
-  public static final int CONTENT_DIGITS = 16;
-
   private static final int SUFFIX_DIGITS = 8;
 
   private static final Pattern FORM =
@@ -49,7 +50,7 @@ public final class SharedIds {
   }
 
   private static String contentOf(String batch) {
-    return batch.substring(0, CONTENT_DIGITS);
+    return batch.substring(0, BatchName.CONTENT_DIGITS);
   }
 
   /**

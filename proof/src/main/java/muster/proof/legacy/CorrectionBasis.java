@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Part;
 import java.math.BigInteger;
 import java.util.List;
 import muster.proof.codec.Decoder;

@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.SheetSample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.RecordId;
-import muster.proof.merge.AlikeImports.Sampled;
+import muster.proof.legacy.AlikeImports.Sampled;
 import muster.proof.merge.BatchName.Role;
 
 /** Finds the batches of one sum that may add, or take back, the same thing as another. */

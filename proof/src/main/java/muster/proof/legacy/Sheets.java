@@ -1,5 +1,6 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.BatchName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;

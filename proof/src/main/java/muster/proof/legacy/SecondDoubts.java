@@ -1,5 +1,15 @@
-package muster.proof.merge;
+package muster.proof.legacy;
 
+import muster.proof.merge.Subtraction;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Report;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Part;
+import muster.proof.merge.BatchName;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
