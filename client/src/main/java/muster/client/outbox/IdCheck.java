@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.io.disk.Disk;
+import muster.proof.legacy.SharedIds;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Restatement;
 import muster.proof.merge.Retries;
-import muster.proof.legacy.SharedIds;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,17 @@
 package muster.hub.index;
 
-import java.util.Objects;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Cause;
+import muster.proof.merge.Content;
 import muster.proof.merge.DoubtFinder;
 import muster.proof.merge.Mention;
 import muster.proof.merge.PageBuilder;
@@ -56,6 +58,9 @@ final class DoubtReader {
       case LOG -> findInLog();
       case COUNT, SHEET -> {}
     }
+    if (series.series().op() != Op.SHEET && !source.scope().lackingCutOff().isEmpty()) {
+      findOnSuspects(series.series().op() == Op.SET);
+    }
     for (Map.Entry<Spot, Cause> doubt : causes.entrySet()) {
       if (!page.closed()) {
         page.add(
@@ -86,13 +91,35 @@ final class DoubtReader {
     }
     if (own && query.keys().exact()) {
       HiddenReportReader.in(set).forEach(spot -> note(Cause.HIDDEN_REPORT, spot));
+      if (!candidates.isEmpty()
+          && (series.hasMarks() || source.relations().hasMarksOfUnknownSeries())) {
+        findRevived(winnerOf(candidates).posting().spot());
+      }
     }
   }
 
+  private void findRevived(Spot winner) {
+    FieldRecord again = source.read(winner);
+    long unit = source.scope().unitOf(winner.strand());
+    if (again.requestId().isEmpty()
+        && again.supersedes().isEmpty()
+        && selector
+            .lastOnEachBranch(HiddenReportReader.Settled.RECORDS, one -> one == unit)
+            .stream()
+            .map(source::read)
+            .anyMatch(settled ->
+                settled.timeMillis() == again.timeMillis()
+                    && Content.of(settled, false).equals(Content.of(again, false)))) {
+      note(Cause.HIDDEN_REPORT, winner);
+    }
+  }
+
+  private static SetReader.Tip winnerOf(List<SetReader.Tip> candidates) {
+    return Collections.max(candidates, Comparator.comparing(SetReader.Tip::mention, Mention.RANK));
+  }
+
   private static boolean isWholeNumber(SetReader set, List<SetReader.Tip> candidates) {
-    SetReader.Tip winner =
-        Collections.max(candidates, Comparator.comparing(SetReader.Tip::mention, Mention.RANK));
-    return DoubtFinder.isWholeNumber(set.contentOf(winner, false));
+    return DoubtFinder.isWholeNumber(set.contentOf(winnerOf(candidates), false));
   }
 
   private boolean hasSum() {
@@ -174,9 +201,6 @@ final class DoubtReader {
     }
     if (series.series().op() != Op.ADD || series.hasBatches()) {
       new BatchDoubts(series, onTop, this::note).findRivalVersions();
-    }
-    if (!source.scope().lackingCutOff().isEmpty()) {
-      findOnSuspects(series.series().op() == Op.SET);
     }
   }
 

@@ -1,14 +1,14 @@
 package muster.proof.check;
 
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Answer;
-import muster.proof.legacy.OldDoubts;
 import java.util.List;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Attestation;
 import muster.proof.file.Attested;
+import muster.proof.legacy.OldDoubts;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.FrontierRecords;
 import muster.proof.merge.HeldRecords;
 import muster.proof.merge.Merge;

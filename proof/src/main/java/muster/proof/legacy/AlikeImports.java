@@ -1,6 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.SheetSample;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import muster.proof.merge.SheetSample;
 
 /**
  * Finds each sheet that is like one which was written apart from it. A sum may have thousands, so

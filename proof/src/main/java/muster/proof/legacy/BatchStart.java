@@ -1,12 +1,12 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Content;
-import muster.proof.merge.SheetSample;
-import muster.proof.merge.BatchName;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.Content;
+import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Part;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import muster.proof.log.Entry;
+import muster.proof.merge.Part;
 
 /** Finds what a correction saw among the records that count now. A copy passes for its original. */
 final class CorrectionBasis {

@@ -1,11 +1,11 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Part;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.merge.Part;
 import muster.proof.roster.Roster;
 
 /**

@@ -1,6 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.SheetSample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,9 +16,10 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.proof.log.RecordId;
 import muster.proof.legacy.AlikeImports.Sampled;
+import muster.proof.log.RecordId;
 import muster.proof.merge.BatchName.Role;
+import muster.proof.merge.SheetSample;
 
 /** Finds the batches of one sum that may add, or take back, the same thing as another. */
 public final class DoubleCounts {

@@ -1,9 +1,9 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Result;
-import muster.proof.merge.Report;
-import muster.proof.merge.Query;
 import java.util.List;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /** Gathers the rows of a {@link Query.Doubts} that are not the merged values of look-alike keys. */
 sealed interface DoubtedRecords permits FirstDoubts, SecondDoubts {

@@ -1,16 +1,16 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Report;
-import muster.proof.merge.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.proof.log.Op;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 
 /** Gathers doubts by {@link DoubtRules#FIRST}, by which old answers are audited. */
 final class FirstDoubts implements DoubtedRecords {

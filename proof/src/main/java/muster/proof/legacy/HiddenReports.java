@@ -1,9 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Mention;
-import muster.proof.merge.Restatement;
-import muster.proof.merge.Report;
-import muster.proof.merge.Fate;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +9,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Report;
+import muster.proof.merge.Restatement;
 
 /**
  * Finds the reports on a {@code set} value that are no candidates, and yet are newer than one that

@@ -1,22 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.UnitBranches;
-import muster.proof.merge.PlacedRecord;
-import muster.proof.merge.Place;
-import muster.proof.merge.Restatement;
-import muster.proof.merge.FrontierRecords;
-import muster.proof.merge.PageBuilder;
-import muster.proof.merge.Answer;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Report;
-import muster.proof.merge.SetRow;
-import muster.proof.merge.Fate;
-import muster.proof.merge.Query;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Part;
-import muster.proof.merge.BatchName;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,7 +11,24 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Fate;
+import muster.proof.merge.FrontierRecords;
+import muster.proof.merge.Keys;
+import muster.proof.merge.PageBuilder;
+import muster.proof.merge.Part;
+import muster.proof.merge.Place;
+import muster.proof.merge.PlacedRecord;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.SetRow;
+import muster.proof.merge.UnitBranches;
 import org.jspecify.annotations.Nullable;
 
 /**

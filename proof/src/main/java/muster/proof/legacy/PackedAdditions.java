@@ -1,11 +1,11 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Part;
 import java.math.BigInteger;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Part;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Subtraction;
-import muster.proof.merge.Mention;
-import muster.proof.merge.Result;
-import muster.proof.merge.Series;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Report;
-import muster.proof.merge.Fate;
-import muster.proof.merge.Keys;
-import muster.proof.merge.Part;
-import muster.proof.merge.BatchName;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +12,17 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Mention;
+import muster.proof.merge.Part;
+import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
+import muster.proof.merge.Subtraction;
 
 /** Gathers doubts by {@link DoubtRules#SECOND}. */
 final class SecondDoubts implements DoubtedRecords {

@@ -1,12 +1,12 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Part;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.merge.Part;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;

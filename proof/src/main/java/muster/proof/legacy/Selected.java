@@ -1,8 +1,8 @@
 package muster.proof.legacy;
 
+import java.util.List;
 import muster.proof.merge.OldTakes;
 import muster.proof.merge.Report;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

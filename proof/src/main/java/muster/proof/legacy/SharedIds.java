@@ -1,9 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.BatchName;
-import muster.proof.merge.Series;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Report;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +10,10 @@ import java.util.stream.Collectors;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**

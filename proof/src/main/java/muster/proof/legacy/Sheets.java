@@ -1,6 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.BatchName;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
+import muster.proof.merge.BatchName;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the imports of one sum with their undos, also where a carry has come between them. */

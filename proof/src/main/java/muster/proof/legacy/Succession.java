@@ -1,11 +1,11 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Revocation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import muster.proof.legacy.Carry.Step;
+import muster.proof.merge.Revocation;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 

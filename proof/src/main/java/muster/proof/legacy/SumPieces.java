@@ -1,6 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Part;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Part;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,13 +1,13 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.Originals;
-import muster.proof.merge.Fate;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Fate;
+import muster.proof.merge.Originals;
 
 /** The ids that counted records supersede. Ask only once all have been added. */
 final class Supersessions {

@@ -1,11 +1,11 @@
 package muster.proof.merge;
 
-import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
@@ -65,6 +65,9 @@ public final class DoubtFinder {
   /** Gives the records in doubt in no order, and one perhaps for several causes. */
   void onRecords(BiConsumer<Cause, PlacedRecord> found) {
     Op op = series.series().op();
+    if (records.hasSuspects()) {
+      onSuspects().forEach(one -> found.accept(Cause.LACKED_CUT_OFF, one));
+    }
     if (op != Op.ADD && !query.keys().contains(series.series())) {
       series
           .counted()
@@ -72,15 +75,15 @@ public final class DoubtFinder {
           .forEach(one -> found.accept(Cause.LOOK_ALIKE, one));
       return;
     }
-    series.with(Status.REPEAT).filter(this::reusesId).forEach(one -> found.accept(Cause.REUSED_ID, one));
+    series
+        .with(Status.REPEAT)
+        .filter(this::reusesId)
+        .forEach(one -> found.accept(Cause.REUSED_ID, one));
     series
         .with(Status.DUPLICATE)
         .filter(one -> series.conflictsByName(one) && (coverage == null || !coverage.takesIn(one)))
         .forEach(one -> found.accept(Cause.NAME_CONFLICT, one));
     RivalVersions.find(series, this::isCovered, one -> found.accept(Cause.RIVAL_VERSIONS, one));
-    if (records.hasSuspects()) {
-      onSuspects().forEach(one -> found.accept(Cause.LACKED_CUT_OFF, one));
-    }
     if (sum != null) {
       SumDoubtFinder.find(sum, found);
     }
@@ -111,7 +114,9 @@ public final class DoubtFinder {
     return first != null && first.series().equals(record.series()) && !series.isSuperseded(first);
   }
 
-  /** Of a {@code set} value, an earlier report says nothing, and an honest unit can settle a last. */
+  /**
+   * Of a {@code set} value, an earlier report says nothing, and an honest unit can settle a last.
+   */
   private Stream<PlacedRecord> onSuspects() {
     Map<Series, Boolean> suspectSheets = new HashMap<>();
     Predicate<PlacedRecord> depends = one -> dependsOnSuspect(one, suspectSheets);
@@ -123,7 +128,11 @@ public final class DoubtFinder {
             .min(Comparator.comparing(PlacedRecord::id))
             .stream();
     return set
-        ? Stream.concat(first, series.lasts().stream().filter(depends).filter(last -> records.superseding(last).allMatch(this::isSuspect)))
+        ? Stream.concat(
+            first,
+            series.lasts().stream()
+                .filter(depends)
+                .filter(last -> records.superseding(last).allMatch(this::isSuspect)))
         : first;
   }
 

@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import muster.proof.scratch.ScratchLists;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
 import org.jspecify.annotations.Nullable;
 

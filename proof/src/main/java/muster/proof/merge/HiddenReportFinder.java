@@ -7,33 +7,53 @@ import java.util.stream.Stream;
 
 /** Finds the reports on a {@code set} value that a wrong clock or a withdrawal keeps from view. */
 final class HiddenReportFinder {
+  private static final Comparator<PlacedRecord> RANK =
+      Comparator.comparing(PlacedRecord::mention, Mention.RANK);
+
   private HiddenReportFinder() {}
 
-  static List<PlacedRecord> in(SeriesRecords set) {
+  static Stream<PlacedRecord> in(SeriesRecords set) {
     FrontierRecords records = set.frontier();
     Keys key = Keys.one(set.series().kind(), set.series().key());
+    Predicate<PlacedRecord> settled =
+        records.supersededBy((by, id) -> {
+          boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
+          return Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
+        });
     List<PlacedRecord> candidates = set.candidates();
-    return set.lasts().stream()
-        .flatMap(last -> {
-          Predicate<PlacedRecord> settled =
-              records.supersededBy((by, id) -> {
-                boolean likeKey = key.isLike(by.series(), DoubtRules.THIRD);
-                return Fate.under(records.roster(), id.unit(), by.unit(), likeKey) == Fate.SETTLED;
-              });
-          List<PlacedRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
-          long lastSettled =
-              upTo(last, set)
-                  .filter(settled)
-                  .mapToLong(one -> one.id().position())
-                  .max()
-                  .orElse(-1);
-          return upTo(last, set)
-              .filter(one -> one.id().position() > lastSettled && !set.isSuperseded(one))
-              .max(Comparator.comparing(PlacedRecord::mention, Mention.RANK))
-              .filter(newest -> hiding.stream().anyMatch(other -> differ(other, newest)))
-              .stream();
-        })
-        .toList();
+    Stream<PlacedRecord> hidden =
+        set.lasts().stream()
+            .flatMap(last -> {
+              List<PlacedRecord> hiding = set.isSuperseded(last) ? candidates : List.of(last);
+              long lastSettled =
+                  upTo(last, set)
+                      .filter(settled)
+                      .mapToLong(one -> one.id().position())
+                      .max()
+                      .orElse(-1);
+              return upTo(last, set)
+                  .filter(one -> one.id().position() > lastSettled && !set.isSuperseded(one))
+                  .max(RANK)
+                  .filter(newest -> hiding.stream().anyMatch(other -> differ(other, newest)))
+                  .stream();
+            });
+    return Stream.concat(
+        hidden,
+        candidates.stream().max(RANK).filter(winner -> isRevived(winner, set, settled)).stream());
+  }
+
+  /** Whether it only says again what was settled, as an undo of Muster 0.2 could. */
+  private static boolean isRevived(
+      PlacedRecord winner, SeriesRecords set, Predicate<PlacedRecord> settled) {
+    return winner.record().requestId().isEmpty()
+        && winner.record().supersedes().isEmpty()
+        && set
+            .frontier()
+            .lastOnEachBranch(
+                set.counted().filter(one -> one.unit() == winner.unit()).filter(settled))
+            .stream()
+            .anyMatch(one ->
+                one.record().timeMillis() == winner.record().timeMillis() && !differ(one, winner));
   }
 
   /** The counted records on the branch that ends with {@code last}. */

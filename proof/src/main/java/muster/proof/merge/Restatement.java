@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.log.FieldRecord;

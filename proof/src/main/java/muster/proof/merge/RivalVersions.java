@@ -46,8 +46,7 @@ final class RivalVersions {
     Map<Series, Map<RecordId, Rows>> bySheet = new HashMap<>();
     series
         .standing()
-        .filter(
-            one -> one.details().row() != null  && !records.isSpareCopy(one))
+        .filter(one -> one.details().row() != null && !records.isSpareCopy(one))
         .forEach(one -> note(one, series, bySheet));
     Predicate<Report> covered =
         sheet -> counted.test(Objects.requireNonNull(records.find(sheet.id())));

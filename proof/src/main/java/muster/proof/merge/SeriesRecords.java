@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import muster.proof.scratch.ScratchLists;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -8,6 +7,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
+import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
 
 /** The records of one series at a frontier, and the status of each. Streams are in no order. */

@@ -3,8 +3,6 @@ package muster.proof.merge;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.TreeSet;
-import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.SheetSample;
-import muster.proof.merge.BatchName;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,8 @@ import java.util.stream.IntStream;
 import muster.proof.TestCluster;
 import muster.proof.crypto.Hash;
 import muster.proof.legacy.AlikeImports.Sampled;
+import muster.proof.merge.BatchName;
+import muster.proof.merge.SheetSample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

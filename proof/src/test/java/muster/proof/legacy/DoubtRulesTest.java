@@ -1,14 +1,5 @@
 package muster.proof.legacy;
 
-import muster.proof.merge.SheetSample;
-import muster.proof.merge.Restatement;
-import muster.proof.merge.Page;
-import muster.proof.merge.Result;
-import muster.proof.merge.DoubtRules;
-import muster.proof.merge.Report;
-import muster.proof.merge.Query;
-import muster.proof.merge.Merge;
-import muster.proof.merge.Keys;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +12,15 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Merge;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import muster.proof.merge.Restatement;
+import muster.proof.merge.Result;
+import muster.proof.merge.SheetSample;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
