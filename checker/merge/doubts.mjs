@@ -114,9 +114,9 @@ function crossedCount({ records, series, sum }) {
   );
   const isLate = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
   const corrections = new Set(standing.filter((add) => isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
-  return sum.added.filter((add) =>
-    add.amount !== 0n ? isLate(add) || (add.row && rowIsLost) || corrections.has(add) : add.role === 'cancel' && corrections.has(add),
-  );
+  const crosses = (add) => add.amount !== 0n && (isLate(add) || (add.row && rowIsLost) || corrections.has(add));
+  const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => sum.isCovered({ id })));
+  return sum.added.filter((add) => crosses(add) || cancelsAcross(add));
 }
 
 function lackedRecords({ records, series, sum }) {

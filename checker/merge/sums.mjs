@@ -1,8 +1,10 @@
 // "Values", "Counts" and "The newest report" in docs/queries.md, for `add` series.
+import { isDeepStrictEqual } from 'node:util';
 import { idText } from '../record.mjs';
 import { byRank, groupBy, highest, total } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
+const COUNT_ROUNDS = 4;
 const NEWEST_AMONG = 10_000;
 
 const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
@@ -18,8 +20,10 @@ export function sumBy(records, series, winner) {
   const including = liveCounts(series).filter((each) => each === winner || isCovered(each)).map(({ count }) => count);
   const ids = new Set(including.flatMap((count) => count.records.map(idText)));
   const names = new Set(including.flatMap((count) => count.names));
+  const copied = new Set(series.records.filter((each) => each.origin && isCovered(each)).map(({ identity }) => identity));
   const isTakenIn = (add) =>
     wasThere(add) ||
+    (copied.has(add.identity) && !sheetsThen.leavesOut(add)) ||
     add.uses.some((use) => use !== add && use.series === series && isCovered(use)) ||
     ids.has(add.text) ||
     ids.has(add.identity) ||
@@ -30,10 +34,21 @@ export function sumBy(records, series, winner) {
   return { winner, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
+/** The winner and its rivals. */
+function candidateCounts(records, series) {
+  const rounds = new Map();
+  for (let round = 0; round < COUNT_ROUNDS; round++) {
+    records.lastOfEachBranch(liveCounts(series).filter((each) => !rounds.has(each))).forEach((each) => rounds.set(each, round));
+  }
+  const taken = [...rounds.keys()];
+  const isTypedAgain = (one, other) =>
+    rounds.get(other) < rounds.get(one) && other.id.unit === one.id.unit && isDeepStrictEqual(other.count.covers, one.count.covers);
+  const isCoveredBy = (one, other) => records.isWithin(one, other.count.covers.filter((entry) => !records.lacks(entry)));
+  return taken.filter((one) => !taken.some((other) => other !== one && (isTypedAgain(one, other) || isCoveredBy(one, other))));
+}
+
 export function sumOf(records, series) {
-  const last = records.lastOfEachBranch(liveCounts(series));
-  const holds = (other, one) => other.count.covers.some((entry) => !records.lacks(entry) && records.liesIn(one.id, entry));
-  const left = last.filter((one) => !last.some((other) => other !== one && holds(other, one)));
+  const left = candidateCounts(records, series);
   const sum = sumBy(records, series, highest(left));
   const parts = [...groupBy(series.standing, ({ id }) => id.unit)].map(([unit, own]) => {
     const { position } = own.at(-1).id;
