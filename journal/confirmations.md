@@ -33,6 +33,8 @@ One without is taken to be new, and so is a take, whose history would put up to 
 a count that is dated after such a record. `docs/limits.md` says so. Sending the records to the peer would close that, but a log has no holes, so its index cannot take them before the backlog.
 
 The search for a ref that has already taken stock is now in the file too. It was a read that a go rested on, and nobody had checked which query the hub had signed.
+Peers confirm whatever query they are given, so a liar's best move is a true answer to an easier question. The dispatcher therefore also checks each page's length: with a limit of one row,
+a take did not see the `log` beside its sum. One list is still the hub's word: the kinds in which a restored unit, whose token may not read decisions, looks for its ref.
 
 ## The messages
 

@@ -146,6 +146,22 @@ class DecisionAuditTest {
   }
 
   @Test
+  void aTrueAnswerOnAShorterPageThanWasAskedForGivesNoGo() throws Exception {
+    cluster.save(
+        0,
+        "{'kind':'supply','key':'rice','op':'add','value':5}",
+        "{'kind':'supply','key':'rice','op':'log','value':1}");
+    ForwardingReads.bendQueries(
+        cluster,
+        (honest, question, options) ->
+            honest.query(
+                question.subject() instanceof Question.Keyed ? question.withLimit(1) : question,
+                options));
+
+    assertThat(decide("--take=supply:rice=5").exitedWith(1).out()).contains("a shorter page");
+  }
+
+  @Test
   void aProofThatTheHubDropsDuringTheReadCostsNoGo() throws Exception {
     AtomicBoolean dropped = new AtomicBoolean();
     ForwardingReads.bendQueries(

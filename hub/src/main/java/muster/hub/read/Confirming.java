@@ -77,12 +77,17 @@ final class Confirming {
     if (held.frontier().equals(proof.frontier())) {
       return null;
     }
+    try (var _ = ReadLimiter.lend()) {
+      if (!index.reaches(held.frontier(), held.roster(), INDEX_WAIT)) {
+        return List.of();
+      }
+    }
     List<byte[]> newest = new ArrayList<>();
     long bytes = 0;
     try {
       for (Bytes query : answers.queries()) {
         Query asked = Query.decode(query.toArray());
-        newest.add(index.answer(asked, held.frontier(), held.roster(), INDEX_WAIT).encode());
+        newest.add(index.answer(asked, held.frontier(), held.roster(), Duration.ZERO).encode());
         bytes += newest.getLast().length;
         if (bytes > MAX_NEWEST_BYTES) {
           return List.of();

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Confirmation;
+import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Effect;
@@ -42,12 +43,27 @@ public final class Confirmer {
     final Confirm asked;
     final long heldBytes;
     long askedAtMillis;
+    int logsHeld;
     @Nullable Recheck work;
 
     Request(Confirm asked, long askedAtMillis) {
       this.asked = asked;
       this.heldBytes = asked.heldBytes();
       this.askedAtMillis = askedAtMillis;
+    }
+
+    /** Whether the hub has as many records as it names. Each log is passed only once. */
+    boolean isWithin(Holdings held) {
+      List<Long> sizes = asked.sizes();
+      for (; logsHeld < sizes.size() + asked.spelled().size(); logsHeld++) {
+        Entry entry = logsHeld < sizes.size() ? null : asked.spelled().get(logsHeld - sizes.size());
+        int ordinal = entry == null ? logsHeld : held.ordinalOf(entry.unit());
+        long size = entry == null ? sizes.get(ordinal) : entry.size();
+        if (ordinal < 0 || ordinal >= held.count() || size > held.sizeAt(ordinal)) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
@@ -156,7 +172,7 @@ public final class Confirmer {
 
   private boolean start(Asker asker, Holdings held) {
     for (Request request : asker.requests) {
-      if (request.work == null && Recheck.isWithin(request.asked, held)) {
+      if (request.work == null && request.isWithin(held)) {
         request.work = new Recheck(request.asked, held);
       }
       if (request.work != null) {

@@ -46,26 +46,6 @@ public final class Recheck {
     this.held = held;
   }
 
-  /** Whether the hub holds as many records as the request names. It looks at no hash. */
-  static boolean isWithin(Confirm request, Holdings held) {
-    List<Long> sizes = request.sizes();
-    if (sizes.size() > held.count()) {
-      return false;
-    }
-    for (int ordinal = 0; ordinal < sizes.size(); ordinal++) {
-      if (sizes.get(ordinal) > held.sizeAt(ordinal)) {
-        return false;
-      }
-    }
-    for (Entry entry : request.spelled()) {
-      int ordinal = held.ordinalOf(entry.unit());
-      if (ordinal < 0 || entry.size() > held.sizeAt(ordinal)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Answers one more query, and says whether any is left. No request makes it throw. */
   public boolean step(Source source) {
     try {

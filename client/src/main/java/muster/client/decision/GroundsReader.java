@@ -1,0 +1,237 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+import muster.client.outbox.IdInUseException;
+import muster.client.read.ApiException;
+import muster.client.read.Evidence;
+import muster.client.read.HubReads;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.check.Checker;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.file.Attested;
+import muster.proof.file.Label;
+import muster.proof.file.ProofFile;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.roster.UnitInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Reads all that a decision needs at one frontier of one hub, and checks the proof. */
+final class GroundsReader {
+  /** Keeps a long {@code log} value from filling the decision's proof. */
+  private static final int MAX_ROWS = 100;
+
+  /** A read whose proof has passed the checker. */
+  record Read(Reading first, Grounds grounds, String advice) {
+    boolean isComplete() {
+      return grounds.verdict().label() == Label.COMPLETE;
+    }
+  }
+
+  /** The token may not read a key that blocks nothing. */
+  static final class ForbiddenRead extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final transient Item item;
+
+    ForbiddenRead(Item item) {
+      this.item = item;
+    }
+  }
+
+  private final HubReads hub;
+  private final Terms terms;
+  private final OwnKnowledge known;
+  private final Checker checker;
+
+  GroundsReader(HubReads hub, Terms terms, OwnKnowledge known, Checker checker) {
+    this.hub = hub;
+    this.terms = terms;
+    this.known = known;
+    this.checker = checker;
+  }
+
+  /**
+   * Its witnesses follow a nonce made here, so that a go depends on no clock.
+   *
+   * @throws IdInUseException if the terms take stock, and the hub shows that their ref already has
+   */
+  Read readChecked(ReadOptions options) throws IOException {
+    return readChecked(options, 0);
+  }
+
+  /**
+   * @param slowMillis how far this unit's clock is known to be behind the hubs'
+   */
+  private Read readChecked(ReadOptions options, long slowMillis) throws IOException {
+    Hash nonce = Hash.random(new SecureRandom());
+    long nowMillis = known.now().timeMillis() + slowMillis;
+    List<Reading> readings = read(questions(nowMillis), options.withChallenge(nonce));
+    String advice =
+        readings.stream()
+            .flatMap(reading -> reading.reasons().stream())
+            .distinct()
+            .collect(Collectors.joining(" "));
+    Evidence last = readings.getLast().evidence();
+    if (last == null) {
+      throw new IOException(advice);
+    }
+    List<Evidence> evidence = new ArrayList<>(readings.stream().map(Reading::evidence).toList());
+    evidence.addAll(searchesForRef(Hash.fromHex(last.proofHash())));
+    ProofFile file = Evidence.toFile(evidence);
+    boolean complete =
+        file.reads().stream().allMatch(r -> r.attestation().label() == Label.COMPLETE);
+    Grounds grounds = new Grounds(file, checker.check(file, complete ? nonce : null).orThrow());
+    if (grounds.showsUsedId()) {
+      throw new IdInUseException(terms.ref());
+    }
+    known.noteShown(terms.judged().stream().flatMap(grounds::answersOn));
+    if (slowMillis == 0 && !terms.dated().isEmpty()) {
+      long witnessMillis = grounds.newestWitnessMillis();
+      if (witnessMillis > nowMillis + ReportAge.MAX_AHEAD.toMillis()) {
+        // The question took reports of the true present for those of a wrong clock.
+        return readChecked(options, witnessMillis - nowMillis);
+      }
+    }
+    return new Read(readings.getFirst(), grounds, advice);
+  }
+
+  /** The file, with the history of each sum that those records add to. */
+  ProofFile withHistories(ProofFile file, @Nullable LaterRecords later) throws IOException {
+    List<Attested> reads = new ArrayList<>(file.reads());
+    for (Keys keys : later == null ? List.<Keys>of() : later.addedTo()) {
+      var history = new Question.Keyed(keys.kind(), keys.text(), true, true);
+      if (terms.judged().stream().anyMatch(item -> item.keys().equals(keys))) {
+        reads.add(
+            signed(Question.of(history).withLimit(Page.MAX_LIMIT), file.proof().hash()).attested());
+      }
+    }
+    return new ProofFile(file.proof(), reads);
+  }
+
+  /** A restored unit's outbox does not know the refs that it skipped. */
+  private List<Evidence> searchesForRef(Hash proof) throws IOException {
+    if (terms.takes().isEmpty()) {
+      return List.of();
+    }
+    try {
+      return List.of(search(proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref())));
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
+    // A token that may not read decisions may still read what they took, from any of its kinds.
+    List<Evidence> searches = new ArrayList<>();
+    for (String kind : hub.allKinds(ReadOptions.RECENT.citing(proof))) {
+      searches.add(search(proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
+    }
+    return searches;
+  }
+
+  private Evidence search(Hash proof, Keys keys, String requestId) throws IOException {
+    UnitInfo self = known.folder().self();
+    String key = keys.exact() ? keys.text() : null;
+    Evidence found =
+        signed(
+            Question.of(new Question.RequestedOn(keys.kind(), key, self.name(), requestId)), proof);
+    MalformedException.require(
+        queryOf(found).equals(new Query.Requested(keys, self.id(), requestId, Page.FIRST)),
+        "it answers another question");
+    return found;
+  }
+
+  private Evidence signed(Question question, Hash proof) throws IOException {
+    Reading reading = ask(question.canonicalOnly(), ReadOptions.RECENT.citing(proof));
+    Evidence evidence = reading.evidence();
+    if (evidence == null) {
+      throw new IOException(String.join(" ", reading.reasons()));
+    }
+    return evidence;
+  }
+
+  private SequencedMap<Question, Item> questions(long nowMillis) {
+    SequencedMap<Question, Item> questions = new LinkedHashMap<>();
+    for (Item item : terms.items()) {
+      Keys keys = item.keys();
+      questions.put(Question.ofKey(keys.kind(), keys.text()).withLimit(MAX_ROWS), item);
+      questions.put(Question.of(new Question.OverruledOn(keys.kind(), keys.text())), item);
+    }
+    for (Item item : terms.judged()) {
+      Keys keys = item.keys();
+      questions.put(
+          Question.of(new Question.DoubtsOn(keys.kind(), keys.text())).withLimit(Page.MAX_LIMIT),
+          item);
+    }
+    long untilMillis = nowMillis + ReportAge.MAX_AHEAD.toMillis();
+    for (Item item : terms.dated()) {
+      Keys keys = item.keys();
+      questions.put(
+          Question.of(new Question.NewestOn(keys.kind(), keys.text(), untilMillis, false)), item);
+    }
+    return questions;
+  }
+
+  /**
+   * Stops at a reading with no evidence. The proof comes last, so a slow link cannot outlast it.
+   */
+  private List<Reading> read(SequencedMap<Question, Item> questions, ReadOptions first)
+      throws IOException {
+    if (questions.isEmpty()) {
+      return List.of(hub.prove(first));
+    }
+    List<Reading> readings = new ArrayList<>();
+    ReadOptions options = first;
+    while (!questions.isEmpty()) {
+      Map.Entry<Question, Item> asked = questions.pollFirstEntry();
+      boolean last = questions.isEmpty();
+      Reading reading;
+      try {
+        reading = ask(asked.getKey().canonicalOnly(), last ? options.withProof() : options);
+      } catch (ApiException e) {
+        boolean forbidden = e.httpStatus() == HttpURLConnection.HTTP_FORBIDDEN;
+        throw forbidden && !terms.judged().contains(asked.getValue())
+            ? new ForbiddenRead(asked.getValue())
+            : e;
+      }
+      readings.add(reading);
+      if (reading.evidence() == null) {
+        break;
+      }
+      options = ReadOptions.RECENT.citing(Hash.fromHex(reading.evidence().proofHash()));
+      Item item = asked.getValue();
+      if (asked.getKey().subject() instanceof Question.Keyed(String kind, String key, _, _)
+          && terms.judged().contains(item)
+          && Grounds.needsLastChange(reading.evidence().decoded())) {
+        questions.put(Question.of(new Question.NewestOn(kind, key, Long.MAX_VALUE, true)), item);
+      }
+    }
+    return readings;
+  }
+
+  /** Other hubs confirm whatever was signed, so a shorter page could hide a row. */
+  private Reading ask(Question question, ReadOptions options) throws IOException {
+    Reading reading = hub.query(question, options);
+    Evidence evidence = reading.evidence();
+    MalformedException.require(
+        evidence == null || queryOf(evidence).page().limit() >= question.limit(),
+        "it answers with a shorter page than was asked for");
+    return reading;
+  }
+
+  private static Query queryOf(Evidence evidence) {
+    return Query.decode(evidence.attested().attestation().query().toArray());
+  }
+}
