@@ -269,8 +269,15 @@ final class CheckedRows implements Closeable {
     long millis = mapping.timeMillis(row);
     String name = Details.NONE.withName(mapping.name(row)).name();
     FieldRecord record =
-        new TableRow(key, value, millis, name, 0, 0, 0)
-            .record(request.kind, op.series(), millis, "");
+        FieldRecord.of(
+            request.kind,
+            key,
+            op.series(),
+            millis,
+            "",
+            List.of(),
+            value.getBytes(UTF_8),
+            new byte[0]);
     Fingerprint print = Fingerprint.of(record, row.json());
     prints.merge(label, print, Fingerprint::with);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OldImportWriter implements Closeable {
   private static final int SUFFIX_DIGITS = 8;
+  private static final int SAMPLE_MARKS = 16;
   private static final byte[] NOTICE = "\"replaced\"".getBytes(UTF_8);
 
   /** The tags of what a key has, as bits. */
@@ -154,17 +156,34 @@ final class OldImportWriter implements Closeable {
    */
   Iterator<FieldRecord> rows(String kind, String id, CheckedRows rows, PendingRows pending) {
     Op op = Objects.requireNonNull(rows.description().op());
+    byte[] sample = op == Op.ADD ? blobOf(rows.sample()) : new byte[0];
     Iterator<FieldRecord> none = Collections.emptyIterator();
     return pending.records(
         op == Op.SET ? none : undo(id),
         (row, index) ->
-            row.record(kind, op, rows.timeOf(row), new OldRowId(id, false, (int) index).text()),
+            FieldRecord.of(
+                kind,
+                row.key(),
+                op,
+                rows.timeOf(row),
+                new OldRowId(id, false, (int) index).text(),
+                List.of(),
+                row.value().getBytes(UTF_8),
+                sample),
         op == Op.SET ? undo(id) : none);
   }
 
   @Override
   public void close() throws IOException {
     undone.close();
+  }
+
+  /** The sample that each row of a sum has, by which hubs know an edited copy at another unit. */
+  private static byte[] blobOf(List<Integer> marks) {
+    int count = Math.min(marks.size(), SAMPLE_MARKS);
+    ByteBuffer blob = ByteBuffer.allocate(1 + Integer.BYTES * count).put((byte) 1);
+    marks.stream().limit(count).sorted().forEach(blob::putInt);
+    return blob.array();
   }
 
   private static String undoId(KnownImport old, TableRow row) {

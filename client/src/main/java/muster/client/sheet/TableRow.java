@@ -1,13 +1,9 @@
 package muster.client.sheet;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Comparator;
-import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
 
 /**
  * A row on its way from a file, or from the log, to be compared or written.
@@ -51,11 +47,5 @@ record TableRow(
 
   TableRow named(String other) {
     return new TableRow(key, value, timeMillis, other, number, cells, tag);
-  }
-
-  /** Its record in version 1, with the given time and request id. */
-  FieldRecord record(String kind, Op op, long millis, String requestId) {
-    return FieldRecord.of(
-        kind, key, op, millis, requestId, List.of(), value.getBytes(UTF_8), new byte[0]);
   }
 }

@@ -48,6 +48,13 @@ class OldImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void andAnEditedCopyAtAnotherUnitIsInDoubt() throws IOException {
+    u0.load("water,100~rice,7", "add");
+    u1.load("water,100~rice,8", "add");
+    assertThat(site.doubts()).containsOnly("water", "rice");
+  }
+
+  @Test
   void andASumIsCorrectedAndUndoneByOpposites() throws IOException {
     TableFile first = site.sheet("water,100");
     String id = u0.load(first, "add").id();
