@@ -84,10 +84,6 @@ record ListedLogs(Spot count, boolean checked) {
     return origin != null && surelyHas(origin, verdicts);
   }
 
-  boolean has(RecordId id, Verdicts verdicts) {
-    return surelyHas(id, verdicts) || id.position() < lackedEnd(id.unit(), verdicts);
-  }
-
   boolean surelyHas(RecordId id, Verdicts verdicts) {
     Spot spot = verdicts.tracer().find(id);
     return spot != null && surelyHas(spot, verdicts);

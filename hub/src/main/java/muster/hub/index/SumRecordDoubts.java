@@ -123,7 +123,9 @@ final class SumRecordDoubts {
       return lostRow && verdicts.source().batchOf(group) instanceof ImportBatch.Part;
     }
 
-    /** Whether it supersedes an add that is late or taken in, or cancels a covered one. */
+    /**
+     * Whether it supersedes an add that is late or taken in, or cancels one that does not stand.
+     */
     private boolean corrects(Posting record, Verdicts verdicts) {
       byte[] series = record.series();
       Predicate<Posting> takenIn =
@@ -132,7 +134,10 @@ final class SumRecordDoubts {
         Posting listed = verdicts.tracer().find(series, id);
         RecordId origin =
             listed != null && verdicts.stands(listed) ? verdicts.originOf(listed) : null;
-        if ((record.has(Trait.CANCEL) && new ListedLogs(count, false).has(id, verdicts))
+        boolean stands =
+            (listed != null && verdicts.stands(listed))
+                || verdicts.anyCopyOf(series, id, _ -> true);
+        if ((record.has(Trait.CANCEL) && !stands)
             || verdicts.anyWithIdentity(series, id, takenIn)
             || (origin != null && verdicts.anyWithIdentity(series, origin, takenIn))) {
           return true;

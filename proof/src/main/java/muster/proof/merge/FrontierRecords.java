@@ -136,6 +136,12 @@ public final class FrontierRecords {
         .filter(one -> one.series().equals(record.series()) && stands(one));
   }
 
+  /** Whether it is the id or the origin of a standing record of the series. */
+  boolean namesStanding(RecordId id, Series series) {
+    return Stream.concat(Stream.ofNullable(find(id)), listed(held.copiesOf(id)))
+        .anyMatch(one -> one.series().equals(series) && stands(one));
+  }
+
   /** Whether another record with its identity counts in its place. */
   boolean isSpareCopy(PlacedRecord record) {
     return record.details().origin() != null

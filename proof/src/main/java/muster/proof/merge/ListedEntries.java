@@ -56,10 +56,6 @@ final class ListedEntries {
     return surelyHas(record) || mayHave(record);
   }
 
-  boolean has(RecordId id) {
-    return surelyHas(id) || mayHave(id);
-  }
-
   private boolean mayHave(RecordId id) {
     return id.position() < lacked.getOrDefault(id.unit(), 0L);
   }

@@ -140,7 +140,8 @@ public final class SumDoubtFinder {
         one ->
             correcting.has(LookupKey.of(one.id()))
                 || (one.details().role() == RecordRole.CANCEL
-                    && one.record().supersedes().stream().anyMatch(coverage.covers()::has));
+                    && one.record().supersedes().stream()
+                        .anyMatch(id -> !records.namesStanding(id, sum.series())));
     coverage
         .added()
         .filter(one ->
