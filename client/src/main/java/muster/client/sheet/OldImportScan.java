@@ -35,6 +35,7 @@ final class OldImportScan {
       String kind,
       Op op,
       boolean timed,
+      @Nullable String content,
       @Nullable String cells,
       @Nullable List<Long> someRows,
       long fileMillis,
@@ -151,7 +152,10 @@ final class OldImportScan {
             hasFile ? TableFile.nameOf(note.file) : "",
             hasFile ? Description.digestOf(note.file) : "",
             savedMillis,
-            contentOf(id),
+            // The id that 0.1 gave a replacement does not start with its content.
+            hasFile && note.content != null
+                ? new Fingerprint(Hash.ZERO, Hash.fromHex(note.content)).content()
+                : contentOf(id),
             hasFile ? Hash.fromHex(Objects.requireNonNull(note.cells)).w0() : 0,
             Objects.requireNonNullElse(note.someRows, List.of()),
             note.timed && hasTimes,

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import muster.client.read.ApiJson;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.unit.UnitFolder;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -103,7 +102,8 @@ final class SheetWriter {
       throws IOException {
     Set<Hash> follows = new LinkedHashSet<>(seen == null ? List.of() : List.of(seen));
     follows.addAll(follows(kind, sheet, Hash.ZERO));
-    Hash version = Hash.of(new Encoder().list(List.copyOf(follows), Hash::write));
+    // A version that follows one undo must not pass for following another.
+    Hash version = Hash.random(random);
     SheetVersion content =
         new SheetVersion(
             version, List.of(), List.copyOf(follows), oldImports(target), false, List.of());

@@ -67,6 +67,14 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void anUndoIsNotTakenForAnotherThatALaterVersionFollows() throws IOException {
+    u1.undo("--sheet ledger");
+    u0.undo("--sheet ledger");
+    u0.load("water,100", LEDGER);
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
   void anUndoNeedsNoFileNoNotesAndNoOutbox() throws IOException {
     u0.load("water,100", LEDGER);
     u0.trim();

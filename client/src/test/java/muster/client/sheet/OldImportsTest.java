@@ -251,6 +251,24 @@ class OldImportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("water=130");
   }
 
+  /** Its id is not that of its rows, and only its note has their hashes. */
+  @Test
+  void andItsFileIsKnownWhenItIsRunAgain() throws IOException {
+    TableFile file = site.sheet("water,100~rice,7");
+    u0.write(water(100, SECOND + ":0"));
+    Files.writeString(
+        Files.createDirectories(u0.folder().path().resolve("imports")).resolve(SECOND + ".json"),
+        """
+        {"version":1,"file":"%s","kind":"any","op":"ADD","timed":false,"rows":2,"from":0,"to":1,
+         "content":"1cf8bd1b91488d9707ce9fd9972d076674e52f8c6925994b403edf3ec2031c6d",
+         "cells":"7a91f9af0b026615add71c782060ba38f089795f9ce6661a78eefe7a397e1066"}
+        """
+            .formatted(file.path()));
+    assertThat(u0.load(file, "add"))
+        .returns(SECOND, Imported::id)
+        .returns(false, Imported::changed);
+  }
+
   @Test
   void norIsOneOfReports() throws IOException {
     RecordId first = u0.write(old("any", Op.SET, "1", FIRST + ":0", List.of()));
