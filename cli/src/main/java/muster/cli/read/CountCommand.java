@@ -1,5 +1,9 @@
 package muster.cli.read;
 
+import muster.proof.merge.Keys;
+import muster.client.count.Adoption;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,8 +56,14 @@ public final class CountCommand implements Callable<Integer> {
   @Option(names = "--key", paramLabel = "KEY", description = "The key (default: the proof's).")
   private @Nullable String key;
 
-  @Option(names = "--value", required = true, paramLabel = "N", description = "What was found.")
-  private String value;
+  @Option(names = "--value", paramLabel = "N", description = "What was found.")
+  private @Nullable String value;
+
+  @Option(
+      names = "--adopt",
+      paramLabel = "PROOF",
+      description = "After an upgrade: end the doubt on each sum that this earlier proof was sure of.")
+  private @Nullable Path adopt;
 
   @Option(
       names = "--seen",
@@ -91,8 +101,11 @@ public final class CountCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    CountRequest request = request();
     CurrencyOptions.checkedWait(fresh);
+    if (adopt != null) {
+      return adopt(adopt);
+    }
+    CountRequest request = request();
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Settled counted;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
@@ -112,6 +125,9 @@ public final class CountCommand implements Callable<Integer> {
   }
 
   private CountRequest request() throws IOException {
+    if (value == null) {
+      throw CommandFailure.badInput("--value is missing.", "Say how much was found.");
+    }
     try {
       ProofFile before = seen == null ? null : ProofFiles.read(seen);
       return new CountRequest(
@@ -120,9 +136,31 @@ public final class CountCommand implements Callable<Integer> {
           restLater,
           time == null ? null : Times.ISO_UTC.millis(time));
     } catch (MalformedException e) {
-      throw CommandFailure.badInput(
-          "Nothing was written: " + e.getMessage() + ".",
-          seen == null ? "" : "--seen takes a file that `muster query -o` wrote.");
+      throw unreadable(e);
+    }
+  }
+
+  private static CommandFailure unreadable(MalformedException cause) {
+    return CommandFailure.badInput("Nothing was written: " + cause.getMessage() + ".", "");
+  }
+
+  private int adopt(Path proof) throws IOException {
+    boolean alone =
+        Stream.of(kind, key, value, seen, time).allMatch(Objects::isNull) && includes.isEmpty() && !restLater;
+    if (hub == null || !alone) {
+      throw CommandFailure.badInput("--adopt needs --hub, and takes no count of its own.", "");
+    }
+    try (Submitter submitter = delivery.submitter(unit, output)) {
+      Adoption.Adopted done;
+      try (SubmitterLog log = new SubmitterLog(submitter)) {
+        done = Hubs.use(hub, client -> new Adoption(ProofFiles.read(proof)).adopt(log, client, fresh));
+      } catch (MalformedException e) {
+        throw unreadable(e);
+      }
+      for (Keys sum : done.leftOut()) {
+        output.progress(sum.kind() + ":" + sum.text() + " stays in doubt until someone counts it.");
+      }
+      return delivery.await(submitter, done.from(), done.to()).print(output);
     }
   }
 

@@ -54,7 +54,10 @@ class DispatchApiTest {
   void start() throws IOException {
     cluster = new RunningCluster(temp);
     cluster.save(0, "{'kind':'supply','key':'depot-3/water','op':'add','value':250}");
-    Path folder = cluster.folder.unit(2);
+    serve(cluster.folder.unit(2));
+  }
+
+  private void serve(Path folder) throws IOException {
     Disk disk = failing(Disk.class, FolderDisk.at(folder.resolve("data")));
     unit = Unit.open(folder, UnitOptions.defaults().withDisk(disk));
     var dispatch = new DispatchRoutes(folder, unit, cluster.folder.hub(0));
@@ -189,6 +192,29 @@ class DispatchApiTest {
     for (String bad : List.of("{'value':1}", "{'seen':'AAAA','value':1}", count.formatted(".5"))) {
       assertThat(post("/v1/count", bad).status()).as("%.40s", bad).isEqualTo(400);
     }
+  }
+
+  @Test
+  void aRunningUnitCarriesItsPredecessorsRecords() throws Exception {
+    Path old = cluster.folder.unit(0);
+    Path heir = temp.resolve("heir");
+    Path request = temp.resolve("request");
+    Path change = temp.resolve("change");
+    Path authority = cluster.folder.authority();
+    Path hub = cluster.folder.hub(0);
+    muster("keygen", heir, "-o", request).exitedWith(0);
+    muster("roster", "revoke", authority, "u0", "--keep=0", "--hub", hub, "-o", change).exitedWith(0);
+    muster("roster", "add", authority, "--name=u0", "--request", request, "-o", change).exitedWith(0);
+    muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
+    muster("join", heir, "--trust", cluster.folder.trust(), "--roster", change).exitedWith(0);
+    String body = "{'from':'" + old + "'}";
+    assertThat(post("/v1/carry", body).status()).as("u2 is no successor").isEqualTo(400);
+    server.close();
+    unit.close();
+    serve(heir);
+
+    assertThat(post("/v1/carry?wait=60s", body).json().path("records").asInt()).isEqualTo(1);
+    assertThat(water()).isEqualTo(250);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package muster.client.count;
 
+import muster.proof.merge.Report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -125,6 +126,12 @@ public final class CountBasis {
     } catch (MalformedException e) {
       throw new RefusedException("Nothing was written: " + e.getMessage() + ".", "");
     }
+  }
+
+  /** Whether the record's log was long enough to have it. */
+  boolean reaches(Report record) {
+    return proof.frontier().entriesOf(record.id().unit()).stream()
+        .anyMatch(entry -> record.id().position() < entry.size());
   }
 
   List<RecordId> replacedBy(Stocktake found) {

@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -42,6 +43,9 @@ public final class Cancellation {
 
   public Cancellation(OwnLog log, String ref) {
     this.log = log;
+    if (ref.isBlank() || ref.getBytes(UTF_8).length > FieldRecord.MAX_KEY_BYTES) {
+      throw new RefusedException("That is no ref.", "Give the one that the decision had.");
+    }
     this.ref = ref;
   }
 

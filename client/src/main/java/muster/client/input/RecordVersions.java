@@ -16,6 +16,8 @@ public final class RecordVersions {
   private static final Pattern SPELLED =
       Pattern.compile("(?s)take:.*|(import|resolve):[0-9a-f]{16,}:(undo:)?[0-9]+|restate1:.*");
 
+  private static final Pattern OF_AN_IMPORT = Pattern.compile("import:|restate1:");
+
   /** The retry keys of decisions that take stock, and of their subtractions. */
   private static final Pattern OF_A_DECISION = Pattern.compile("(?s)take:[0-9a-f]{64}(:.*)?");
 
@@ -37,6 +39,11 @@ public final class RecordVersions {
   /** Whether the merge reads more into its request id than a key for retries. */
   public static boolean spellsMeaning(FieldRecord record) {
     return record.hasSpelledId() && SPELLED.matcher(record.requestId()).matches();
+  }
+
+  /** Whether an import in version 1 wrote it, and so made its request id from a hash. */
+  public static boolean isOfOldImport(FieldRecord record) {
+    return spellsMeaning(record) && OF_AN_IMPORT.matcher(record.requestId()).lookingAt();
   }
 
   /** The record as a cluster with this roster can take it. */

@@ -1,5 +1,6 @@
 package muster.client.outbox;
 
+import muster.client.input.RecordVersions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -93,12 +94,7 @@ final class IdCheck implements Closeable {
    * An imported row's id is a hash of its file, so it needs no place among the ids that apps give.
    */
   static boolean isChecked(FieldRecord record) {
-    String id = record.requestId();
-    boolean ofOldImport =
-        record.hasSpelledId()
-            && ((id.startsWith("import:") && SharedIds.isShared(id))
-                || Restatement.originalOf(record) != null);
-    return !id.isEmpty() && !ofOldImport;
+    return !record.requestId().isEmpty() && !RecordVersions.isOfOldImport(record);
   }
 
   /** The table has no checksums, and a retry that was refused might be sent under a new id. */

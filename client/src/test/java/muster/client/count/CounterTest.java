@@ -1,5 +1,12 @@
 package muster.client.count;
 
+import muster.client.input.RecordJson;
+import muster.proof.crypto.Hash;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
+import muster.proof.log.Details;
+import muster.proof.log.Op;
+import muster.proof.log.FieldRecord;
 import static muster.client.MemoryUnit.found;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -177,6 +184,31 @@ class CounterTest {
     desk.count(WATER, 100);
 
     requireSum(100);
+  }
+
+  @Test
+  void andAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother() {
+    cluster.hub.duringNextRead(() -> {
+      FieldRecord row = RecordJson.parse(ADD.formatted(100).replace('\'', '"'), cluster.nowMillis());
+      FieldRecord sheet =
+          FieldRecord.of("supply", "ledger", Op.SHEET, 0, "", List.of(), new byte[] {'1'}, new byte[0],
+              Details.NONE.withSheet(
+                  new SheetVersion(Hash.ZERO, List.of(Hash.ZERO), List.of(), List.of(), false, List.of())));
+      depot.append(null, List.of(row.with(Details.NONE.withRow(new SheetRow("ledger", Hash.ZERO))), sheet));
+      depot.flush();
+    });
+
+    assertThatThrownBy(() -> desk.count(WATER, 100)).hasMessageContaining("Nothing was written");
+  }
+
+  @Test
+  void aLateWaybillIsNoSignOfASlowClockAndOneThatIsDatedAheadPassesForNew() throws IOException {
+    desk.count(WATER, 600);
+    depot.save(ADD.formatted("100,'time':'2090-01-01'"));
+    requireSum(700);
+
+    depot.save(ADD.formatted("1,'time':'2021-03-01'"));
+    assertThat(doubts()).containsExactly(Cause.CROSSED_COUNT);
   }
 
   @Test

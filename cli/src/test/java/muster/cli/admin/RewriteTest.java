@@ -1,0 +1,64 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A unit whose log the hubs cannot take saves again under its own key. */
+class RewriteTest extends OnAFreshCluster {
+  @Test
+  void pastAGapThatNobodyFillsAndItsRecordsCountOnceIfSomebodyDoes() throws IOException {
+    site.start("h0", "h1", "h2");
+    site.add("u0", "60s", 1).exitedWith(0);
+    site.total("h2");
+    Path restored = site.copy("u0", "restored");
+    site.stop("h2");
+    site.add("u0", "60s", 20).exitedWith(0);
+    muster("flush", restored, "--wait=60s").exitedWith(0);
+    site.add("restored", "60s", 300).exitedWith(0);
+    Path backup = root.resolve("backup");
+    muster("export", site.dir("h0"), "-o", backup).exitedWith(0);
+    site.stop("h0", "h1");
+    site.start("h2");
+    site.sign("retire-hub", "h0", "h1", "--crashes=0", "--force", "--hub", site.dir("h2")).exitedWith(0);
+    site.submit("h2").exitedWith(0);
+    assertThat(site.add("restored", "5s", 4000).exitedWith(3).err()).contains("muster carry");
+
+    assertThat(muster("carry", restored, "--wait=60s").exitedWith(0).err())
+        .contains("Records 1 to 1 are no longer");
+
+    site.add("restored", "60s", 50_000).exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(54_301);
+    muster("ingest", site.dir("h2"), backup).exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(54_321);
+    try (Stream<Path> files = Files.list(restored)) {
+      assertThat(files).noneMatch(file -> file.getFileName().toString().startsWith(".carry"));
+    }
+  }
+
+  @Test
+  void asANinthCopy() throws IOException {
+    int copies = 9;
+    for (int copy = 0; copy < copies; copy++) {
+      site.copy("u0", "copy" + copy);
+      site.add("copy" + copy, "0", 1 << copy).exitedWith(3);
+    }
+    site.start("h0", "h1");
+    for (int copy = 0; copy < copies - 1; copy++) {
+      muster("flush", site.dir("copy" + copy), "--wait=60s").exitedWith(0);
+    }
+    Path ninth = site.dir("copy8");
+    muster("flush", ninth, "--wait=2s").exitedWith(3);
+
+    muster("carry", ninth, "--wait=60s").exitedWith(0);
+
+    muster("flush", ninth, "--wait=60s").exitedWith(0);
+    assertThat(site.total("h0")).isEqualTo((1 << copies) - 1);
+    assertThat(muster("carry", ninth, "--wait=60s").exitedWith(0).out()).contains("no records");
+  }
+}
