@@ -1,21 +1,20 @@
 package muster.cli.read;
 
-import muster.proof.merge.Keys;
-import muster.client.count.Adoption;
-import java.util.stream.Stream;
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.cli.write.Delivery;
 import muster.cli.write.Sent;
 import muster.cli.write.Submitter;
 import muster.cli.write.SubmitterLog;
+import muster.client.count.Adoption;
 import muster.client.count.CountRequest;
 import muster.client.count.Counter;
 import muster.client.count.Settled;
@@ -24,6 +23,7 @@ import muster.client.input.Times;
 import muster.client.read.HubReads;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,7 +62,8 @@ public final class CountCommand implements Callable<Integer> {
   @Option(
       names = "--adopt",
       paramLabel = "PROOF",
-      description = "After an upgrade: end the doubt on each sum that this earlier proof was sure of.")
+      description =
+          "After an upgrade: end the doubt on each sum that this earlier proof was sure of.")
   private @Nullable Path adopt;
 
   @Option(
@@ -146,14 +147,17 @@ public final class CountCommand implements Callable<Integer> {
 
   private int adopt(Path proof) throws IOException {
     boolean alone =
-        Stream.of(kind, key, value, seen, time).allMatch(Objects::isNull) && includes.isEmpty() && !restLater;
+        Stream.of(kind, key, value, seen, time).allMatch(Objects::isNull)
+            && includes.isEmpty()
+            && !restLater;
     if (hub == null || !alone) {
       throw CommandFailure.badInput("--adopt needs --hub, and takes no count of its own.", "");
     }
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Adoption.Adopted done;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
-        done = Hubs.use(hub, client -> new Adoption(ProofFiles.read(proof)).adopt(log, client, fresh));
+        done =
+            Hubs.use(hub, client -> new Adoption(ProofFiles.read(proof)).adopt(log, client, fresh));
       } catch (MalformedException e) {
         throw unreadable(e);
       }

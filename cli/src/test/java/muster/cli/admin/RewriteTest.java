@@ -25,7 +25,8 @@ class RewriteTest extends OnAFreshCluster {
     muster("export", site.dir("h0"), "-o", backup).exitedWith(0);
     site.stop("h0", "h1");
     site.start("h2");
-    site.sign("retire-hub", "h0", "h1", "--crashes=0", "--force", "--hub", site.dir("h2")).exitedWith(0);
+    site.sign("retire-hub", "h0", "h1", "--crashes=0", "--force", "--hub", site.dir("h2"))
+        .exitedWith(0);
     site.submit("h2").exitedWith(0);
     assertThat(site.add("restored", "5s", 4000).exitedWith(3).err()).contains("muster carry");
 

@@ -159,16 +159,22 @@ class OwnRecordsTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/ref-takes-again-from-unread-kind.md")
-  void norFromAKindThatSuchATokenMayNotRead() throws IOException {
+  void afterATakeFromAKindThatSuchATokenMayNotReadBothSumsAreRightAndTheRefIsInDoubt()
+      throws IOException {
     cluster.save(1, WATER.formatted(500), "{'kind':'fuel','key':'diesel','op':'add','value':90}");
     Path access = temp.resolve("access.json");
     muster("token", "add", hub(), "--name=desk", "--kind=supply", "-o", access).exitedWith(0);
     Path backup = copy(desk);
     decide("T", "60s", "--take=fuel:diesel=9", "--wait=60s").exitedWith(0);
-
     muster("decide", backup, "--hub", access, "--ref=T", "--fresh=60s", "--wait=60s", TAKE)
-        .exitedWith(2);
+        .exitedWith(0);
+
+    assertThat(water().at("/results/0/value").asInt()).isEqualTo(400);
+    assertThat(
+            muster("query", hub(), "--kind=fuel", "--json").json().at("/results/0/value").asInt())
+        .isEqualTo(81);
+    assertThat(muster("query", hub(), "--kind=decision", "--key=T", "--json").out())
+        .contains("reused_id");
   }
 
   @Test

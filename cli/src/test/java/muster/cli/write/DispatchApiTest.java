@@ -203,8 +203,10 @@ class DispatchApiTest {
     Path authority = cluster.folder.authority();
     Path hub = cluster.folder.hub(0);
     muster("keygen", heir, "-o", request).exitedWith(0);
-    muster("roster", "revoke", authority, "u0", "--keep=0", "--hub", hub, "-o", change).exitedWith(0);
-    muster("roster", "add", authority, "--name=u0", "--request", request, "-o", change).exitedWith(0);
+    muster("roster", "revoke", authority, "u0", "--keep=0", "--hub", hub, "-o", change)
+        .exitedWith(0);
+    muster("roster", "add", authority, "--name=u0", "--request", request, "-o", change)
+        .exitedWith(0);
     muster("roster", "submit", hub, change, "--wait=60s").exitedWith(0);
     muster("join", heir, "--trust", cluster.folder.trust(), "--roster", change).exitedWith(0);
     String body = "{'from':'" + old + "'}";

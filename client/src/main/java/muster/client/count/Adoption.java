@@ -71,7 +71,8 @@ public final class Adoption {
   public Adopted adopt(OwnLog log, HubReads hub, Duration fresh) throws IOException {
     CountBasis basis = CountBasis.of(before, log.folder());
     if (!basis.isComplete()) {
-      throw new RefusedException("That proof is not complete.", "Nothing was written. Count the sums.");
+      throw new RefusedException(
+          "That proof is not complete.", "Nothing was written. Count the sums.");
     }
     List<Keys> kinds = sums.stream().map(sum -> Keys.all(sum.series().kind())).distinct().toList();
     CheckedRead now = CheckedRead.of(hub, List.of(), new OwnKnowledge(log, kinds), fresh);
@@ -83,7 +84,9 @@ public final class Adoption {
       if (old.isEmpty()) {
         continue;
       }
-      if (doubtedThen.contains(series) || isLastCorrectedBlindly(old) || !old.stream().allMatch(basis::reaches)) {
+      if (doubtedThen.contains(series)
+          || isLastCorrectedBlindly(old)
+          || !old.stream().allMatch(basis::reaches)) {
         leftOut.add(Keys.one(series.kind(), series.key()));
       } else {
         var found = new Stocktake(series.kind(), series.key(), sum.total());

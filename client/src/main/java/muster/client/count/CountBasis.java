@@ -1,6 +1,5 @@
 package muster.client.count;
 
-import muster.proof.merge.Report;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 
 /**

@@ -47,7 +47,7 @@ public record Stocktake(String kind, String key, BigInteger amount, List<String>
       kind = Objects.requireNonNullElse(kind, read.kind());
       key = Objects.requireNonNullElse(key, read.text());
     }
-    if (kind == null || key == null) {
+    if (kind == null || key == null || kind.isEmpty() || key.isEmpty()) {
       throw new RefusedException(
           "A count needs a kind and a key.", "Give both, or a proof of a read of that one key.");
     }

@@ -1,6 +1,7 @@
 package muster.client.decision;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;

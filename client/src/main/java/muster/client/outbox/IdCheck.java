@@ -1,14 +1,13 @@
 package muster.client.outbox;
 
-import muster.client.input.RecordVersions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import muster.client.input.RecordVersions;
 import muster.io.disk.Disk;
 import muster.proof.legacy.SharedIds;
 import muster.proof.log.FieldRecord;
-import muster.proof.merge.Restatement;
 import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;
 

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import muster.client.MemoryCluster;
+import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
 import muster.client.WholeLog;
 import muster.client.input.RefusedException;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.Importer;
+import muster.client.sheet.TableFile;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -165,6 +171,37 @@ class CarryTest {
     restored.save(ADD.formatted(5));
 
     requireSum(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEditedSheetInThePlaceOfALostCopyDoesNotCountBesideTheFirst(boolean withHub)
+      throws IOException {
+    Random random = new Random(0);
+    String first = MemoryImports.at(depot, null, random).run(sums(), ledger("a", 7)).id();
+    int firstSize = depot.log().size();
+    MemoryImports.at(depot, null, random).run(sums().replaces(first), ledger("b", 8));
+    cluster.revoke(depot, 0);
+    MemoryUnit heir = cluster.enrol("depot");
+    MemoryUnit restored = heir.backup();
+    heir.carryFrom(depot);
+    cluster.hub.take(heir.log().prefix(firstSize));
+    restored.flush();
+    Importer importer = MemoryImports.at(restored, withHub ? cluster : null, random);
+
+    assertThatThrownBy(() -> importer.run(sums(), ledger("c", 9)))
+        .hasMessageContaining(withHub ? "--replaces" : "--hub");
+    requireSum(101);
+  }
+
+  private static ImportRequest sums() {
+    return new ImportRequest("supply").op(Op.ADD).key("item").value("n");
+  }
+
+  private TableFile ledger(String name, int rice) throws IOException {
+    String rows = "item,n\nwater,101\nsalt,23\noil,57\nrice," + rice;
+    return new TableFile(
+        Files.writeString(temp.resolve(name), rows), name + ".csv", cluster.nowMillis());
   }
 
   @Test

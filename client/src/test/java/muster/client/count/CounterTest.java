@@ -1,12 +1,5 @@
 package muster.client.count;
 
-import muster.client.input.RecordJson;
-import muster.proof.crypto.Hash;
-import muster.proof.log.SheetRow;
-import muster.proof.log.SheetVersion;
-import muster.proof.log.Details;
-import muster.proof.log.Op;
-import muster.proof.log.FieldRecord;
 import static muster.client.MemoryUnit.found;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,9 +10,16 @@ import java.time.Duration;
 import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
+import muster.client.input.RecordJson;
 import muster.client.input.RefusedException;
+import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
@@ -189,12 +189,23 @@ class CounterTest {
   @Test
   void andAnImportOfThatTimeStopsItSinceItMayOnlyReplaceAnother() {
     cluster.hub.duringNextRead(() -> {
-      FieldRecord row = RecordJson.parse(ADD.formatted(100).replace('\'', '"'), cluster.nowMillis());
+      FieldRecord row =
+          RecordJson.parse(ADD.formatted(100).replace('\'', '"'), cluster.nowMillis());
       FieldRecord sheet =
-          FieldRecord.of("supply", "ledger", Op.SHEET, 0, "", List.of(), new byte[] {'1'}, new byte[0],
+          FieldRecord.of(
+              "supply",
+              "ledger",
+              Op.SHEET,
+              0,
+              "",
+              List.of(),
+              new byte[] {'1'},
+              new byte[0],
               Details.NONE.withSheet(
-                  new SheetVersion(Hash.ZERO, List.of(Hash.ZERO), List.of(), List.of(), false, List.of())));
-      depot.append(null, List.of(row.with(Details.NONE.withRow(new SheetRow("ledger", Hash.ZERO))), sheet));
+                  new SheetVersion(
+                      Hash.ZERO, List.of(Hash.ZERO), List.of(), List.of(), false, List.of())));
+      depot.append(
+          null, List.of(row.with(Details.NONE.withRow(new SheetRow("ledger", Hash.ZERO))), sheet));
       depot.flush();
     });
 

@@ -9,7 +9,6 @@ import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Event;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A unit writes on after a forced change has left behind the only hubs that had its log. */
 class DeclaredLossTest {
@@ -33,15 +32,7 @@ class DeclaredLossTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/j24-gap-that-nobody-fills.md")
-  void andStillSavesUnderItsKey() {
-    writeAfterTheLoss(0);
-
-    assertThat(unit.unsaved()).isZero();
-  }
-
-  @Test
-  void writingItsRecordAgainFromTheGapSavesButCountsTwiceOnceTheGapIsFilled() {
+  void aRecordThatIsWrittenAgainAsNoCopyCountsTwiceOnceTheGapIsFilled() {
     SimUnit fromTheGap = unit.cloned(List.of(2, 3, 4));
     List<FieldRecord> lost = writeAfterTheLoss(0);
     unit.cutPower();

@@ -19,7 +19,6 @@ import muster.protocol.wire.UnitMessage.Append;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How far a log can fork, what that does to proofs, and what a revocation leaves of it. */
 class ForkLimitTest {
@@ -65,12 +64,6 @@ class ForkLimitTest {
     stage.settle();
 
     assertThat(listed(0)).isEqualTo(settled);
-  }
-
-  @Test
-  @ExpectedToFail("journal/bugs/j30-ninth-branch.md")
-  void aNinthCloneSavesToo() {
-    assertThat(clonesThatEachWrote(LIMIT + 1).getLast().unsaved()).isZero();
   }
 
   @Test

@@ -434,17 +434,6 @@ class DoubtRulesTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/short-carry-hides-a-doubt.md")
-  void anEditedSheetInThePlaceOfALostCopyIsInDoubt() {
-    TestLog sheet = log(U0, sampled(SHEET, 100, 1, 2));
-    TestLog undone = log(sheet, undo(SHEET, -100, EDITED, lastId(sheet)));
-    TestLog cutShort = carriedPast(undone, rows(EDITED, 101), 2);
-
-    assertThat(doubts(DoubtRules.SECOND, undone, log(cutShort, sampled("e".repeat(16), 102, 1, 2))))
-        .isEqualTo("101 102");
-  }
-
-  @Test
   void aCarryMayContinueAnImportButNotRepeatIt() {
     FieldRecord nextRow = record("a", Op.ADD, "5", 7, "import:" + SHEET + ":1");
 

@@ -350,7 +350,7 @@ public final class UnitDesk {
           session.refuse(
               Cause.TOO_MANY_FORKS,
               "this key's log has forked too often; bring its unsaved records to a hub with"
-                  + " `muster export` and `muster ingest`, and enrol a new key");
+                  + " `muster carry` on its folder, or `muster export` and `muster ingest`, and enrol a new key");
       case ADDED, HELD, GAP -> {
         if (branches > 0 && ledger.written(session.unit).size() > branches) {
           turn.warn("log " + session.unit + " has forked; it may have been restored or cloned");

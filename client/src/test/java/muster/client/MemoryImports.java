@@ -1,0 +1,81 @@
+package muster.client;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.Outbox;
+import muster.client.sheet.Importer;
+import muster.client.sheet.ImportingUnit;
+import muster.client.sheet.SavedRecords;
+import muster.client.unit.UnitFolder;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
+import org.jspecify.annotations.Nullable;
+
+/** The real importer at a {@link MemoryUnit}. */
+public final class MemoryImports {
+  private MemoryImports() {}
+
+  /** With a hub, the unit first sends what it has queued. */
+  public static Importer at(MemoryUnit unit, @Nullable MemoryCluster hub, Random random)
+      throws IOException {
+    if (hub != null) {
+      unit.flush();
+    }
+    return new Importer(
+        new Importing(unit),
+        hub == null ? null : new AtHub(hub),
+        () -> Instant.ofEpochMilli(unit.nowMillis()),
+        random,
+        new Importer.Listener() {});
+  }
+
+  private record Importing(MemoryUnit unit) implements ImportingUnit {
+    @Override
+    public UnitFolder folder() {
+      return unit.folder();
+    }
+
+    @Override
+    public Entry end() {
+      return unit.end();
+    }
+
+    @Override
+    public Lineage place(Entry entry) throws IOException {
+      return unit.place(entry);
+    }
+
+    @Override
+    public Outbox.Span append(Iterator<FieldRecord> records) throws IOException {
+      List<FieldRecord> all = new ArrayList<>();
+      records.forEachRemaining(all::add);
+      return unit.append(null, all);
+    }
+  }
+
+  private record AtHub(MemoryCluster cluster) implements SavedRecords {
+    @Override
+    public void visitLog(long unit, Consumer<Report> visitor) {
+      visit(new Query.Unit(unit, 0, Page.FIRST.withBlobs()), visitor);
+    }
+
+    @Override
+    public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
+      visit(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()), visitor);
+    }
+
+    private void visit(Query query, Consumer<Report> visitor) {
+      cluster.hub.view().answer(query).results().forEach(row -> visitor.accept((Report) row));
+    }
+  }
+}
