@@ -1,5 +1,7 @@
 # The time of a count
 
+This is how 0.3 did it. [Counts](counts.md) replaced it.
+
 `resolve` is given what is on the shelf, and adds the difference from what the hubs have. A record that arrives afterwards may be a new
 delivery, or one that was already on the shelf. The logs are the same in both cases, since no unit's log refers to another's. Only the
 record's time differs. The options were weighed on paper.

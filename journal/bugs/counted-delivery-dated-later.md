@@ -1,6 +1,6 @@
 # A delivery that a count included is added again if it is dated after the `resolve`
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 **Found by** the fixing of [given-back-records-count-after-resolve](given-back-records-count-after-resolve.md), as its limit.
 
@@ -24,7 +24,7 @@ These would narrow it, and were weighed on paper:
 | Doubt records that are dated up to some margin after the count | A busy sum always has one, so its doubt could not end |
 | Make no allowance for a busy unit | It closes only the last case, and no doubt could end while a unit with a slow clock or link kept writing |
 
-**The way around** is to flush the depot's units before a count, and to give a late entry its true `time`. `resolve` refuses a sum that is in no doubt, so
-afterwards `append` the difference.
+**What 0.4 adds.** The argument stands for counts too, since the two days still have the same bytes. But a person can now make them differ: `count --includes WB-881` takes in a waybill whenever it is typed in, and
+whatever its time. The allowance for busy units is gone, and so is that case.
 
-**Test.** `OwnRecordsTest.soDoesOneWhoseClockWasAhead`, expected to fail.
+**Test.** `CounterTest.aWaybillThatTheCountIncludesIsNotAddedWhateverItsTime`. `aLateWaybillIsNoSignOfASlowClockAndOneThatIsDatedAheadPassesForNew` shows the limit.

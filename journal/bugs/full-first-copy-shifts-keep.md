@@ -1,6 +1,6 @@
 # A full first record moves every copy of a carry along by one
 
-Status: open
+Status: fixed
 
 **Found by** the fixing of [carry-record-shifts-keep](carry-record-shifts-keep.md).
 
@@ -12,4 +12,6 @@ drops the last. `carry` prints the true positions, and `revoke` shows the values
 **What was tried.** If one full record is carried, `--keep 1` must keep it whole, and then no byte of the log is left for marks. So they would have to go. With no marks on any carry,
 `CarriedStockModelTest` has a wrong sum in no doubt at 2 of its 400 seeds. That is worse than a count that is one short. The other bug's file weighs other places for them.
 
-**Test.** `CarriedLogTest.keepingOneRecordKeepsTheFirstCopyHoweverLarge`, expected to fail.
+**Fix.** The marks are gone. A [copy](../copies.md) has its origin in a field that does not count toward the 1 MiB.
+
+**Test.** `CarryTest.aFullRecordHasOneCopyAndNothingComesBeforeIt`.

@@ -1,6 +1,6 @@
 # After a gap that nobody can fill, a unit never saves again under its key
 
-Status: open
+Status: fixed
 
 Found by the repo's own journal.
 
@@ -12,7 +12,7 @@ Found by the repo's own journal.
 the sum was 4. Then a backup with the lost 1, 2 and 3 was ingested. The hubs joined it to the first copy of the record, which they had
 kept beyond the gap, and the sum was 14 in place of 10.
 
-**Why the merge rules allow no fix.** Take a record that the unit has signed beyond the gap, and sent. To be saved, it must either be vouched for
+**Why the rules of 0.3 allowed no fix.** Take a record that the unit has signed beyond the gap, and sent. To be saved, it must either be vouched for
 where it is, or be written again elsewhere.
 
 - A hub that vouched for it where it is would claim a prefix that it lacks, against claim 1.
@@ -29,5 +29,7 @@ and of the index, and a hub or checker of 0.2 would count both copies. It would 
 
 **What kind of bug it is.** A stop, as [the manual](../../docs/administration.md#a-gap-in-a-log) describes it. No record is lost, and no answer is wrong.
 
-**Test.** `DeclaredLossTest.andStillSavesUnderItsKey`, expected to fail. Two tests there are its controls, and
-`writingItsRecordAgainFromTheGapSavesButCountsTwiceOnceTheGapIsFilled` is the attempt.
+**Fix.** Version 2 has that rule. `muster carry UNITDIR` [writes the records again](../copies.md#under-the-same-key) from the gap, under the same key.
+
+**Test.** `RewriteTest.pastAGapThatNobodyFillsAndItsRecordsCountOnceIfSomebodyDoes`, and `CarryTest.recordsThatAreWrittenAgainFromAGapCountOnceWhenItIsFilled`.
+`DeclaredLossTest.aRecordThatIsWrittenAgainAsNoCopyCountsTwiceOnceTheGapIsFilled` is the first attempt.

@@ -1,6 +1,6 @@
 # A copy of a unit that would start a ninth branch can write no more
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 Found by the repo's own journal.
 
@@ -24,7 +24,6 @@ The copy could move its records to the end of a branch that hubs have. But a hub
 would then count twice, [as at a gap](j24-gap-that-nobody-fills.md). The new rule of the merge that is weighed there would allow it, and was
 not built for the same reason. Even with it, copies that go on writing side by side would have to move their records again and again.
 
-**Where it stands.** The limit stays, as the manual promises. It is a stop. No answer is wrong, and nothing is lost: the copy's records reach the hubs by `export` and `ingest`, which
-[now works after a change of roster](unit-export-breaks-after-roster-change.md).
+**What 0.4 adds.** That rule now exists. `muster carry UNITDIR` [moves the refused records](../copies.md#under-the-same-key) to the end of a saved branch, where they count once. The limit stays, for the reason above.
 
-**Test.** `ForkLimitTest.aNinthCloneSavesToo`, expected to fail.
+**Test.** `RewriteTest.asANinthCopy`, and `CarryTest.recordsOfARefusedBranchCountOnceAtTheEndOfAnother`.

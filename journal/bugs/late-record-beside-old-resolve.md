@@ -1,6 +1,6 @@
 # A sum that 0.2 resolved is wrong with no doubt, if a record comes late
 
-Status: open
+Status: fixed
 
 **Found by** the fixing of [old-resolve-corrected-twice](old-resolve-corrected-twice.md), as its limit.
 
@@ -21,6 +21,7 @@ These were weighed on paper:
 | Doubt it only if the sum has an older record that it does not supersede | Nearly every sum has one |
 | Work out the hash in its request id again, from the records that are older | The hash covers two whole answers of 0.2, with the look-alike sums and with what was superseded then. A merge would have to rebuild a past frontier from times. Each record on its way, and each wrong clock, would still doubt a right sum |
 
-**The way around** is in the changelog: recount these sums after the upgrade, once the units have flushed. `resolve` refuses a sum that is in no doubt, so `append` the difference.
+**Fix.** What was tried then is now the rule: an old correction is in doubt until the sum is counted. It became bearable because a count can be made at any time, and `count --adopt` ends the doubt on sums
+that 0.3 resolved and was sure of. It leaves out those of 0.2.
 
-**Test.** `OwnRecordsTest.soDoesOneThatWaitedDuringACountOfTheReleaseBefore`, expected to fail.
+**Test.** `CounterTest.aSumThatAnEarlierReleaseResolvedIsInDoubtUntilItIsCounted`, and `AdoptionTest`.

@@ -1,6 +1,6 @@
 # Among outbox files that 0.2 wrote, one from another copy makes queued records count as saved
 
-Status: open
+Status: fixed, from release 0.4 on
 
 **Found by** a review of the journal. It is what the fix of [stray-segment-loses-queued](stray-segment-loses-queued.md) leaves.
 
@@ -18,6 +18,7 @@ only the peaks of its log, which do not show whether the earlier records lead to
 | Replay each full file of 0.2 | It finds only the second case, and every command would read all those files for as long as they are kept |
 | Ask a hub whether it has the earlier file's root | It would work. Opening an outbox needs no network, so it takes a second kind of unsaved record, for files that no release writes any more |
 
-**The way around.** Restore a backup in place of the folder, as the manual says. Compare `query --unit` with what the app sent.
+**Fix.** The folder need not tell. Once, at its first append or `flush` at release 0.4, a unit replays its old files. Records that only a later file calls saved, and that do not lead to it, are sent again as
+[copies](../copies.md). After a true restore the originals count, and the copies do not.
 
-**Test.** `OldOutboxTest.aStrayFileBesideAnOldOutboxSavesNothing`, expected to fail. `oneThatARestoreMovedUpPastUnsavedRecordsOpensWhole` is the outbox that must open.
+**Test.** `OldOutboxTest.queuedRecordsThatAStrayFilePassesOffAsSavedAreSentAgainOnce`.

@@ -1,6 +1,6 @@
 # A restored unit uses a ref again, if it cannot read the first take
 
-Status: open
+Status: a limit, stated in [Limits](../../docs/limits.md)
 
 **Found by** the fixing of [kind-token-reuses-ref-on-other-keys](kind-token-reuses-ref-on-other-keys.md), as its limit.
 
@@ -19,6 +19,7 @@ holder that the ref has taken from a kind which it may not read, and [privacy](.
 | Let a unit ask that of its own log, with its key | A new kind of credential in the API, and a unit's local token would then learn the same. It does nothing with no hub |
 | Refuse takes with such a token at a restored unit | It could never take again |
 
-**The way around** is a token with every kind that the unit has taken from, and a new ref for an override after a restore.
+Version 2 was looked at for a way out, on paper. A ref as the take's `name` works only within one key, and would merge two desks' trucks that share a ref. Voiding every take of a repeated decision would
+make the sum wrong, since the second truck has left with its goods. So both takes must count, and the doubt belongs on the ref.
 
-**Test.** `OwnRecordsTest.norFromAKindThatSuchATokenMayNotRead`, expected to fail.
+**Test.** `OwnRecordsTest.afterATakeFromAKindThatSuchATokenMayNotReadBothSumsAreRightAndTheRefIsInDoubt`.

@@ -1,6 +1,6 @@
 # Records that take the places of lost copies pass for copies
 
-Status: open
+Status: fixed
 
 Kind: Wrong. **Found by** the fixing of [restore-cuts-carry-short](restore-cuts-carry-short.md), in the merge alone.
 
@@ -13,4 +13,6 @@ That must raise no doubt.
 **What was tried.** The fix of that bug, which covers a correction and an import of the very same file. The rest was weighed on paper. A hash of all copies in the marks cannot say where a prefix ends.
 A mark on every copy has [no room in some](full-first-copy-shifts-keep.md). The restored unit lacks its first record, so it cannot know that it should wait.
 
-**Test.** `DoubtRulesTest.anEditedSheetInThePlaceOfALostCopyIsInDoubt`, expected to fail.
+**Fix.** Each [copy](../copies.md) names its original, so no position passes for one. The importer sees the carried sheet, or asks for a hub, and refuses the edited file until it is told what that replaces.
+
+**Test.** `CarryTest.anEditedSheetInThePlaceOfALostCopyDoesNotCountBesideTheFirst`, and `whatTakesThePlaceOfALostCopyIsJudgedAsItself`.
