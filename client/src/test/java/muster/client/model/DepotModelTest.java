@@ -1,0 +1,209 @@
+package muster.client.model;
+
+import static muster.client.model.Depot.UNITS;
+import static muster.client.model.Depot.WATER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Seeded days at a depot, through the real outbox, importer, counter, dispatcher, carry and merge,
+ * with no hubs. {@link DepotTruth} is the judge. {@code -Dseeds} and {@code -DfirstSeed} choose the
+ * days.
+ */
+class DepotModelTest {
+  private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final int STEPS = 50;
+  private static final long MAX_SLOW_MILLIS = 300_000;
+
+  private final Map<String, Integer> reached = new TreeMap<>();
+
+  @TempDir private Path folder;
+
+  @Test
+  void whateverHappensNoSumIsWrongWithNoDoubtAndNoGoIsForbidden() throws IOException {
+    play(DepotModelTest::anyDay, 20);
+  }
+
+  @Test
+  void cleanNamedWorkIsNeverInDoubtAndAlwaysAGo() throws IOException {
+    play(DepotModelTest::cleanDay, 13);
+  }
+
+  private interface Day {
+    void pass(Depot depot) throws IOException;
+  }
+
+  /** Tells the shortest story of those that end badly. */
+  private void play(Day day, int kindsOfEvents) throws IOException {
+    Map<Integer, AssertionError> failures = new TreeMap<>();
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      try {
+        day.pass(new Depot(folder, seed, reached));
+      } catch (AssertionError e) {
+        failures.put(seed, e);
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw new AssertionError(
+          "These seeds fail: " + failures.keySet(),
+          Collections.min(
+              failures.values(), Comparator.comparingInt(e -> e.getMessage().length())));
+    }
+    System.out.println(reached);
+    assertThat(reached).hasSize(kindsOfEvents);
+    assertThat(reached.values()).allMatch(count -> count > SEEDS / 30);
+  }
+
+  private static void anyDay(Depot depot) throws IOException {
+    for (int step = 0; step < STEPS; step++) {
+      depot.nextStep();
+      int unit = depot.random.nextInt(UNITS);
+      switch (depot.random.nextInt(10)) {
+        case 0 -> upset(depot, unit);
+        case 1 -> depot.kill(unit, () -> anyWork(depot, unit));
+        default -> anyWork(depot, unit);
+      }
+      depot.check(depot.cluster.hub.view());
+      depot.check(depot.viewOf(depot.random.nextInt(UNITS)));
+    }
+    requireThatOneResolutionEndsEveryDoubt(depot);
+  }
+
+  private static void cleanDay(Depot depot) throws IOException {
+    depot.deliver(0, WATER.text(), 10_000, true, false);
+    depot.reportRoad(0, true);
+    depot.flushAll();
+    for (int step = 0; step < STEPS; step++) {
+      depot.nextStep();
+      cleanWork(depot, depot.random.nextInt(UNITS));
+      assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isFalse();
+      assertThat(depot.check(depot.viewOf(depot.random.nextInt(UNITS)))).as(depot::told).isFalse();
+    }
+  }
+
+  /** People slip, work side by side, and need not say what a count includes. */
+  private static void anyWork(Depot depot, int unit) throws IOException {
+    Random random = depot.random;
+    switch (random.nextInt(24)) {
+      case 0, 1, 2 ->
+          depot.deliver(
+              unit,
+              random.nextInt(12) == 0 ? "Water" : WATER.text(),
+              2 + random.nextInt(50),
+              random.nextBoolean(),
+              random.nextInt(4) == 0);
+      case 3 -> depot.enterAgain(unit, false);
+      case 4 -> depot.correct(unit);
+      case 5, 6 -> depot.growLedger(random.nextInt(4) == 0);
+      case 7 -> depot.mendLedger();
+      case 8, 9 -> depot.importLedger(unit, random.nextInt(4) == 0, random.nextBoolean());
+      case 10 -> depot.undoLedger(unit, random.nextBoolean());
+      case 11, 12 ->
+          depot.take(unit, Math.max(1, depot.viewOf(unit).sum(WATER) - random.nextInt(40)));
+      case 13 -> depot.cancel(unit);
+      case 14 -> depot.askAgain(unit);
+      case 15 -> depot.countNow(unit, random.nextBoolean());
+      case 16 -> depot.resolve(unit);
+      case 17, 18, 19 -> depot.goOnCounting(unit, random.nextBoolean());
+      case 20 -> depot.reportRoad(unit, random.nextInt(3) > 0);
+      case 21 -> depot.resolveRoad(unit);
+      case 22 -> depot.askRoad(unit);
+      default -> depot.backUp(unit);
+    }
+    if (random.nextInt(3) == 0) {
+      depot.tell("u%d flushes".formatted(unit));
+      depot.unit(unit).flush();
+    }
+  }
+
+  /** No clock is fast, since a late entry that is dated after a count looks like a new delivery. */
+  private static void upset(Depot depot, int unit) throws IOException {
+    Random random = depot.random;
+    switch (random.nextInt(9)) {
+      case 0, 1 -> depot.restore(unit, random.nextBoolean());
+      case 2, 3, 4 -> depot.replace(unit, random.nextInt(4) > 0, random.nextInt(4) == 0);
+      case 5 -> depot.moveCutOff();
+      case 6 -> depot.loseSaved(unit);
+      case 7 -> depot.writeAgain(unit);
+      default -> {
+        depot.tell("the clock of u%d falls behind".formatted(unit));
+        depot.unit(unit).setClockAhead(-random.nextLong(MAX_SLOW_MILLIS));
+      }
+    }
+  }
+
+  private static void requireThatOneResolutionEndsEveryDoubt(Depot depot) throws IOException {
+    depot.cluster.pass(MAX_SLOW_MILLIS);
+    depot.deliver(0, WATER.text(), 10_000, true, false);
+    depot.flushAll();
+    depot.nextStep();
+    int desk = depot.random.nextInt(UNITS);
+    depot.resolve(desk);
+    assertThat(depot.viewOf(desk).doubts(WATER)).as(depot::told).isEmpty();
+    assertThat(depot.take(desk, DepotTruth.total(depot.truth.shelf()))).as(depot::told).isTrue();
+  }
+
+  /**
+   * Deliveries have names and may wait in outboxes, or be typed in twice. One unit dispatches. One
+   * count is made at a time, and says what it includes. The manual's steps are followed.
+   */
+  private static void cleanWork(Depot depot, int unit) throws IOException {
+    Random random = depot.random;
+    switch (random.nextInt(22)) {
+      case 0, 1 ->
+          depot.deliver(unit, WATER.text(), 2 + random.nextInt(50), true, random.nextInt(4) == 0);
+      case 2 -> depot.kill(unit, () -> depot.deliver(unit, WATER.text(), 7, true, false));
+      case 3 -> depot.enterAgain(unit, true);
+      case 4 -> depot.correct(unit);
+      case 5, 6 -> depot.growLedger(random.nextInt(4) == 0);
+      case 7 -> depot.mendLedger();
+      case 8, 9, 10 -> {
+        if (random.nextInt(5) == 0) {
+          depot.undoLedger(unit, true);
+        } else {
+          depot.importLedger(unit, false, true);
+        }
+        depot.unit(unit).flush();
+      }
+      case 11, 12 -> assertThat(depot.take(0, 1 + random.nextInt(50))).as(depot::told).isTrue();
+      case 13 -> {
+        if (!depot.isCounting()) {
+          depot.cancel(unit);
+          depot.flushAll();
+        }
+      }
+      case 14 -> depot.askAgain(0);
+      case 15, 16, 17 -> {
+        if (!depot.isCounting() && random.nextBoolean()) {
+          depot.countNow(unit, true);
+        } else {
+          depot.goOnCounting(unit, true);
+        }
+        depot.forgetTrucks();
+        depot.unit(unit).flush();
+      }
+      case 18 -> depot.reportRoad(unit, true);
+      case 19 -> assertThat(depot.askRoad(unit)).as(depot::told).isTrue();
+      case 20 -> {
+        depot.unit(unit).flush();
+        depot.restore(unit, true);
+      }
+      default -> {
+        if (depot.keepsAllOfItsLog(unit)) {
+          depot.replace(unit, true, false);
+          depot.unit(unit).flush();
+        }
+      }
+    }
+  }
+}
