@@ -88,9 +88,12 @@ public final class Resolver {
         op == Op.ADD ? Stocktake.parse(keys.kind(), keys.text(), json, List.of(), null) : null;
     boolean keepsSetValue =
         found != null && has(values, Op.SET) && basis.replacedBy(found).isEmpty();
+    // A count ends the doubts on a sum. With no sum, they are on repeats, which are superseded.
+    boolean hasNoSum = found == null && !has(values, Op.ADD);
     List<RecordId> ended =
         Stream.concat(values.stream().filter(row -> isOwn(row, Op.SET)), doubted.stream())
-            .filter(row -> row.series().op() != Op.ADD && !(keepsSetValue && isOwn(row, Op.SET)))
+            .filter(row -> !(keepsSetValue && isOwn(row, Op.SET)))
+            .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
             .flatMap(Result::ids)
             .distinct()
             .toList();

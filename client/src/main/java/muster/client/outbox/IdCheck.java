@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import muster.client.input.RecordVersions;
 import muster.io.disk.Disk;
-import muster.proof.legacy.SharedIds;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Retries;
 import org.jspecify.annotations.Nullable;

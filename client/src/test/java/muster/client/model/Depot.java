@@ -1,16 +1,12 @@
 package muster.client.model;
 
-import muster.client.count.CountBasis;
-import muster.proof.log.Count;
-import muster.proof.log.Entry;
-import muster.client.carry.Rewriter;
-import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,6 +14,8 @@ import java.util.Set;
 import muster.client.MemoryCluster;
 import muster.client.MemoryHub;
 import muster.client.MemoryUnit;
+import muster.client.carry.Rewriter;
+import muster.client.count.CountBasis;
 import muster.client.count.CountRequest;
 import muster.client.decision.Decision;
 import muster.client.input.RefusedException;
@@ -30,6 +28,8 @@ import muster.client.model.DepotTruth.Returned;
 import muster.client.model.DepotTruth.Road;
 import muster.client.outbox.IdInUseException;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Count;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -279,10 +279,14 @@ final class Depot {
   /** Another count from the very same records is a retyping, which nobody here means. */
   private boolean hasCountedFrom(int unit, ProofFile proof) {
     Count again =
-        CountBasis.of(proof, unit(unit).folder()).record(MemoryUnit.found(WATER, 0), 0).details().count();
+        CountBasis.of(proof, unit(unit).folder())
+            .record(MemoryUnit.found(WATER, 0), 0)
+            .details()
+            .count();
     return viewOf(unit).branches().stream()
         .flatMap(branch -> branch.records().stream())
-        .anyMatch(one -> one.op() == Op.COUNT && one.details().count().covers().equals(again.covers()));
+        .anyMatch(
+            one -> one.op() == Op.COUNT && one.details().count().covers().equals(again.covers()));
   }
 
   boolean isCounting() {

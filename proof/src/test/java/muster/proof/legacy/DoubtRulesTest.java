@@ -24,7 +24,6 @@ import muster.proof.merge.SheetSample;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each story is judged by both versions of the rules, since old answers are still audited. */
 class DoubtRulesTest {
