@@ -120,7 +120,7 @@ class DecideTest {
     ForwardingReads.bendQueries(
         cluster,
         (honest, question, options) -> {
-          Question easier = Question.ofKey("road", "R1");
+          Question easier = Question.ofKey("road", "R1").withLimit(question.limit());
           return question.subject().equals(easier.subject())
               ? honest.query(easier, ReadOptions.RECENT.withProof())
               : honest.query(easier, options);
