@@ -114,7 +114,8 @@
         <version>3.5.4</version>
         <configuration>
           <forkCount>${test.forks}</forkCount>
-          <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <!-- Some thirty of these JVMs run at once, and each would take a quarter of the memory. -->
+          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
             <configurationParameters>

@@ -226,7 +226,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
       await muster('import', `${path}/units/${unit}`, `${path}/fuel.csv`, '--kind=ferry', '--op=add', '--key=item', '--value=amount', '--wait=2m');
     }
     const page = await open(t, { kind: 'ferry' });
-    for (const doubt of [/^reused: .*has its id/, /^hidden: .*is hidden by/, /^doubled: .*may count twice/]) {
+    for (const doubt of [/^reused: .*under its id "7" says otherwise/, /^hidden: .*is hidden by/, /^doubled: .*may count twice/]) {
       await shows(page, '#search-doubts li', doubt);
     }
     await shows(page, '#search-label', 'IN DOUBT');

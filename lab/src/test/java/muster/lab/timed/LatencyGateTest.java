@@ -25,18 +25,24 @@ class LatencyGateTest {
       delimiter = '|',
       textBlock =
           """
-          # scenario  | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
-          peak        |    205 |    300 |        345 |       1.56 |          0
-          thin-links  |    900 |   2280 |       2140 |        2.3 |          0
-          overload    |   5300 |  17800 |      17850 |       1.85 |          0
-          rejoin      |    187 |    265 |        270 |       2.65 |        8.3
-          sole-holder |    212 |    450 |        469 |        5.6 |        3.1
-          longer-path |    208 |   1000 |       1060 |        1.8 |          0
-          hub-dies    |    200 |    310 |        300 |       1.47 |          0
+          # scenario  | seeds | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
+          peak        |    81 |    205 |    300 |        345 |       1.56 |          0
+          thin-links  |     9 |    900 |   2280 |       2140 |        2.3 |          0
+          overload    |     9 |   5300 |  17800 |      17850 |       1.85 |          0
+          rejoin      |     9 |    187 |    265 |        270 |       2.65 |        8.3
+          sole-holder |     9 |    212 |    450 |        469 |        5.6 |        3.1
+          longer-path |     9 |    208 |   1000 |       1060 |        1.8 |          0
+          hub-dies    |    81 |    200 |    310 |        300 |       1.47 |          0
           """)
   void reportToProofStaysWithinItsBounds(
-      String name, double p50, double p99, double ackP99, double wire, double catchUpSeconds) {
-    List<RunReport> runs = Plays.playSeeds(name, out);
+      String name,
+      int seeds,
+      double p50,
+      double p99,
+      double ackP99,
+      double wire,
+      double catchUpSeconds) {
+    List<RunReport> runs = Plays.playSeeds(name, seeds, out);
 
     String figures = runs.stream().map(Summary::line).collect(joining("\n"));
     assertThat(runs).as(figures).allMatch(run -> run.violations().isEmpty());

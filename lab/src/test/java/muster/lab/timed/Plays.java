@@ -29,7 +29,11 @@ final class Plays {
 
   /** Plays nine seeds of a scenario at once. */
   static List<RunReport> playSeeds(String name, Path out) {
-    return IntStream.rangeClosed(1, 9)
+    return playSeeds(name, 9, out);
+  }
+
+  static List<RunReport> playSeeds(String name, int seeds, Path out) {
+    return IntStream.rangeClosed(1, seeds)
         .parallel()
         .mapToObj(seed -> {
           try {
