@@ -14,8 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Bounds on time and bytes. The time is virtual, so a run gives the same figures on any machine.
- * Any change of timing reshuffles the tail of one run, so each bound is on the median of nine
- * seeds.
+ * Any change of timing reshuffles the tail of one run, so each bound is on the median of many
+ * seeds, and of more where it lies close to that median.
  */
 class LatencyGateTest {
   @TempDir Path out;

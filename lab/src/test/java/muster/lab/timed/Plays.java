@@ -27,11 +27,7 @@ final class Plays {
             requireNonNull(Plays.class.getResource("/timed/" + name + ".json")), ObjectNode.class);
   }
 
-  /** Plays nine seeds of a scenario at once. */
-  static List<RunReport> playSeeds(String name, Path out) {
-    return playSeeds(name, 9, out);
-  }
-
+  /** Plays the first seeds of a scenario at once. */
   static List<RunReport> playSeeds(String name, int seeds, Path out) {
     return IntStream.rangeClosed(1, seeds)
         .parallel()
