@@ -16,6 +16,7 @@ public sealed interface Observation
         Observation.Audited,
         Observation.Usage,
         Observation.Metered,
+        Observation.MachineUse,
         Observation.Alive,
         Read {
   long atMillis();
@@ -94,13 +95,59 @@ public sealed interface Observation
       implements Observation {}
 
   /**
-   * What one hub's links did in the second that has just ended, by name. A figure is a level, such
-   * as a queue, or else an amount.
+   * What one hub's links and threads did in the second that has just ended, by name. A figure is a
+   * level, such as a queue, or else an amount.
    */
   record Metered(long atMillis, int hub, Map<String, Long> figures) implements Observation {
+    /** Ends the names of times. */
+    public static final String MICROS = "_us";
+
+    /** Starts the name of the CPU time of each kind of thread. */
+    public static final String THREAD = "thread_";
+
+    /** For how long threads were ready to run and had no core, in real time. */
+    public static final String CORE_WAIT = "core_wait_us";
+
+    /** For how long the collector stopped the hub, in the scenario's time. */
+    public static final String PAUSED = "paused_us";
+
+    public static final String ALLOCATED = "allocated_bytes";
+
+    /** The kind of thread whose CPU time has this name. */
+    public static String threadOf(String name) {
+      return name.substring(THREAD.length(), name.length() - MICROS.length());
+    }
+
+    public static boolean isOfLinks(String name) {
+      return !name.endsWith(MICROS) && !name.equals(ALLOCATED);
+    }
+
     public static boolean isLevel(String name) {
       return Stream.of("_ms", "_records", "_per_s", "feeding").anyMatch(name::endsWith);
     }
+  }
+
+  /**
+   * What the whole machine has done so far. Its CPU times are real.
+   *
+   * @param slow how many real seconds each second of the scenario takes
+   * @param stolenMicros what the host of a virtual machine has given to others
+   * @param loadCpuMicros of the process that runs the units and readers
+   */
+  record MachineUse(
+      long atMillis,
+      double slow,
+      boolean lean,
+      Cores all,
+      Cores ofHubs,
+      Cores ofLoad,
+      long stolenMicros,
+      long loadCpuMicros,
+      long droppedDatagrams,
+      long delayedDials)
+      implements Observation {
+    /** Some cores, and for how long they have run any program. */
+    public record Cores(int count, long busyMicros) {}
   }
 
   /**

@@ -8,6 +8,7 @@ import muster.lab.history.Observation.Alive;
 import muster.lab.history.Observation.Audited;
 import muster.lab.history.Observation.Began;
 import muster.lab.history.Observation.Ended;
+import muster.lab.history.Observation.MachineUse;
 import muster.lab.history.Observation.Opened;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Reached;
@@ -55,6 +56,7 @@ final class ObservationCodec {
               .list(
                   List.copyOf(figures.entrySet()),
                   (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
+      case MachineUse use -> write(use, out.u8(10));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
     }
   }
@@ -73,6 +75,7 @@ final class ObservationCodec {
       case 7 -> new Usage(at, in.count(MAX), in.varint(), in.varint(), in.varint());
       case 8 -> new Alive(at, in.bool());
       case 9 -> readMetered(at, in);
+      case 10 -> readMachineUse(at, in);
       default -> throw new MalformedException("unknown kind of observation");
     };
   }
@@ -117,6 +120,29 @@ final class ObservationCodec {
     lastFrontier = sizes;
     return new Proved(
         atMillis, id, lastRoster, sizes, named, in.i64(), in.count(MAX), in.count(MAX));
+  }
+
+  private static void write(MachineUse use, Encoder out) {
+    out.i64(Double.doubleToLongBits(use.slow())).bool(use.lean());
+    for (MachineUse.Cores cores : List.of(use.all(), use.ofHubs(), use.ofLoad())) {
+      out.varint(cores.count()).varint(cores.busyMicros());
+    }
+    out.varint(use.stolenMicros()).varint(use.loadCpuMicros());
+    out.varint(use.droppedDatagrams()).varint(use.delayedDials());
+  }
+
+  private static MachineUse readMachineUse(long atMillis, Decoder in) {
+    return new MachineUse(
+        atMillis,
+        Double.longBitsToDouble(in.i64()),
+        in.bool(),
+        new MachineUse.Cores(in.count(MAX), in.varint()),
+        new MachineUse.Cores(in.count(MAX), in.varint()),
+        new MachineUse.Cores(in.count(MAX), in.varint()),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.varint());
   }
 
   private static Observation readMetered(long atMillis, Decoder in) {

@@ -3,9 +3,6 @@ package muster.lab.link;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import muster.lab.scenario.Link;
@@ -29,9 +26,7 @@ public final class EmulatedDatagrams {
   private final RandomGenerator random;
 
   private final Map<Way, Long> lastDueNanos = new HashMap<>();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("lab-datagrams").daemon().factory());
+  private final DelayLine delays = new DelayLine();
 
   EmulatedDatagrams(EmulatedNetwork network, RandomGenerator random) {
     this.network = network;
@@ -72,14 +67,10 @@ public final class EmulatedDatagrams {
     Link link = route.sender();
     if (random.nextDouble() * 100 >= link.lossPercent()) {
       double travelMillis = link.delayMillis() + random.nextDouble() * link.jitterMillis();
-      // Jitter does not reorder the packets of one path. A timer is only good to a microsecond.
-      long dueNanos =
-          lastDueNanos.merge(
-              way, sentNanos + (long) (travelMillis * 1e6), (a, b) -> Math.max(a + 5_000, b));
+      // Jitter does not reorder the packets of one path.
+      long dueNanos = lastDueNanos.merge(way, sentNanos + (long) (travelMillis * 1e6), Math::max);
       ByteBuffer copy = ByteBuffer.allocate(packet.remaining()).put(packet).flip();
-      var _ =
-          timer.schedule(
-              () -> pass.accept(copy), dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+      delays.add(dueNanos, () -> pass.accept(copy));
     }
   }
 }

@@ -15,12 +15,9 @@ import org.jspecify.annotations.Nullable;
  * The figures that a hub keeps of itself, under the names that real and simulated runs give them.
  */
 public final class LinkFigures {
-  public static final List<String> NAMES =
-      List.copyOf(of(new Tally(), LinkState.UNMEASURED, null).keySet());
-
   private LinkFigures() {}
 
-  /** Totals since the hub started, and levels, in the order of {@link #NAMES}. */
+  /** Totals since the hub started, and levels. */
   public static Map<String, Long> of(Tally packets, LinkState links, @Nullable HubView view) {
     HubStatus.LinkUse use =
         HubGauges.linkUse(packets, links, view == null ? 0 : view.sync().repeatedBytes());

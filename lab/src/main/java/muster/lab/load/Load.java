@@ -8,8 +8,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
-import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderDisk;
 import muster.lab.history.ClusterFacts;
 import muster.lab.history.History;
@@ -28,24 +29,26 @@ public final class Load implements AutoCloseable {
   /** Lets the units on other machines stop, so that nothing is saved after the last proofs. */
   private static final long OTHERS_STOP_MILLIS = 1_000;
 
+  /** With many more, handshakes would take so long that units left their homes for other hubs. */
+  private static final int MAX_UNITS_OPENING = 64;
+
   private static final long POLL_MILLIS = 100;
   private static final long USAGE_EVERY_MILLIS = 1_000;
 
   private final Script script;
   private final Rig rig;
   private final Recorder recorder = new Recorder();
+  private final UnitDevices devices;
   private final List<UnitDriver> units;
   private final List<ReadPlan.Planned> reads;
 
   private Load(Script script, Rig rig) {
     this.script = script;
     this.rig = rig;
-    // A unit that kept saved records could send them again, and so hide a loss.
-    UnitOptions options = UnitOptions.defaults().withKeptBytes(0);
+    this.devices = rig.units(script, recorder);
     this.units =
-        rig.localUnits().stream()
-            .map(unit ->
-                new UnitDriver(unit, new UnitData(rig.unitFolder(unit)), options, script, recorder))
+        rig.localUnits().parallelStream()
+            .map(unit -> new UnitDriver(unit, devices.device(unit), script))
             .toList();
     this.reads = ReadPlan.of(script.scenario(), script.workload(), rig.localHubs());
   }
@@ -55,7 +58,14 @@ public final class Load implements AutoCloseable {
       throws IOException, InterruptedException {
     Load load = new Load(Script.of(scenario, timeline, ClusterFacts.of(rig.roster())), rig);
     try (TaskGroup opening = new TaskGroup()) {
-      load.units.forEach(unit -> opening.start(unit::open));
+      Queue<UnitDriver> unopened = new ConcurrentLinkedQueue<>(load.units);
+      for (int i = 0; i < MAX_UNITS_OPENING; i++) {
+        opening.start(() -> {
+          for (UnitDriver unit = unopened.poll(); unit != null; unit = unopened.poll()) {
+            unit.open();
+          }
+        });
+      }
       opening.await();
       return load;
     } catch (IOException | InterruptedException | RuntimeException e) {
@@ -172,12 +182,13 @@ public final class Load implements AutoCloseable {
     return !script.conditions().hubs().get(hub).disturbed().spans().isEmpty();
   }
 
-  private void meter(RunClock clock) throws InterruptedException {
+  private void meter(RunClock clock) throws IOException, InterruptedException {
     long atMillis =
         Math.ceilDiv(Math.max(0, clock.nowMillis()), USAGE_EVERY_MILLIS) * USAGE_EVERY_MILLIS;
     Map<Integer, SecondFigures> seconds = new HashMap<>();
     for (; atMillis <= script.scenario().endMillis(); atMillis += USAGE_EVERY_MILLIS) {
       clock.sleepUntil(atMillis);
+      recorder.add(rig.machineUse(atMillis, devices.delayedDials()));
       for (int hub : rig.localHubs()) {
         seconds.computeIfAbsent(hub, SecondFigures::new).note(atMillis, rig.figures(hub), recorder);
         Rig.Usage used = rig.usage(hub);
@@ -191,8 +202,10 @@ public final class Load implements AutoCloseable {
   /** Stops the units. */
   @Override
   public void close() throws IOException {
-    for (UnitDriver unit : units) {
-      unit.stop();
+    try (devices) {
+      for (UnitDriver unit : units) {
+        unit.stop();
+      }
     }
   }
 }

@@ -1,8 +1,10 @@
 package muster.lab.load;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import muster.lab.history.Observation;
 import muster.proof.roster.Roster;
 
 /** The cluster that the load runs against, as seen from one machine. */
@@ -19,7 +21,8 @@ public interface Rig {
 
   List<Integer> localHubs();
 
-  Path unitFolder(int unit);
+  /** Call it once. */
+  UnitDevices units(Script script, ObservationSink notebook);
 
   Path hubFolder(int hub);
 
@@ -32,6 +35,9 @@ public interface Rig {
   /** Asked for each local hub once a second, whether or not it is running. */
   Usage usage(int hub);
 
-  /** The totals and levels behind an {@link muster.lab.history.Observation.Metered}. */
+  /** Asked once a second. */
+  Observation.MachineUse machineUse(long atMillis, long delayedDials) throws IOException;
+
+  /** The totals and levels behind an {@link Observation.Metered}. */
   Map<String, Long> figures(int hub);
 }

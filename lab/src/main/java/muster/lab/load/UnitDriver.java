@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import muster.client.unit.UnitOptions;
+import java.util.stream.IntStream;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.NodeState;
 import muster.lab.scenario.Timeline;
@@ -15,28 +15,26 @@ final class UnitDriver {
   private static final int MAX_BATCH_RECORDS = 256;
 
   private final int index;
-  private final UnitData data;
-  private final UnitOptions options;
+  private final UnitDevice device;
   private final Script script;
-  private final Recorder recorder;
   private final boolean resumed;
-  private volatile @Nullable LiveUnit live;
+  private volatile @Nullable RunningUnit live;
+  private NodeState state;
   private int nextSerial;
 
-  UnitDriver(int index, UnitData data, UnitOptions options, Script script, Recorder recorder) {
+  UnitDriver(int index, UnitDevice device, Script script) {
     this.index = index;
-    this.data = data;
-    this.options = options;
+    this.device = device;
     this.script = script;
-    this.recorder = recorder;
-    this.resumed = data.wasStarted();
+    this.state = script.timeline().initial().unit(index);
+    this.resumed = device.wasStarted();
   }
 
   /** Starts and connects the unit before the run, unless this machine is rejoining the run. */
   void open() throws IOException {
     if (!resumed) {
-      follow(script.timeline().initial().unit(index));
-      LiveUnit unit = live;
+      follow(state);
+      RunningUnit unit = live;
       if (unit != null) {
         unit.awaitHubs();
       }
@@ -52,7 +50,7 @@ final class UnitDriver {
       write(clock, atMillis);
       clock.sleepUntil(atMillis);
       if (backups.contains(atMillis)) {
-        data.backUp(atMillis);
+        device.backUp(atMillis);
       }
       follow(script.timeline().at(atMillis).unit(index));
     }
@@ -74,15 +72,19 @@ final class UnitDriver {
   private void write(RunClock clock, long beforeMillis) throws IOException, InterruptedException {
     Workload workload = script.workload();
     int end = workload.firstDueFrom(index, beforeMillis);
-    LiveUnit unit = live;
+    RunningUnit unit = live;
     while (unit != null
-        && !unit.paused()
+        && !state.paused()
         && nextSerial < end
         && clock.nowMillis() < script.scenario().endMillis()) {
       clock.sleepUntil(workload.dueMillis(index, nextSerial));
       int due = Math.min(end, workload.firstDueFrom(index, clock.nowMillis() + 1));
       int to = Math.min(due, nextSerial + MAX_BATCH_RECORDS);
-      unit.submit(nextSerial, to);
+      unit.submit(
+          nextSerial,
+          IntStream.range(nextSerial, to)
+              .mapToObj(serial -> workload.record(index, serial))
+              .toList());
       nextSerial = to;
     }
     if (unit == null) {
@@ -90,26 +92,32 @@ final class UnitDriver {
     }
   }
 
-  private void follow(NodeState state) throws IOException {
-    LiveUnit unit = live;
-    if (unit != null && unit.survives(state)) {
-      unit.follow(state);
-      return;
+  private void follow(NodeState next) throws IOException {
+    RunningUnit unit = live;
+    if (unit != null && survives(next)) {
+      unit.follow(next);
+    } else {
+      stop();
+      live = next.down() ? null : device.start(next);
     }
-    stop();
-    if (!state.down()) {
-      live = new LiveUnit(index, data, state, options, script, recorder);
-    }
+    state = next;
+  }
+
+  /** Whether this is still the same run of the unit. After a full disk, an app opens it again. */
+  private boolean survives(NodeState next) {
+    return !next.down()
+        && next.starts() == state.starts()
+        && (next.diskFull() || !state.diskFull());
   }
 
   /** Whether it has nothing left that the cluster is bound to save. */
   boolean settled() {
-    LiveUnit unit = live;
+    RunningUnit unit = live;
     return unit == null || unit.allSaved() || !script.conditions().units().get(index).mustSave();
   }
 
   void stop() throws IOException {
-    LiveUnit unit = live;
+    RunningUnit unit = live;
     live = null;
     if (unit != null) {
       unit.cutPower();

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import muster.lab.history.History;
 import muster.lab.history.Judgement;
 import muster.lab.history.Observation.Audited;
+import muster.lab.history.Observation.Metered;
 import muster.lab.history.Observation.Proved;
 import muster.lab.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ final class Figures {
   private final ReadFigures reads;
   private final HubFigures hubs;
   private final Map<String, Timed> stages;
+  private final Traces traces;
+  private final int steadyFrom;
+  private final int steadyTo;
+  private final List<RunReport.MachineLoad> machines;
 
   private Figures(FinishedRun run) {
     this.run = run;
@@ -37,6 +42,13 @@ final class Figures {
     this.writes = new WriteFigures(run, setAside, phases);
     this.reads = new ReadFigures(run, setAside, phases);
     this.hubs = new HubFigures(run);
+    this.traces = new Traces(run.histories());
+    this.steadyTo = (int) Math.ceilDiv(scenario.durationMillis(), 1_000);
+    this.steadyFrom =
+        (int) Math.min(steadyTo, Math.ceilDiv(scenario.rate().getLast().atMillis(), 1_000));
+    this.machines =
+        MachineFigures.of(
+            run.histories(), steadyFrom < steadyTo ? steadyFrom * 1_000L : 0, steadyTo * 1_000L);
     this.stages = writes.stages();
     stages.put("due_to_proved", reads.provedMillis);
   }
@@ -57,6 +69,8 @@ final class Figures {
         origin.machines(),
         origin.links(),
         violations(),
+        MachineFigures.warnings(machines, writes.lagMillis.quantiles()),
+        machines,
         records,
         writes.ackMillis.all().quantiles(),
         writes.ackMillisByTenth.stream().map(Samples::quantiles).toList(),
@@ -77,7 +91,7 @@ final class Figures {
         byStage(Timed::all),
         writes.tail.slowest(),
         reads.tail.slowest(),
-        new Traces(run.histories()).totals(),
+        traces.totals(),
         writes.lagMillis.quantiles(),
         ofProofs(proof -> proof.proofBytes() / 1e3),
         ofProofs(proof -> proof.checkMicros() / 1e3),
@@ -89,14 +103,30 @@ final class Figures {
   }
 
   private RunReport.Steady steady() {
-    int to = (int) Math.ceilDiv(scenario.durationMillis(), 1_000);
-    int from = (int) Math.min(to, Math.ceilDiv(scenario.rate().getLast().atMillis(), 1_000));
-    long cpuMicros = sum(hubs.cpuMicrosBySecond, from, to);
+    long copies = sum(writes.madeBySecond, steadyFrom, steadyTo) * scenario.hubs();
     return new RunReport.Steady(
-        from,
-        writes.ackMillis.between(from, to).quantiles(),
-        reads.reportToProofMillis.between(from, to).quantiles(),
-        Samples.ratio(cpuMicros, sum(writes.madeBySecond, from, to) * scenario.hubs()));
+        steadyFrom,
+        writes.ackMillis.between(steadyFrom, steadyTo).quantiles(),
+        reads.reportToProofMillis.between(steadyFrom, steadyTo).quantiles(),
+        reads.queryMillis.between(steadyFrom, steadyTo).quantiles(),
+        Samples.ratio(sum(hubs.cpuMicrosBySecond, steadyFrom, steadyTo), copies),
+        copies == 0 || machines.isEmpty() ? null : hubCosts(copies));
+  }
+
+  private RunReport.HubCosts hubCosts(long copies) {
+    Map<String, Long> sums = traces.sums(steadyFrom, steadyTo);
+    Map<String, Double> threads = new LinkedHashMap<>();
+    sums.entrySet().stream()
+        .filter(figure -> figure.getKey().startsWith(Metered.THREAD))
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .forEach(figure ->
+            threads.put(Metered.threadOf(figure.getKey()), (double) figure.getValue() / copies));
+    double ranMicros = Math.max(1, sum(hubs.cpuMicrosBySecond, steadyFrom, steadyTo));
+    return new RunReport.HubCosts(
+        threads,
+        sums.getOrDefault(Metered.ALLOCATED, 0L) / 1e3 / copies,
+        sums.getOrDefault(Metered.PAUSED, 0L) / 1e6 / (steadyTo - steadyFrom) / scenario.hubs(),
+        (1 + sums.getOrDefault(Metered.CORE_WAIT, 0L) / ranMicros) / machines.getFirst().slow());
   }
 
   private static long sum(Map<Integer, Long> bySecond, int from, int to) {

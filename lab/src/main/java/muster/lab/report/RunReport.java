@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The content of {@code report.json}; docs/history-checker.md defines the main fields. A figure is
  * null if there was nothing to measure.
  *
+ * @param warnings the reasons why the latencies may tell of the machines, and not of the hubs
  * @param ackMsByTenthOfUnits from {@code u0} on, which shows whom a backlog or an overload delays
  * @param pastQueryMs the queries of {@code compare} reads
  * @param worstHubP99Ms of report-to-proof, as is the worst ten seconds'
@@ -27,6 +28,8 @@ public record RunReport(
     int machines,
     String links,
     List<Broken> violations,
+    List<String> warnings,
+    List<MachineLoad> machineLoad,
     Records records,
     Quantiles ackMs,
     List<Quantiles> ackMsByTenthOfUnits,
@@ -67,7 +70,49 @@ public record RunReport(
 
   /** The work that was due once the rate had reached its last point, which leaves out a warm-up. */
   public record Steady(
-      int fromS, Quantiles ackMs, Quantiles reportToProofMs, @Nullable Double hubCpuUsPerRecord) {}
+      int fromS,
+      Quantiles ackMs,
+      Quantiles reportToProofMs,
+      Quantiles queryMs,
+      @Nullable Double hubCpuUsPerRecord,
+      @Nullable HubCosts hubCosts) {}
+
+  /**
+   * Where the mean hub's time went.
+   *
+   * @param threadUsPerRecord by the name of the thread, the busiest first; the lab's start with
+   *     "lab"
+   * @param pausedShare of the scenario's time, by the collector
+   * @param stretch how long a millisecond of CPU took, with its wait for a core, in the scenario's
+   *     milliseconds
+   */
+  public record HubCosts(
+      Map<String, Double> threadUsPerRecord,
+      double allocatedKbPerRecord,
+      double pausedShare,
+      double stretch) {}
+
+  /**
+   * One machine, during the {@link Steady} part of the load. Its cores and shares are real.
+   *
+   * @param slow how many real seconds each second of the scenario took
+   * @param loadCores those that the units and readers could run on
+   * @param stolenShare of all cores, by the host of a virtual machine
+   * @param othersShare of all cores, by other programs and the kernel's threads
+   */
+  public record MachineLoad(
+      int machine,
+      double slow,
+      boolean leanUnits,
+      int hubCores,
+      double hubCoresBusy,
+      int loadCores,
+      double loadCoresBusy,
+      double loadCoresUsed,
+      double stolenShare,
+      double othersShare,
+      long droppedDatagrams,
+      long delayedDials) {}
 
   /**
    * The slowest 1% of some work.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A report in words, for the terminal and for the page. */
 public final class Summary {
+  private static final int MAX_WARNINGS_SHOWN = 6;
+  private static final int MAX_THREADS_SHOWN = 10;
+
   /** One line of the summary. */
   record Row(String name, String text) {}
 
@@ -152,7 +155,65 @@ public final class Summary {
               "machines %s, whose nodes count as down from then on",
               checked.unfinishedMachines()));
     }
+    addSteady(report.steady(), rows);
+    report.machineLoad().stream()
+        .max(Comparator.comparingDouble(RunReport.MachineLoad::hubCoresBusy))
+        .ifPresent(load -> rows.add(machine(report.machines(), load)));
+    report.warnings().stream()
+        .limit(MAX_WARNINGS_SHOWN)
+        .forEach(warning -> rows.add(new Row("TOO LOADED", warning)));
     return rows;
+  }
+
+  private static void addSteady(RunReport.Steady steady, List<Row> rows) {
+    RunReport.HubCosts costs = steady.hubCosts();
+    if (costs == null) {
+      return;
+    }
+    rows.add(
+        row(
+            "from second " + steady.fromS(),
+            "report to proof %s, acknowledgment %s, query %s (p50/p99, ms)",
+            pair(steady.reportToProofMs()),
+            pair(steady.ackMs()),
+            pair(steady.queryMs())));
+    rows.add(
+        row(
+            "  each hub",
+            "%s us of CPU and %s kB allocated a record, paused %s, stretch %s",
+            number(steady.hubCpuUsPerRecord()),
+            number(costs.allocatedKbPerRecord()),
+            percent(costs.pausedShare()),
+            number(costs.stretch())));
+    rows.add(
+        new Row(
+            "  its threads",
+            costs.threadUsPerRecord().entrySet().stream()
+                .limit(MAX_THREADS_SHOWN)
+                .map(thread -> thread.getKey() + " " + number(thread.getValue()))
+                .collect(Collectors.joining(", "))));
+  }
+
+  private static Row machine(int machines, RunReport.MachineLoad load) {
+    return row(
+        machines == 1 ? "  the machine" : "  busiest machine",
+        "%shubs' %d cores %s busy; readers and %s units used %s of %d; host took %s, others %s",
+        load.slow() == 1 ? "" : number(load.slow()) + " times slower; ",
+        load.hubCores(),
+        wholePercent(load.hubCoresBusy()),
+        load.leanUnits() ? "lean" : "whole",
+        number(load.loadCoresUsed()),
+        load.loadCores(),
+        wholePercent(load.stolenShare()),
+        wholePercent(load.othersShare()));
+  }
+
+  private static String pair(RunReport.Quantiles times) {
+    return number(times.p50()) + "/" + number(times.p99());
+  }
+
+  static String wholePercent(double share) {
+    return Math.round(100 * share) + "%";
   }
 
   private static void addSlowest(String name, RunReport.Slowest slowest, List<Row> rows) {
@@ -183,7 +244,7 @@ public final class Summary {
           if (Observation.Metered.isLevel(name)) {
             levels.merge(
                 name, Map.entry(hub, value), BinaryOperator.maxBy(Map.Entry.comparingByValue()));
-          } else {
+          } else if (Observation.Metered.isOfLinks(name)) {
             amounts.merge(name, value, Long::sum);
           }
         }));

@@ -41,6 +41,17 @@ final class Traces {
     return totals;
   }
 
+  /** The sum of each figure over all hubs, from one second up to another. */
+  Map<String, Long> sums(int from, int to) {
+    Map<String, Long> sums = new LinkedHashMap<>();
+    for (Observation.Metered second : seconds) {
+      if (second.atMillis() > from * 1_000L && second.atMillis() <= to * 1_000L) {
+        second.figures().forEach((name, value) -> sums.merge(name, value, Long::sum));
+      }
+    }
+    return sums;
+  }
+
   /** The lines of {@code trace.csv}, whose cells are numbers and the lab's own names. */
   List<String> table() {
     List<String> rows = new ArrayList<>(List.of("s,hub," + String.join(",", names)));

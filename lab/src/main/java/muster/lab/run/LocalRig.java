@@ -1,10 +1,18 @@
 package muster.lab.run;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import muster.cli.cluster.ClusterPlan;
+import muster.lab.history.Observation;
+import muster.lab.lean.LeanUnits;
+import muster.lab.load.ObservationSink;
 import muster.lab.load.Rig;
+import muster.lab.load.Script;
+import muster.lab.load.UnitDevices;
+import muster.lab.load.WholeUnits;
 import muster.lab.run.Meters.Meter;
 import muster.proof.roster.Roster;
 
@@ -14,8 +22,10 @@ final class LocalRig implements Rig {
   private final RunFolder folder;
   private final List<HubKeeper> keepers;
   private final Roster roster;
+  private final MachineMeter machine;
 
-  LocalRig(RunPlan plan, RunFolder folder, List<HubKeeper> keepers) {
+  LocalRig(RunPlan plan, RunFolder folder, List<HubKeeper> keepers, CoreLayout cores) {
+    this.machine = new MachineMeter(plan.staging(), cores);
     this.plan = plan;
     this.folder = folder;
     this.keepers = keepers;
@@ -43,8 +53,16 @@ final class LocalRig implements Rig {
   }
 
   @Override
-  public Path unitFolder(int unit) {
-    return folder.cluster().unit(unit);
+  public UnitDevices units(Script script, ObservationSink notebook) {
+    ClusterPlan cluster = plan.cluster();
+    return plan.staging().lean()
+        ? new LeanUnits(roster, unit -> cluster.keyOf("u" + unit), script, notebook)
+        : new WholeUnits(folder.cluster()::unit, script, notebook);
+  }
+
+  @Override
+  public Observation.MachineUse machineUse(long atMillis, long delayedDials) throws IOException {
+    return machine.read(atMillis, delayedDials);
   }
 
   @Override
@@ -67,7 +85,7 @@ final class LocalRig implements Rig {
     Meters meters = metersOf(hub);
     Map<String, Long> figures = new LinkedHashMap<>();
     figures.put("cpu_us", meters.get(Meter.CPU_MICROS));
-    figures.putAll(meters.linkFigures());
+    figures.putAll(meters.figures());
     return figures;
   }
 

@@ -1,9 +1,14 @@
 package muster.lab.run;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Map;
 import muster.hub.Hub;
+import muster.lab.history.Observation.Metered;
 import muster.lab.load.LinkFigures;
 import muster.lab.run.Meters.Meter;
 import muster.protocol.view.HubView;
@@ -16,6 +21,7 @@ final class MeterReader {
 
   private final Meters meters;
   private final Surroundings surroundings;
+  private final ThreadTimes threads = new ThreadTimes();
   private final long earlierCpuMicros;
   private final long earlierWireBytes;
 
@@ -47,15 +53,28 @@ final class MeterReader {
   }
 
   private void read(Hub hub) throws IOException {
-    Duration cpu = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-    meters.set(Meter.CPU_MICROS, earlierCpuMicros + cpu.toNanos() / 1000);
+    meters.set(Meter.CPU_MICROS, earlierCpuMicros + ProcessStatus.cpuMicros());
     meters.set(Meter.RESIDENT_BYTES, ProcessStatus.residentBytes());
     meters.set(Meter.WIRE_BYTES_IN, earlierWireBytes + surroundings.wireBytesIn());
-    meters.setLinkFigures(
-        LinkFigures.of(hub.network().packets(), hub.network().state(), hub.view()));
+    meters.setFigures(LinkFigures.of(hub.network().packets(), hub.network().state(), hub.view()));
+    meters.setFigures(threads.read());
+    meters.setFigures(heapFigures());
     if (meters.get(Meter.READY) == 0 && ready(hub)) {
       meters.set(Meter.READY, 1);
     }
+  }
+
+  private static Map<String, Long> heapFigures() {
+    long pausedMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    ThreadMXBean jvm = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Map.of(
+        Metered.PAUSED,
+        pausedMillis * 1_000,
+        Metered.ALLOCATED,
+        jvm.getTotalThreadAllocatedBytes());
   }
 
   private boolean ready(Hub hub) {

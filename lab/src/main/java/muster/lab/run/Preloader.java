@@ -80,7 +80,7 @@ final class Preloader {
         store.close();
       }
     }
-    for (int unit : plan.localUnits()) {
+    for (int unit : plan.wholeUnits()) {
       if (logs[unit].size() > 0) {
         Outbox.startAt(
             FolderDisk.at(folder.cluster().unit(unit).resolve("data")), idOf(unit), logs[unit]);
@@ -90,7 +90,7 @@ final class Preloader {
 
   private void writeStep(int step, Map<Integer, Store> stores, long[][] held) {
     Scenario.Preload preload = scenario.preloads().get(step);
-    List<Integer> units = stores.isEmpty() ? plan.localUnits() : preload.units();
+    List<Integer> units = stores.isEmpty() ? plan.wholeUnits() : preload.units();
     double meanBytes =
         scenario.kinds().stream()
             .mapToDouble(kind -> kind.share() * (kind.minBytes() + kind.maxBytes()) / 2)

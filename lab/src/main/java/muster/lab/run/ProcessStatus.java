@@ -15,6 +15,10 @@ final class ProcessStatus {
     return 1024 * Long.parseLong(field("VmRSS:").replace("kB", "").strip());
   }
 
+  static long cpuMicros() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1_000;
+  }
+
   /** The numbers of the cores that this process may run on. */
   static List<Integer> allowedCores() throws IOException {
     List<Integer> cores = new ArrayList<>();

@@ -1,6 +1,7 @@
 package muster.lab.run;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -13,6 +14,8 @@ import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.cluster.BudgetOptions;
 import muster.cli.cluster.FreePorts;
+import muster.lab.LabMain;
+import muster.lab.history.HistoryFile;
 import muster.lab.report.CheckCommand;
 import muster.lab.scenario.BadScenarioException;
 import muster.lab.scenario.Scenario;
@@ -23,8 +26,10 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 /** {@code muster scenario run}. */
@@ -32,6 +37,10 @@ import picocli.CommandLine.TypeConversionException;
 public final class RunCommand implements Callable<Integer> {
   private static final int SPREAD_BASE_PORT = 7400;
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_SLOW = 100;
+
+  /** Each takes a thread and about six open files. */
+  private static final int MAX_WHOLE_UNITS = 2_000;
 
   @Parameters(paramLabel = "FILE", description = "A scenario; see docs/scenarios.md.")
   private Path file;
@@ -54,6 +63,33 @@ public final class RunCommand implements Callable<Integer> {
 
   @Option(names = "--seed", paramLabel = "S", description = "Use this seed, not the file's.")
   private @Nullable Long seed;
+
+  @Option(
+      names = "--until",
+      paramLabel = "SECONDS",
+      description = "End the load and the events at this time, and then settle.")
+  private @Nullable Integer untilSeconds;
+
+  @Option(
+      names = "--slow",
+      paramLabel = "K",
+      description =
+          "Slow every clock K times, so that a core does the work of K. It implies --lean, and needs cc.")
+  private @Nullable Double slow;
+
+  @Option(
+      names = "--lean",
+      description = "Keep the units' outboxes in memory (the default above 2,000 units a machine).")
+  private boolean lean;
+
+  @Option(
+      names = "--load-cores",
+      paramLabel = "N",
+      description =
+          "Keep N cores for the units and readers, and let the hubs share the rest (default with --slow: an eighth).")
+  private @Nullable Integer loadCores;
+
+  @Spec private CommandSpec command;
 
   @Mixin private BudgetOptions budget;
 
@@ -121,9 +157,16 @@ public final class RunCommand implements Callable<Integer> {
     try {
       text = ScenarioFile.validText(file);
       text = seed == null ? text : ScenarioFile.withSeed(text, seed);
+      if (untilSeconds != null) {
+        CommandFailure.requireWithin("--until", untilSeconds, 1, Integer.MAX_VALUE);
+        text = ScenarioFile.until(text, untilSeconds);
+      }
       plan = plan(ScenarioFile.parse(text));
     } catch (BadScenarioException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "docs/scenarios.md has the format.");
+    }
+    if (slow != null && !SlowMotion.isOn()) {
+      return runInSlowMotion(plan.staging());
     }
     Instant startAt = spread == null ? null : spread.startAt;
     List<String> crashes;
@@ -134,7 +177,8 @@ public final class RunCommand implements Callable<Integer> {
       crashes = new Runner(plan, workspace.folder(), out, output).run(startAt);
       workspace.keepData(keep);
     }
-    int exitCode = plan.machines() == 1 ? CheckCommand.check(List.of(out), output) : Exit.DONE;
+    int exitCode =
+        plan.machines() == 1 && slow == null ? CheckCommand.check(List.of(out), output) : Exit.DONE;
     if (plan.machines() > 1) {
       output.result(
           new Part(plan.machine(), plan.machines(), out.toString(), crashes),
@@ -146,6 +190,44 @@ public final class RunCommand implements Callable<Integer> {
           String.join("; ", crashes) + ".", "The hubs' logs are in " + out.resolve("logs") + ".");
     }
     return exitCode;
+  }
+
+  /** Gives this command to a process with slow clocks, and then checks the history on all cores. */
+  private int runInSlowMotion(Staging staging) throws IOException, InterruptedException {
+    List<String> arguments = command.root().commandLine().getParseResult().originalArgs();
+    int exitCode;
+    try (OrderlyExit _ = new OrderlyExit();
+        SlowMotion library = SlowMotion.build()) {
+      Process run =
+          library
+              .java(staging.slow(), staging.loadCores(), LabMain.class, arguments)
+              .inheritIO()
+              .start();
+      try {
+        exitCode = run.waitFor();
+      } finally {
+        run.destroy();
+        run.onExit().join();
+      }
+    }
+    boolean ran = exitCode != Exit.BAD_INPUT && Files.exists(out) && !HistoryFile.in(out).isEmpty();
+    return ran ? Math.max(exitCode, CheckCommand.check(List.of(out), output)) : exitCode;
+  }
+
+  private Staging staging(int localUnits) throws IOException {
+    if (slow != null && (spread != null || !(slow >= 1 && slow <= MAX_SLOW))) {
+      throw CommandFailure.badInput(
+          "--slow takes a factor from 1 to " + MAX_SLOW + ", and only on one machine.",
+          "docs/scenarios.md says how to choose it.");
+    }
+    int apart = 0;
+    if (loadCores != null || slow != null) {
+      int cores = ProcessStatus.allowedCores().size();
+      apart = loadCores != null ? loadCores : Math.ceilDiv(cores, 8);
+      CommandFailure.requireWithin("--load-cores", apart, 1, cores - 1);
+    }
+    return new Staging(
+        slow == null ? 1 : slow, lean || slow != null || localUnits > MAX_WHOLE_UNITS, apart);
   }
 
   private RunPlan plan(Scenario scenario) throws IOException {
@@ -177,6 +259,7 @@ public final class RunCommand implements Callable<Integer> {
         placement,
         machine,
         firstPort,
-        outside);
+        outside,
+        staging(placement.unitsOn(machine, scenario.units()).size()));
   }
 }

@@ -20,7 +20,8 @@ record RunPlan(
     NodePlacement placement,
     int machine,
     int basePort,
-    Set<Outside> outside) {
+    Set<Outside> outside,
+    Staging staging) {
 
   List<Integer> localHubs() {
     return placement.hubsOn(machine, scenario.hubs());
@@ -28,6 +29,11 @@ record RunPlan(
 
   List<Integer> localUnits() {
     return placement.unitsOn(machine, scenario.units());
+  }
+
+  /** The local units that have folders. */
+  List<Integer> wholeUnits() {
+    return staging.lean() ? List.of() : localUnits();
   }
 
   int machines() {

@@ -32,7 +32,7 @@ final class Runner {
   private final RunFolder folder;
   private final Path out;
   private final Output output;
-  private final HubCommandLines command;
+  private final CoreLayout cores;
   private final List<HubKeeper> keepers = new ArrayList<>();
   private final List<Thread> followers = new ArrayList<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
@@ -42,7 +42,8 @@ final class Runner {
     this.folder = folder;
     this.out = out;
     this.output = output;
-    this.command = new HubCommandLines(plan, folder);
+    this.cores = new CoreLayout(plan, ProcessStatus.allowedCores());
+    HubCommandLines command = new HubCommandLines(plan, folder, cores);
     for (int hub : plan.localHubs()) {
       keepers.add(new HubKeeper(plan, folder, hub, command));
     }
@@ -53,7 +54,7 @@ final class Runner {
    * hub processes, apart from what the scenario did to them.
    */
   List<String> run(@Nullable Instant startAt) throws IOException, InterruptedException {
-    command.keepOffHubsCores();
+    cores.confineLoad();
     try {
       RunClock clock = startAt == null ? null : new RunClock(startAt);
       if (clock == null) {
@@ -62,7 +63,7 @@ final class Runner {
         follow(clock);
       }
       try (Load load =
-          Load.open(plan.scenario(), plan.timeline(), new LocalRig(plan, folder, keepers))) {
+          Load.open(plan.scenario(), plan.timeline(), new LocalRig(plan, folder, keepers, cores))) {
         if (clock == null) {
           clock = new RunClock(Instant.now().plus(NOTICE));
           follow(clock);

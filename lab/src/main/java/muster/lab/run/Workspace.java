@@ -68,6 +68,10 @@ final class Workspace implements Closeable {
     boolean resuming = startAt != null && runId.equals(marked);
     if (!resuming) {
       requireUnused(plan, out, folder, marked);
+    } else if (plan.staging().lean() && !plan.localUnits().isEmpty()) {
+      throw CommandFailure.badInput(
+          "This machine's lean units were lost with their process, so it cannot rejoin the run.",
+          "Give units machines that keep their power.");
     }
     Workspace workspace = new Workspace(plan, folder, out, lock(folder));
     if (resuming) {
@@ -103,7 +107,16 @@ final class Workspace implements Closeable {
   }
 
   private static String runId(RunPlan plan, String scenarioText, @Nullable Instant startAt) {
-    String options = startAt + " " + plan.quorum() + " " + plan.placement() + " " + plan.basePort();
+    String options =
+        startAt
+            + " "
+            + plan.quorum()
+            + " "
+            + plan.placement()
+            + " "
+            + plan.basePort()
+            + " "
+            + plan.staging();
     return Hash.of(new Encoder().text(scenarioText).text(options)).hex();
   }
 
@@ -153,15 +166,27 @@ final class Workspace implements Closeable {
 
   private void setUp(String scenarioText, String runId, Output output) throws IOException {
     Disk disk = FolderDisk.at(folder.path());
+    requireRoom(disk);
     disk.replace(MARK, new byte[0]);
     disk.replace(RunFolder.SCENARIO, scenarioText.getBytes(UTF_8));
     Set<String> local = new HashSet<>();
     plan.localHubs().forEach(hub -> local.add("h" + hub));
-    plan.localUnits().forEach(unit -> local.add("u" + unit));
+    plan.wholeUnits().forEach(unit -> local.add("u" + unit));
     DiskCopies.delete(folder.cluster().path());
     ClusterFolder.create(folder.cluster().path(), plan.cluster(), local::contains);
     Preloader.write(plan, folder, output);
     disk.replace(MARK, runId.getBytes(UTF_8));
+  }
+
+  /** Payloads do not compress, so with less room the disk is sure to fill. */
+  private void requireRoom(Disk disk) throws IOException {
+    double bytes = plan.localHubs().size() * plan.scenario().payloadBytes();
+    if (bytes > disk.freeBytes()) {
+      throw CommandFailure.badInput(
+          "This machine's hubs would store over %.0f GB, and %s has room for %.0f."
+              .formatted(bytes / 1e9, folder.path(), disk.freeBytes() / 1e9),
+          "Play only the start with --until, or give --data a larger disk.");
+    }
   }
 
   private static void saveTail(Path log, Path into) throws IOException {

@@ -44,6 +44,11 @@ public record NodeState(
     return !down() && !paused;
   }
 
+  /** For a unit, the hubs that it is told to use. */
+  public List<Integer> usableHubs() {
+    return silent ? List.of() : homes;
+  }
+
   public boolean lying() {
     return !lies.isEmpty();
   }

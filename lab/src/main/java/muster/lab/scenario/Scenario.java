@@ -38,7 +38,13 @@ public record Scenario(
 
   /** A share of the records: payload sizes are log-uniform, and keys are drawn by skew. */
   public record Kind(
-      String name, Op op, double share, int minBytes, int maxBytes, int keys, double keySkew) {}
+      String name, Op op, double share, int minBytes, int maxBytes, int keys, double keySkew) {
+    double meanBytes() {
+      return minBytes == maxBytes
+          ? minBytes
+          : (maxBytes - minBytes) / Math.log((double) maxBytes / minBytes);
+    }
+  }
 
   /** What a reader asks for. */
   public enum ReadType {
@@ -88,6 +94,15 @@ public record Scenario(
       before = after;
     }
     return before.perSecond();
+  }
+
+  /** About how many bytes of payload the rate makes in all, if no unit is down. */
+  public double payloadBytes() {
+    int steps = 1_000;
+    double stepMillis = (double) durationMillis / steps;
+    double records =
+        IntStream.range(0, steps).mapToDouble(i -> rateAt(i * stepMillis) * stepMillis / 1e3).sum();
+    return records * kinds.stream().mapToDouble(kind -> kind.share() * kind.meanBytes()).sum();
   }
 
   /** Each unit's home before any move. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
@@ -62,6 +63,36 @@ public final class ScenarioFile {
   /** A valid scenario's text, with another seed. */
   public static String withSeed(String json, long seed) throws IOException {
     return JSON.readValue(json, ObjectNode.class).put("seed", seed).toString();
+  }
+
+  /**
+   * A valid scenario's text, with its load ending at that second if it went on for longer. No event
+   * starts from then on, and those that have started are undone on time.
+   */
+  public static String until(String json, int seconds) throws IOException {
+    Scenario whole = parse(json);
+    long endMillis = seconds * 1_000L;
+    if (endMillis >= whole.durationMillis()) {
+      return json;
+    }
+    ObjectNode top = JSON.readValue(json, ObjectNode.class).put("duration_s", seconds);
+    ArrayNode rate = top.withArrayProperty("rate");
+    rate.removeIf(point -> point.get(0).asDouble() > seconds);
+    if (rate.isEmpty() || rate.get(rate.size() - 1).get(1).asDouble() != whole.rateAt(endMillis)) {
+      rate.addArray().add(seconds).add(whole.rateAt(endMillis));
+    }
+    ArrayNode events = top.withArrayProperty("events");
+    for (int i = events.size() - 1; i >= 0; i--) {
+      Scenario.Event event = whole.events().get(i);
+      long leftMillis = endMillis - event.atMillis();
+      if (leftMillis <= 0) {
+        events.remove(i);
+      } else if (event.everyMillis() > 0) {
+        long times = Math.min(event.times(), Math.ceilDiv(leftMillis, event.everyMillis()));
+        ((ObjectNode) events.get(i)).put("times", times);
+      }
+    }
+    return top.toString();
   }
 
   public static Scenario parse(String json) {

@@ -79,13 +79,9 @@ final class UnitSite extends Site<VirtualOutbox> {
     if (before.diskFull() && !state.diskFull()) {
       // After a full disk, an app opens its unit again.
       restart(outbox, false);
-    } else if (program != null && !hubsOf(before).equals(hubsOf(state))) {
+    } else if (program != null && !before.usableHubs().equals(state.usableHubs())) {
       computer.later(computer.nanos(), program::useHubs);
     }
-  }
-
-  private static List<Integer> hubsOf(NodeState state) {
-    return state.silent() ? List.of() : state.homes();
   }
 
   /** The unit from one start to the next. */
@@ -104,7 +100,7 @@ final class UnitSite extends Site<VirtualOutbox> {
     }
 
     void useHubs() {
-      handle(new UnitEvent.UseHubs(hubsOf(computer.state())));
+      handle(new UnitEvent.UseHubs(computer.state().usableHubs()));
     }
 
     /** Makes the records that are due. A full disk refuses them, and they are never made again. */

@@ -1,0 +1,203 @@
+package muster.lab.lean;
+
+import static muster.lab.lean.LoopTimer.nowMicros;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import muster.io.tls.Tls;
+import muster.lab.load.RunningUnit;
+import muster.lab.load.UnitJournal;
+import muster.lab.scenario.NodeState;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.tree.Peaks;
+import muster.protocol.Moment;
+import muster.protocol.unit.UnitEffect;
+import muster.protocol.unit.UnitEvent;
+import muster.protocol.unit.UnitNode;
+import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** A lean unit from one start to the next. All that it does is done on its loop, in order. */
+final class LeanUnit implements RunningUnit {
+  private static final long SYNC_MICROS = 1_000;
+  private static final long ASK_HUBS_SECONDS = 5;
+
+  /** A frozen unit's socket would hold about this many datagrams. */
+  private static final int MAX_HELD = 128;
+
+  private static final UnitEvent TICK = new UnitEvent.Tick();
+
+  private final LeanDevice device;
+  private final LeanUnits all;
+  private final UnitLoop loop;
+  private final MemoryOutbox outbox;
+  private final UnitNode node;
+  private final UnitJournal journal;
+  private final LoopTimer timer;
+  private final LoopTimer syncer;
+  private final Map<Long, LeanLink> links = new HashMap<>();
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private final CompletableFuture<@Nullable Void> askedHubs = new CompletableFuture<>();
+  private NodeState state;
+  private @Nullable List<Integer> hubs;
+  private boolean mayBeBehind;
+  private boolean stopped;
+
+  LeanUnit(
+      LeanDevice device, LeanUnits all, MemoryOutbox outbox, NodeState state, boolean restored) {
+    this.device = device;
+    this.all = all;
+    this.loop = device.loop;
+    this.outbox = outbox;
+    this.state = state;
+    this.mayBeBehind = restored;
+    this.node = new UnitNode(device.key, all.roster, outbox, all.checks);
+    this.journal = new UnitJournal(device.index, all.script, all.notebook);
+    this.timer = new LoopTimer(loop.thread, () -> run(() -> handle(TICK)));
+    this.syncer = new LoopTimer(loop.thread, () -> run(this::sync));
+    journal.opened(Entry.of(device.id, outbox.queued()), node.progress(), restored);
+  }
+
+  @Override
+  public void follow(NodeState next) {
+    loop.thread.execute(() -> {
+      state = next;
+      while (!state.paused() && !held.isEmpty()) {
+        run(held.remove());
+      }
+      run(this::useHubs);
+    });
+  }
+
+  private void useHubs() {
+    if (!state.usableHubs().equals(hubs)) {
+      hubs = state.usableHubs();
+      handle(new UnitEvent.UseHubs(hubs));
+    }
+  }
+
+  @Override
+  public void awaitHubs() {
+    askedHubs.completeOnTimeout(null, ASK_HUBS_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  @Override
+  public void submit(int firstSerial, List<FieldRecord> records) {
+    all.throwIfFailed();
+    if (mayBeBehind) {
+      mayBeBehind = false;
+      awaitHubs();
+    }
+    records.forEach(FieldRecord::leafHash);
+    loop.thread.execute(() -> run(() -> append(firstSerial, records)));
+  }
+
+  private void append(int firstSerial, List<FieldRecord> records) {
+    if (state.diskFull()) {
+      return;
+    }
+    long atMillis = all.notebook.nowMillis();
+    for (int i = 0; i < records.size(); i++) {
+      Peaks log = outbox.append(records.get(i));
+      journal.made(firstSerial + i, new RecordId(device.id, log.size() - 1, log.root()), atMillis);
+    }
+    boolean ample = outbox.appended() - outbox.queued().size() >= UnitNode.AMPLE_RECORDS;
+    long slackMillis = ample ? 0 : Math.max(0, node.syncSlackMillis(now()));
+    syncer.setBy(nowMicros() + slackMillis * 1_000);
+  }
+
+  private void sync() {
+    long size = outbox.appended();
+    Runnable synced =
+        () -> {
+          outbox.syncUpTo(size);
+          handle(TICK);
+        };
+    var _ = loop.thread.schedule(() -> run(synced), SYNC_MICROS, TimeUnit.MICROSECONDS);
+  }
+
+  @Override
+  public boolean allSaved() {
+    all.throwIfFailed();
+    return device.onLoop(() -> journal.isSaved(outbox.appended()));
+  }
+
+  @Override
+  public void cutPower() {
+    device.onLoop(() -> {
+      stopped = true;
+      journal.close();
+      timer.cancel();
+      syncer.cancel();
+      links.values().forEach(LeanLink::close);
+      return true;
+    });
+    all.throwIfFailed();
+  }
+
+  /** Runs a task now, or when the unit thaws. Call it on the loop. */
+  void run(Runnable task) {
+    if (stopped) {
+      return;
+    }
+    if (state.paused()) {
+      held.add(task);
+      return;
+    }
+    try {
+      task.run();
+    } catch (RuntimeException | Error bug) {
+      all.fail(bug);
+    }
+  }
+
+  /** Whether it has been frozen for so long that datagrams are lost. */
+  boolean isFull() {
+    return held.size() >= MAX_HELD;
+  }
+
+  Tls tls() {
+    return device.tls();
+  }
+
+  void handle(UnitEvent event) {
+    node.handle(event, now()).forEach(this::perform);
+    if (!askedHubs.isDone() && node.hasAskedHubs() && !node.isBehind()) {
+      askedHubs.complete(null);
+    }
+  }
+
+  private void perform(UnitEffect effect) {
+    switch (effect) {
+      case UnitEffect.Dial dial ->
+          links.put(dial.link(), new LeanLink(dial, this, loop, all.dials));
+      case UnitEffect.Send send -> {
+        LeanLink link = links.get(send.link());
+        if (link != null) {
+          link.send(Wire.encode(send.message()));
+        }
+      }
+      case UnitEffect.HangUp hangUp -> {
+        LeanLink link = links.remove(hangUp.link());
+        if (link != null) {
+          link.close();
+        }
+      }
+      case UnitEffect.Report report -> journal.progressed(report.progress());
+      case UnitEffect.WakeAt(long millis) ->
+          timer.set(Math.min(millis, Long.MAX_VALUE / 2_000) * 1_000);
+      case UnitEffect.StoreRoster _ -> {} // No scenario changes the roster.
+    }
+  }
+
+  private Moment now() {
+    return new Moment(System.nanoTime(), System.currentTimeMillis() + state.clockOffsetMillis());
+  }
+}

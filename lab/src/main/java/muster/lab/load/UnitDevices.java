@@ -1,0 +1,16 @@
+package muster.lab.load;
+
+/** All the units of one process, of one make. */
+public interface UnitDevices extends AutoCloseable {
+  /** Call it once for each unit. */
+  UnitDevice device(int unit);
+
+  /** How many dials have had to wait because the process may open no more files. */
+  default long delayedDials() {
+    return 0;
+  }
+
+  /** Call it once the units have stopped. */
+  @Override
+  default void close() {}
+}
