@@ -116,7 +116,7 @@ final class LeanLink {
 
   private void reached() {
     dials.handshakes.execute(() -> {
-      SSLEngine engine = unit.tls().dialling(dial.hub().key(), Tls.UNIT_PROTOCOL);
+      SSLEngine engine = unit.tls().dialling(dial.hub().key(), List.of(Tls.UNIT_PROTOCOL));
       loop.thread.execute(() -> run(() -> shakeHands(engine)));
     });
     unit.handle(new UnitEvent.Reached(dial.link()));

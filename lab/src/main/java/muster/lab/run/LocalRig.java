@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import muster.cli.cluster.ClusterPlan;
+import muster.io.folder.ClusterPlan;
 import muster.lab.history.Observation;
 import muster.lab.lean.LeanUnits;
 import muster.lab.load.ObservationSink;
