@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import muster.io.disk.FolderDisk;
+import muster.lab.history.Observation.MachineUse.Cores;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Observation.Reached;
 import muster.lab.history.Read.Purpose;
@@ -57,6 +58,8 @@ class HistoryFileTest {
           new Read(Purpose.COMPARE, 2, new Read.Nothing(), 70, 70, 9, new Read.Unproved()),
           new Observation.Usage(100, 2, 1, 2, 3),
           new Observation.Metered(100, 2, Map.of("live_bytes", 7L, "up_queue_ms", 0L)),
+          new Observation.MachineUse(
+              100, 4.5, true, new Cores(8, 9), new Cores(6, 7), new Cores(2, 3), 1, 2, 3, 4),
           new Observation.Audited(101, 2, true, ""),
           new Observation.Alive(102, true));
 

@@ -14,9 +14,10 @@ import muster.lab.history.HistoryFile;
 import muster.lab.history.Observation;
 import muster.lab.history.Observation.Opened;
 import muster.lab.history.Observation.Tip;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every event that can befall a unit, against real hubs. */
 @Timeout(300)
@@ -44,14 +45,15 @@ class UnitFaultsTest {
         {"at_s": 4, "do": "restart", "on": "u0", "disk": "empty"}]}
       """;
 
-  @Test
-  void noPromiseBreaksAndTheForkIsKept(@TempDir Path folder) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPromiseBreaksAndTheForkIsKept(boolean lean, @TempDir Path folder) throws IOException {
     String file = Files.writeString(folder.resolve("faults.json"), SCENARIO).toString();
     Path out = folder.resolve("out");
     StringWriter printed = new StringWriter();
     PrintWriter writer = new PrintWriter(printed);
     String[] command = {
-      "scenario", "run", file, "--out", out.toString(), "--crashes=1", "--liars=0"
+      "scenario", "run", file, "--out", out.toString(), "--crashes=1", "--liars=0", "--lean=" + lean
     };
 
     int exitCode = muster.cli.Main.run(LabMain.commands(), writer, writer, command);

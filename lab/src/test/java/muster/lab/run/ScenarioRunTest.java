@@ -76,6 +76,8 @@ class ScenarioRunTest {
     assertThat(run(FAULTS.replace("\"h2\"", "\"h9\""))).isEqualTo(Exit.BAD_INPUT);
     assertThat(run(FAULTS)).isEqualTo(Exit.BAD_INPUT);
     assertThat(run(FAULTS, "--crashes", "1", "--index", "0")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run(FAULTS, "--crashes", "1", "--slow", "0.5")).isEqualTo(Exit.BAD_INPUT);
+    assertThat(run(FAULTS, "--crashes", "1", "--until", "0")).isEqualTo(Exit.BAD_INPUT);
     assertThat(printed.toString())
         .contains("events[2].on: h9 is out of range", "there are only 5", "--hosts");
     assertThat(folder.resolve("out")).doesNotExist();
