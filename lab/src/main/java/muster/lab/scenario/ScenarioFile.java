@@ -76,10 +76,11 @@ public final class ScenarioFile {
       return json;
     }
     ObjectNode top = JSON.readValue(json, ObjectNode.class).put("duration_s", seconds);
+    double lastRate = whole.rateAt(seconds * 1e3);
     ArrayNode rate = top.withArrayProperty("rate");
     rate.removeIf(point -> point.get(0).asDouble() > seconds);
-    if (rate.isEmpty() || rate.get(rate.size() - 1).get(1).asDouble() != whole.rateAt(endMillis)) {
-      rate.addArray().add(seconds).add(whole.rateAt(endMillis));
+    if (rate.isEmpty() || rate.get(rate.size() - 1).get(1).asDouble() != lastRate) {
+      rate.addArray().add(seconds).add(lastRate);
     }
     ArrayNode events = top.withArrayProperty("events");
     for (int i = events.size() - 1; i >= 0; i--) {
