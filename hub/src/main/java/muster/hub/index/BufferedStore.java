@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class BufferedStore {
   private static final long MAX_EPOCH_BYTES = 64 << 20;
 
-  private final OrderedStore store;
+  /** A read takes about 200 bytes for each posting of its series that is in memory. */
+private static final int MAX_SERIES_POSTINGS = 1 << 17;
+
+private final OrderedStore store;
   private final Tuning tuning;
   private final Executor writer;
   private final NewSpellings spellings = new NewSpellings();
@@ -74,7 +77,7 @@ final class BufferedStore {
       endEpoch(progress);
     }
     StoreException failed = failure;
-    if (failed != null && (failed.corrupt() || unstored.getLast().bytes() >= MAX_EPOCH_BYTES)) {
+    if (failed != null && (failed.corrupt() || isAtItsLimit(unstored.getLast()))) {
       throw failed;
     }
   }
@@ -164,7 +167,11 @@ final class BufferedStore {
     return unstored.stream().flatMap(epoch -> epoch.spellings(key).stream()).toList();
   }
 
-  private long lastStoredEpoch() {
+  private static boolean isAtItsLimit(Epoch epoch) {
+return epoch.bytes() >= MAX_EPOCH_BYTES || epoch.postings().longestList() >= MAX_SERIES_POSTINGS;
+}
+
+private long lastStoredEpoch() {
     return unstored.getFirst().number() - 1;
   }
 

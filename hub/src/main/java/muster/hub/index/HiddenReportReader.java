@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.codec.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -28,7 +29,14 @@ final class HiddenReportReader {
   enum Settled implements Selection {
     RECORDS;
 
-    /** Whether one unit settles what another wrote even from an unrelated key. */
+    private record Settling(Bytes series) implements Verdicts.Heed {
+@Override
+public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
+return isLike(series.toArray(), by.series()) || verdicts.tracer().holds(new Settles(writer, by.unit()));
+}
+}
+
+/** Whether one unit settles what another wrote even from an unrelated key. */
     private record Settles(long writer, long superseder) implements Dependencies.Condition {
       @Override
       public boolean holdsIn(QuerySource source) {
@@ -44,12 +52,7 @@ final class HiddenReportReader {
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
 
-      return verdicts.isSuperseded(
-              record,
-              (by, writer) ->
-                  isLike(record.series(), by.series())
-                      || verdicts.tracer().holds(new Settles(writer, by.unit())))
-          && verdicts.counts(record);
+      return verdicts.isSuperseded(record, new Settling(Bytes.of(record.series()))) && verdicts.counts(record);
     }
 
     private static boolean isLike(byte[] series, byte[] other) {

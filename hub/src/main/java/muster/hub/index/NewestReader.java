@@ -44,7 +44,23 @@ final class NewestReader {
     }
   }
 
-  private final OpenSeries sum;
+  /** Leaves out the records that are dated after some time, so that this is done only once. */
+private record Until(Selection base, long millis) implements Selection {
+@Override
+public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+return all.oldestMillis() > millis ? Rule.NEVER : base.ruleFor(series, all, verdicts).and(all.newestMillis() > millis ? Rule.MIXED : Rule.UNLESS_MARKED);
+}
+
+@Override
+public boolean includes(Posting record, Verdicts verdicts) {
+return base.includes(record, verdicts);
+}
+}
+
+/** Times that agree but for these bits, which come to 70 minutes, share one {@link Until}. */
+private static final long NEAR_MILLIS = (1L << 22) - 1;
+
+private final OpenSeries sum;
   private final QuerySource source;
   private final long untilMillis;
   private final Comparator<Dated> rank;
@@ -63,12 +79,12 @@ final class NewestReader {
     NewestReader reader = new NewestReader(sum, query.untilMillis());
     Selection wanted =
         query.anyChange() ? ByStatus.COUNTED_AND_NOT_SUPERSEDED : new Reports(reader.undoneAt());
-    sum.selector().walk(wanted, reader::offer);
+    sum.selector().walk(reader.withoutFarFuture(wanted), reader::offer);
     Dated found = reader.best;
     if (found == null) {
       return null;
     }
-    sum.selector().walk(ByStatus.STANDING, some -> reader.countHigher(some, found));
+    sum.selector().walk(reader.withoutFarFuture(ByStatus.STANDING), some -> reader.countHigher(some, found));
     return reader.higher < NewestReport.MAX_RECORDS ? found.spot() : null;
   }
 
@@ -76,7 +92,12 @@ final class NewestReader {
     return new OldImport(source.scope().unitOf(group.strand()), batch.of().name());
   }
 
-  private Map<OldImport, Long> undoneAt() {
+  private Selection withoutFarFuture(Selection selection) {
+long far = untilMillis | NEAR_MILLIS;
+return sum.selector().newestMillis() > far ? new Until(selection, far) : selection;
+}
+
+private Map<OldImport, Long> undoneAt() {
     Map<OldImport, Long> starts = new HashMap<>();
     sum.selector()
         .groups()

@@ -84,7 +84,12 @@ final class Selector {
         .collect(Collectors.toMap(Subtotal::group, Subtotal::first, Math::min));
   }
 
-  /** What the selected records come to, by strand. */
+  /** No record of the series has a higher time. */
+long newestMillis() {
+return stretches().stream().flatMap(stretch -> stretch.subtotals().stream()).mapToLong(Subtotal::newestMillis).max().orElse(Long.MIN_VALUE);
+}
+
+/** What the selected records come to, by strand. */
   Map<Integer, Subtotal> totals(Selection selection) {
     return totals(selection, standing(), Subtotal::strand);
   }

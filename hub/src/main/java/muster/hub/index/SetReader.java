@@ -52,7 +52,7 @@ final class SetReader {
   List<Tip> overruled() {
     return tips.stream()
         .filter(
-            tip -> source.verdicts().isSuperseded(tip.posting(), (by, unit) -> by.unit() != unit))
+            tip -> source.verdicts().isSuperseded(tip.posting(), Verdicts.ByUnit.OTHER))
         .toList();
   }
 

@@ -61,7 +61,16 @@ final class Tracer {
     return finding.found();
   }
 
-  /** For a record of the frontier that is its branch's first with its request id, or has none. */
+  /** What {@link #remembering} has found for a key, if it still knows. */
+@Nullable Finding recall(Object key) {
+Finding finding = source.findings().get(key);
+if (finding != null && dependencies != null) {
+dependencies.addAll(finding.dependencies());
+}
+return finding;
+}
+
+/** For a record of the frontier that is its branch's first with its request id, or has none. */
   boolean stands(Spot spot) {
     note(source.slotOf(spot));
     return spot.position() < scope.standingEnd(spot.strand()) && !isOutranked(spot, _ -> true);
