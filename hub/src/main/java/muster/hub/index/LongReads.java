@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * next, and to all others who read that key. Thread-safe.
  */
 final class LongReads {
-  /** About a tenth of a second. */
-  static final long FIRST_SLICE_RECORDS = 8_192;
+  /** Enough to judge 8,192 records, which takes about a tenth of a second. */
+  static final long FIRST_SLICE_WORK = 1 << 18;
 
   /** A read has judged as many records as it may at once. */
   static final class SliceEnded extends RuntimeException {
@@ -34,11 +34,11 @@ final class LongReads {
   /**
    * Runs a read until it ends within its slice. Slices grow, so it ends even if nothing is kept.
    *
-   * @param read given how many records it may judge
+   * @param read given how much work it may do
    */
   <T> @Nullable T run(LongFunction<@Nullable T> read) {
     try {
-      return read.apply(FIRST_SLICE_RECORDS);
+      return read.apply(FIRST_SLICE_WORK);
     } catch (SliceEnded _) {
       try (var _ = lendTurn.get()) {
         return inSlices(read);
@@ -47,10 +47,10 @@ final class LongReads {
   }
 
   private <T> @Nullable T inSlices(LongFunction<@Nullable T> read) {
-    for (long records = FIRST_SLICE_RECORDS; ; records += records / 8) {
+    for (long work = FIRST_SLICE_WORK; ; work += work / 8) {
       lane.lock();
       try {
-        return read.apply(records);
+        return read.apply(work);
       } catch (SliceEnded _) {
         // The next slice finds what this one has judged.
       } finally {

@@ -82,10 +82,7 @@ record OnTop(@Nullable Spot count) implements Selection {
         covers.has(add, verdicts)
             || verdicts
                 .tracer()
-                .anyWithOrigin(
-                    add.series(),
-                    verdicts.identityOf(add),
-                    false,
+                .anyCopyAtAll(add.series(), verdicts.identityOf(add),
                     copy -> covers.has(copy, verdicts));
     return (within && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
         || isListed(add, covers, verdicts);

@@ -236,11 +236,10 @@ public final class QueryIndex implements AutoCloseable {
       while (true) {
         CountDownLatch step = nextStep;
         T answer =
-            longReads.run(records ->
-                closed
+            longReads.run(work -> closed
                     ? null
                     : index.read(
-                        frontier, roster, source -> reader.apply(source.judgingAtMost(records))));
+                        frontier, roster, source -> reader.apply(source.limitedTo(work))));
         if (answer != null) {
           return answer;
         }

@@ -39,7 +39,7 @@ final class QuerySource implements AutoCloseable {
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
 
-  private long judgementsLeft = Long.MAX_VALUE;
+  private long workLeft = Long.MAX_VALUE;
 
   QuerySource(BufferedStore store, Scope scope, Map<Long, IndexedLog> logs) {
     this.store = store;
@@ -80,17 +80,18 @@ final class QuerySource implements AutoCloseable {
     return since;
   }
 
-  /** Lets it judge only so many records, and then throw {@link LongReads.SliceEnded}. */
-  QuerySource judgingAtMost(long records) {
-    judgementsLeft = records;
-    return this;
-  }
+  /** Lets a {@link Selector} do only so much work, and then throws {@link LongReads.SliceEnded}. */
+QuerySource limitedTo(long work) {
+workLeft = work;
+return this;
+}
 
-  void spendJudgement() {
-    if (judgementsLeft-- == 0) {
-      throw new LongReads.SliceEnded();
-    }
-  }
+void spend(long work) {
+workLeft -= work;
+if (workLeft < 0) {
+throw new LongReads.SliceEnded();
+}
+}
 
   boolean holds(Dependencies.Condition condition) {
     return conditions.get(condition, () -> condition.holdsIn(this));

@@ -72,7 +72,10 @@ final class RunIndexer {
           item.series(),
           link(position, posting));
     }
-    noteOwnDoubts(item, group, position);
+    if (record.details().origin() != null) {
+joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
+}
+noteOwnDoubts(item, group, position);
     if (!repeat) {
       noteRelations(item, position, posting);
     }
@@ -101,9 +104,7 @@ final class RunIndexer {
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
     }
-    if (details.origin() != null) {
-      joinOrigin(details.origin(), false, series, link(position, posting));
-    }
+    
 
     if (details.count() != null) {
       noteIncludes(details.count(), series, position, posting);

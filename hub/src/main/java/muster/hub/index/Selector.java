@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * sought. So its work follows the depth of the {@link SubtotalTree}, and not its width.
  */
 final class Selector {
-  /** The positions from {@code from} up to but not including {@code to}, by strand. */
+  /** Judging a record costs about as much as passing this many by their postings. */
+private static final int WORK_OF_JUDGING = 32;
+
+/** The positions from {@code from} up to but not including {@code to}, by strand. */
   record Range(IntToLongFunction from, IntToLongFunction to) {
     private boolean overlaps(Subtotal some) {
       long start = from.applyAsLong(some.strand());
@@ -44,6 +47,9 @@ final class Selector {
     private final Verdicts verdicts;
     private @Nullable Subtotal selected;
 
+/** What its records have cost, in this read or an earlier one. */
+private long work;
+
     Draft(@Nullable Dependencies dependencies) {
       this.dependencies = dependencies;
       this.verdicts =
@@ -54,8 +60,14 @@ final class Selector {
       selected = selected == null ? more : more == null ? selected : selected.plus(more);
     }
 
-    void add(Judgements.Judgement judgement) {
+    void spend(long more) {
+work += more;
+source.spend(more);
+}
+
+void add(Judgements.Judgement judgement) {
       add(judgement.selected());
+work += judgement.work();
       if (dependencies != null) {
         dependencies.addAll(judgement.dependencies());
       }
@@ -241,9 +253,13 @@ return stretches().stream().flatMap(stretch -> stretch.subtotals().stream()).map
         Draft made = unknown.get(all.group());
         if (made != null) {
           Dependencies.Frozen dependencies = Objects.requireNonNull(made.dependencies).at(scope);
-          var judgement = new Judgements.Judgement(made.selected, dependencies, source.since());
-          judgements.put(question, all, judgement);
-          Objects.requireNonNull(drafts.get(all.group())).add(judgement);
+          var judgement = new Judgements.Judgement(made.selected, made.work, dependencies, source.since());
+Draft whole = Objects.requireNonNull(drafts.get(all.group()));
+// A stretch that only lay across some end is cheap to look into again.
+if (made.work > 2L * source.store().tuning().postingsPerBlock() || whole.dependencies == null) {
+judgements.put(question, all, judgement);
+}
+whole.add(judgement);
         }
       }
     }
@@ -255,11 +271,12 @@ return stretches().stream().flatMap(stretch -> stretch.subtotals().stream()).map
       }
       Rule rule = ruleFor(all, draft.verdicts);
       if (rule == Rule.NEVER || (rule != Rule.MIXED && !isMarked(all))) {
-        draft.add(rule == Rule.UNLESS_MARKED ? all : null);
+        draft.spend(stretch instanceof SeriesStretch.Single ? 1 : 0);
+draft.add(rule == Rule.UNLESS_MARKED ? all : null);
         return true;
       }
       if (stretch instanceof SeriesStretch.Single(Posting record)) {
-        source.spendJudgement();
+        draft.spend(WORK_OF_JUDGING);
         draft.add(selection.includes(record.asMarked(), draft.verdicts) ? all : null);
         return true;
       }

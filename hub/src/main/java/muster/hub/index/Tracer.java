@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,12 @@ final class Tracer {
     this.dependencies = dependencies;
   }
 
-  boolean holds(Dependencies.Condition condition) {
+  /** Whether it has dependencies to note. */
+boolean notes() {
+return dependencies != null;
+}
+
+boolean holds(Dependencies.Condition condition) {
     boolean holds = source.holds(condition);
     if (dependencies != null) {
       dependencies.add(condition, holds);
@@ -120,7 +126,14 @@ return finding;
         link -> test.test(Posting.of(series, link)));
   }
 
-  /** The same for any other label. */
+  /** Whether a copy of that record in the frontier passes a test, whatever its status. */
+boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
+note(Slot.of(origin));
+byte[] prefix = IndexKeys.labelled(FactLabel.ofOrigin(series, origin), false);
+return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(series, link)), 1).isEmpty();
+}
+
+/** As {@link #anyWithOrigin}, for any other label. */
   boolean anyWith(byte[] series, FactLabel label, boolean includers, Predicate<Posting> test) {
     return !with(series, label, includers, test, 1).isEmpty();
   }
@@ -132,7 +145,7 @@ return finding;
 
   /** Whether a link under a prefix passes a test, and names a record that is not excluded. */
   boolean any(byte[] prefix, Predicate<RecordLink> test) {
-    return !firstOnEachStrand(prefix, test, 1).isEmpty();
+    return !firstOnEachStrand(prefix, scope::standingEnd, test, 1).isEmpty();
   }
 
   /** A new record with a label touches the first that had it, so that one is always noted. */
@@ -142,7 +155,7 @@ return finding;
     holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
     if (holders.overflowed()) {
-      return firstOnEachStrand(IndexKeys.labelled(label, includers), wanted, limit);
+      return firstOnEachStrand(IndexKeys.labelled(label, includers), scope::standingEnd, wanted, limit);
     }
     return holders.first().stream()
         .filter(holder -> holder.includer() == includers)
@@ -153,13 +166,13 @@ return finding;
         .toList();
   }
 
-  private List<Spot> firstOnEachStrand(byte[] prefix, Predicate<RecordLink> test, int limit) {
+  private List<Spot> firstOnEachStrand(byte[] prefix, IntToLongFunction ends, Predicate<RecordLink> test, int limit) {
     List<Spot> found = new ArrayList<>(0);
     RecordLink link = source.relations().next(prefix, 0, 0);
     while (link != null) {
       note(link.slot());
       Spot spot = link.spot();
-      boolean within = isWithin(link);
+      boolean within = spot.position() < ends.applyAsLong(spot.strand());
       boolean passes = within && test.test(link);
       if (passes) {
         found.add(spot);

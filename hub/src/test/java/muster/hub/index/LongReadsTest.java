@@ -38,12 +38,12 @@ class LongReadsTest {
     IndexTest.catchUp(index, logs.holdings(twice));
     AtomicInteger slices = new AtomicInteger();
     LongFunction<Answer> read =
-        records -> {
+        work -> {
           slices.incrementAndGet();
           return index.read(
               twice.frontier(),
               twice.roster(),
-              source -> new Lookup(WATER, source.judgingAtMost(records)).answer());
+              source -> new Lookup(WATER, source.limitedTo(work)).answer());
         };
 
     assertThat(reads.run(read)).isEqualTo(twice.merge(WATER));
@@ -54,8 +54,8 @@ class LongReadsTest {
 
   @Test
   void aReadOfWhichNothingIsKeptStillEnds() {
-    String answer = reads.run(records -> {
-              if (records < 100 * LongReads.FIRST_SLICE_RECORDS) {
+    String answer = reads.run(work -> {
+              if (work < 100 * LongReads.FIRST_SLICE_WORK) {
                 throw new LongReads.SliceEnded();
               }
               return "done";
@@ -83,7 +83,7 @@ assertThat(answer).isEqualTo("done");
           index.read(
               twice.frontier(),
               twice.roster(),
-              source -> new Lookup(query, source.judgingAtMost(0)).answer());
+              source -> new Lookup(query, source.limitedTo(0)).answer());
       assertThat(withNothingToJudge).isEqualTo(twice.merge(query));
     }
   }

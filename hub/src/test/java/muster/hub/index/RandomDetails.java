@@ -84,7 +84,7 @@ final class RandomDetails {
       return pick(written);
     }
     if (!ids.isEmpty() && has(Feature.COPY)) {
-      int original = random.nextInt(ids.size());
+      int original = random.nextInt(random.nextBoolean() ? ids.size() : Math.min(3, ids.size()));
       RecordId origin = random.nextInt(8) == 0 ? pick(ids) : ids.get(original);
       return written.get(original).copyOf(origin);
     }

@@ -129,14 +129,15 @@ final class RandomLogs {
   private RandomLogs(long seed, boolean withDetails) {
     random = new Random(new Random(seed).nextLong());
     details = withDetails ? new RandomDetails(random, ids, written) : null;
-    int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
+    int longest = withDetails ? pick(List.of(6, 25, 120)) : 120;
+int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
     keyCount = 1 + random.nextInt(KEYS.size());
     for (int i = 0; i < branchCount; i++) {
       long unit = ROSTER.units().get(i < UNITS ? i : random.nextInt(UNITS - 1)).id();
       List<Log> own = branches.stream().filter(log -> log.unit() == unit).toList();
       Log base = own.isEmpty() ? new Log(unit, List.of(), List.of()) : pick(own);
       int forkAt = random.nextInt(5) == 0 ? 0 : random.nextInt(base.size() + 1);
-      branches.add(grow(base.first(forkAt), 1 + random.nextInt(120)));
+      branches.add(grow(base.first(forkAt), 1 + random.nextInt(longest)));
     }
   }
 

@@ -1,5 +1,6 @@
 package muster.lab.bench;
 
+import muster.proof.merge.DoubtRules;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -42,6 +43,9 @@ public final class IndexBench implements Callable<Integer> {
   @Option(names = "--request-ids", description = "Give every record a random request id.")
   private boolean requestIds;
 
+@Option(names = "--counts", description = "Count the hottest supply now and then.")
+private boolean counts;
+
   private final SplittableRandom random = new SplittableRandom(1);
 
   /** One for each second of load. Keeping every step's would lengthen collection pauses. */
@@ -57,7 +61,7 @@ public final class IndexBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RocksHome home = new RocksHome(Files.createTempDirectory("muster-index"));
-    MadeUpLogs logs = new MadeUpLogs(requestIds);
+    MadeUpLogs logs = new MadeUpLogs(requestIds, counts);
     try (Index index =
         new Index(
             home, Tuning.DEFAULT, IndexHelpers.writingOn(write -> new Thread(write).start()))) {
@@ -72,7 +76,11 @@ public final class IndexBench implements Callable<Integer> {
         ask(index, logs, "last size, 2,000/s", 100, _ -> old);
         page(index, "all supplies", new Query.Values(Keys.all("supply"), Page.FIRST));
         page(index, "all casualties", new Query.Values(Keys.all("casualty"), Page.FIRST));
-        page(index, "hottest history", new Query.History(Keys.one("supply", "k0"), Page.FIRST));
+        Keys hottest = Keys.one("supply", "k0");
+page(index, "hottest history", new Query.History(hottest, Page.FIRST));
+page(index, "hottest sum", new Query.Values(hottest, Page.FIRST));
+page(index, "its doubts", new Query.Doubts(hottest, Page.first(100), DoubtRules.THIRD));
+page(index, "its newest report", new Query.Newest(hottest, Long.MAX_VALUE, false, Page.FIRST));
       }
     } finally {
       home.erase();
@@ -142,14 +150,17 @@ public final class IndexBench implements Callable<Integer> {
     System.out.printf("  %-20s wall %s; CPU %s%n", name, summary(millis), summary(cpuMillis));
   }
 
-  /** Times the first page of a long answer, the second time that it is asked for. */
+  /** Times the first page of a long answer, in CPU time, once it has been asked for often. */
   private void page(Index index, String name, Query query) {
     Holdings at = lastSeconds.getLast();
     Answer answer = Objects.requireNonNull(index.answer(query, at.frontier(), at.roster()));
-    long start = System.nanoTime();
-    index.answer(query, at.frontier(), at.roster());
-    double millis = (double) (System.nanoTime() - start) / 1e6;
-    System.out.printf("  %-20s %d results in %.0f ms%n", name, answer.results().size(), millis);
+    long start = 0;
+for (int i = 0; i < 30; i++) {
+start = threadNanos();
+index.answer(query, at.frontier(), at.roster());
+}
+double millis = (double) (threadNanos() - start) / 1e6;
+    System.out.printf("  %-20s %d results in %.1f ms%n", name, answer.results().size(), millis);
   }
 
   /** All of the process's CPU time, with compaction and collection, but for making records up. */

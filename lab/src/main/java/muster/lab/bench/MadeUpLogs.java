@@ -1,5 +1,9 @@
 package muster.lab.bench;
 
+import muster.proof.roster.UnitInfo;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -45,10 +49,13 @@ final class MadeUpLogs {
       new ArrayList<>(Collections.nCopies(UNITS + 1, List.of()));
   private final Roster roster = enrol();
   private final boolean requestIds;
+private final boolean counts;
   private final Map<Long, List<FieldRecord>> fresh = new HashMap<>();
 
-  MadeUpLogs(boolean requestIds) {
-    this.requestIds = requestIds;
+  /** With {@code counts}, the busiest unit now and then counts the hottest supply. */
+MadeUpLogs(boolean requestIds, boolean counts) {
+this.requestIds = requestIds;
+this.counts = counts;
   }
 
   /** Makes the next records up, so that reading those costs the index nothing. */
@@ -73,6 +80,9 @@ final class MadeUpLogs {
   }
 
   private FieldRecord record(long unit, long position) {
+if (counts && UnitId.ordinal(unit) == 1 && position % 20_000 == 19_999) {
+return count(position);
+}
     SplittableRandom dice = new SplittableRandom(unit * 31 + position);
     double share = dice.nextDouble();
     Kind kind = share < 0.5 ? SUPPLY : share < 0.8 ? CASUALTY : ROAD;
@@ -82,7 +92,19 @@ final class MadeUpLogs {
     return FieldRecord.of(kind.name(), key, kind.op(), position, requestId, List.of(), value, BLOB);
   }
 
-  private Roster enrol() {
+  /** It covers its own log, and as much of each other as the quietest unit has written by then. */
+private FieldRecord count(long position) {
+long size = position / 1_000;
+List<Entry> covers = roster.units().stream().map(UnitInfo::id).map(unit -> entry(unit, UnitId.ordinal(unit) == 1 ? position : size)).toList();
+Details details = Details.NONE.withCount(Count.covering(covers));
+return FieldRecord.of(SUPPLY.name(), "k0", Op.COUNT, size - 1, "", List.of(), new byte[] {'1'}, BLOB, details);
+}
+
+private static Entry entry(long unit, long size) {
+return new Entry(unit, size, new Hash(unit, size, 0, 0));
+}
+
+private Roster enrol() {
     List<RosterChange.NewUnit> units = new ArrayList<>();
     for (int i = 0; i < UNITS; i++) {
       units.add(new RosterChange.NewUnit("u" + i, "", newKey(), List.of(0)));
