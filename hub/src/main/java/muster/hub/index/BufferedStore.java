@@ -27,9 +27,9 @@ final class BufferedStore {
   private static final long MAX_EPOCH_BYTES = 64 << 20;
 
   /** A read takes about 200 bytes for each posting of its series that is in memory. */
-private static final int MAX_SERIES_POSTINGS = 1 << 17;
+  private static final int MAX_SERIES_POSTINGS = 1 << 17;
 
-private final OrderedStore store;
+  private final OrderedStore store;
   private final Tuning tuning;
   private final Executor writer;
   private final NewSpellings spellings = new NewSpellings();
@@ -168,10 +168,11 @@ private final OrderedStore store;
   }
 
   private static boolean isAtItsLimit(Epoch epoch) {
-return epoch.bytes() >= MAX_EPOCH_BYTES || epoch.postings().longestList() >= MAX_SERIES_POSTINGS;
-}
+    return epoch.bytes() >= MAX_EPOCH_BYTES
+        || epoch.postings().longestList() >= MAX_SERIES_POSTINGS;
+  }
 
-private long lastStoredEpoch() {
+  private long lastStoredEpoch() {
     return unstored.getFirst().number() - 1;
   }
 

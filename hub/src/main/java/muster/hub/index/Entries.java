@@ -40,7 +40,7 @@ final class Entries {
   /** Has readers judge a record of a series by itself. */
   void mark(byte[] series, Slot slot) {
     pairs.add(new Pair(IndexKeys.mark(series, slot), new byte[0]));
-    if (ReadAhead.notesSeries(slot.position())) {
+    if (HeavySeries.notesSeries(slot.position())) {
       pairs.add(new Pair(IndexKeys.heavy(series), new byte[0]));
     }
   }

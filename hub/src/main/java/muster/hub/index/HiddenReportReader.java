@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.codec.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import muster.hub.index.Selector.Range;
 import muster.hub.index.SetReader.Tip;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
@@ -30,13 +30,14 @@ final class HiddenReportReader {
     RECORDS;
 
     private record Settling(Bytes series) implements Verdicts.Heed {
-@Override
-public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
-return isLike(series.toArray(), by.series()) || verdicts.tracer().holds(new Settles(writer, by.unit()));
-}
-}
+      @Override
+      public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
+        return isLike(series.toArray(), by.series())
+            || verdicts.tracer().holds(new Settles(writer, by.unit()));
+      }
+    }
 
-/** Whether one unit settles what another wrote even from an unrelated key. */
+    /** Whether one unit settles what another wrote even from an unrelated key. */
     private record Settles(long writer, long superseder) implements Dependencies.Condition {
       @Override
       public boolean holdsIn(QuerySource source) {
@@ -52,7 +53,8 @@ return isLike(series.toArray(), by.series()) || verdicts.tracer().holds(new Sett
     @Override
     public boolean includes(Posting record, Verdicts verdicts) {
 
-      return verdicts.isSuperseded(record, new Settling(Bytes.of(record.series()))) && verdicts.counts(record);
+      return verdicts.isSuperseded(record, new Settling(Bytes.of(record.series())))
+          && verdicts.counts(record);
     }
 
     private static boolean isLike(byte[] series, byte[] other) {

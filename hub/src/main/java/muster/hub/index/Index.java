@@ -87,7 +87,7 @@ public final class Index implements AutoCloseable {
     return ifOpen(index -> index.read(frontier, roster, reader));
   }
 
-  /** See {@link ReadAhead#next}. */
+  /** See {@link HeavySeries#next}. */
   @Nullable Series heavyAfter(@Nullable Series after) {
     return ifOpen(index -> index.heavyAfter(after));
   }

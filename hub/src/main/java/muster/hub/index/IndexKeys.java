@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series              it has a take, a count or a batch, so it may be in doubt with no mark
  * f series epoch         a {@link Fold} of all chunks of the series up to and with that epoch
- * h series              it is likely to have many marks; see {@link ReadAhead}
+ * h series              it is likely to have many marks; see {@link HeavySeries}
  * l series strand last  part of a {@link SortedPostings}
  * m series slot         a mark: others may bear on a record there, so readers must judge it
  * n label bool link       a record with a {@link FactLabel} that many have, a copy, or a count that includes it

@@ -25,9 +25,10 @@ final class Judgements {
   /**
    * @param selected null if no record is
    * @param work what it would cost to make again, in records that are passed by their postings
- * @param since the {@link Touches#now} from before its reader looked at the store
+   * @param since the {@link Touches#now} from before its reader looked at the store
    */
-  record Judgement(@Nullable Subtotal selected, long work, Dependencies.Frozen dependencies, long since) {}
+  record Judgement(
+      @Nullable Subtotal selected, long work, Dependencies.Frozen dependencies, long since) {}
 
   private record Key(Question question, Group group, long first, long last) {
     Key(Question question, Subtotal stretch) {

@@ -1,10 +1,10 @@
 package muster.hub.index;
 
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import muster.hub.index.Selection.Rule;
 import muster.proof.log.Count;
@@ -56,7 +56,7 @@ record ListedLogs(Spot count, boolean checked) {
   static final class Located {
     private final Map<Long, List<Entry>> entries;
     private final Map<Entry, List<Span>> paths = new HashMap<>();
-private final Map<Integer, Long> ends = new HashMap<>();
+    private final Map<Integer, Long> ends = new HashMap<>();
 
     Located(QuerySource source, ListedLogs logs) {
       Count count = Objects.requireNonNull(source.read(logs.count).details().count());
@@ -74,8 +74,13 @@ private final Map<Integer, Long> ends = new HashMap<>();
 
   Extent extentOf(Subtotal some, Verdicts verdicts) {
     long unit = verdicts.source().scope().unitOf(some.strand());
-    Function<Integer, Long> end = strand -> Math.max(heldEnd(strand, verdicts), lackedEnd(unit, verdicts));
-return Extent.of(some, verdicts.tracer().notes() ? end.apply(some.strand()) : verdicts.source().locate(this).ends.computeIfAbsent(some.strand(), end));
+    Function<Integer, Long> end =
+        strand -> Math.max(heldEnd(strand, verdicts), lackedEnd(unit, verdicts));
+    return Extent.of(
+        some,
+        verdicts.tracer().notes()
+            ? end.apply(some.strand())
+            : verdicts.source().locate(this).ends.computeIfAbsent(some.strand(), end));
   }
 
   /** Whether the record or its origin lies within, or may. */

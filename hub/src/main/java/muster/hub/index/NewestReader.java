@@ -45,22 +45,25 @@ final class NewestReader {
   }
 
   /** Leaves out the records that are dated after some time, so that this is done only once. */
-private record Until(Selection base, long millis) implements Selection {
-@Override
-public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-return all.oldestMillis() > millis ? Rule.NEVER : base.ruleFor(series, all, verdicts).and(all.newestMillis() > millis ? Rule.MIXED : Rule.UNLESS_MARKED);
-}
+  private record Until(Selection base, long millis) implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.oldestMillis() > millis
+          ? Rule.NEVER
+          : base.ruleFor(series, all, verdicts)
+              .and(all.newestMillis() > millis ? Rule.MIXED : Rule.UNLESS_MARKED);
+    }
 
-@Override
-public boolean includes(Posting record, Verdicts verdicts) {
-return base.includes(record, verdicts);
-}
-}
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      return base.includes(record, verdicts);
+    }
+  }
 
-/** Times that agree but for these bits, which come to 70 minutes, share one {@link Until}. */
-private static final long NEAR_MILLIS = (1L << 22) - 1;
+  /** Times that agree but for these bits, which come to 70 minutes, share one {@link Until}. */
+  private static final long NEAR_MILLIS = (1L << 22) - 1;
 
-private final OpenSeries sum;
+  private final OpenSeries sum;
   private final QuerySource source;
   private final long untilMillis;
   private final Comparator<Dated> rank;
@@ -84,7 +87,8 @@ private final OpenSeries sum;
     if (found == null) {
       return null;
     }
-    sum.selector().walk(reader.withoutFarFuture(ByStatus.STANDING), some -> reader.countHigher(some, found));
+    sum.selector()
+        .walk(reader.withoutFarFuture(ByStatus.STANDING), some -> reader.countHigher(some, found));
     return reader.higher < NewestReport.MAX_RECORDS ? found.spot() : null;
   }
 
@@ -93,11 +97,11 @@ private final OpenSeries sum;
   }
 
   private Selection withoutFarFuture(Selection selection) {
-long far = untilMillis | NEAR_MILLIS;
-return sum.selector().newestMillis() > far ? new Until(selection, far) : selection;
-}
+    long far = untilMillis | NEAR_MILLIS;
+    return sum.selector().newestMillis() > far ? new Until(selection, far) : selection;
+  }
 
-private Map<OldImport, Long> undoneAt() {
+  private Map<OldImport, Long> undoneAt() {
     Map<OldImport, Long> starts = new HashMap<>();
     sum.selector()
         .groups()

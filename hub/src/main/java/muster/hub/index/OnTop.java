@@ -82,8 +82,8 @@ record OnTop(@Nullable Spot count) implements Selection {
         covers.has(add, verdicts)
             || verdicts
                 .tracer()
-                .anyCopyAtAll(add.series(), verdicts.identityOf(add),
-                    copy -> covers.has(copy, verdicts));
+                .anyCopyAtAll(
+                    add.series(), verdicts.identityOf(add), copy -> covers.has(copy, verdicts));
     return (within && !SheetReader.leavesOut(verdicts, add.series(), add.group(), covers))
         || isListed(add, covers, verdicts);
   }

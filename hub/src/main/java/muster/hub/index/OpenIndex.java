@@ -50,7 +50,7 @@ final class OpenIndex implements AutoCloseable {
   }
 
   @Nullable Series heavyAfter(@Nullable Series after) {
-    return ReadAhead.next(store, after);
+    return HeavySeries.next(store, after);
   }
 
   @Nullable StoreException writeFailure() {

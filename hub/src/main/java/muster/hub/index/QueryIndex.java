@@ -236,10 +236,10 @@ public final class QueryIndex implements AutoCloseable {
       while (true) {
         CountDownLatch step = nextStep;
         T answer =
-            longReads.run(work -> closed
+            longReads.run(work ->
+                closed
                     ? null
-                    : index.read(
-                        frontier, roster, source -> reader.apply(source.limitedTo(work))));
+                    : index.read(frontier, roster, source -> reader.apply(source.limitedTo(work))));
         if (answer != null) {
           return answer;
         }
@@ -353,7 +353,7 @@ public final class QueryIndex implements AutoCloseable {
       boolean whole = index.backlogRecords(held) == 0;
       Frontier reached = index.reflected(held, held.frontier());
       for (Series series = first; series != null; series = index.heavyAfter(series)) {
-        for (Query query : ReadAhead.queriesOn(series)) {
+        for (Query query : HeavySeries.queriesOn(series)) {
           answer(query, reached, held.roster(), Duration.ZERO);
         }
       }

@@ -81,17 +81,17 @@ final class QuerySource implements AutoCloseable {
   }
 
   /** Lets a {@link Selector} do only so much work, and then throws {@link LongReads.SliceEnded}. */
-QuerySource limitedTo(long work) {
-workLeft = work;
-return this;
-}
+  QuerySource limitedTo(long work) {
+    workLeft = work;
+    return this;
+  }
 
-void spend(long work) {
-workLeft -= work;
-if (workLeft < 0) {
-throw new LongReads.SliceEnded();
-}
-}
+  void spend(long work) {
+    workLeft -= work;
+    if (workLeft < 0) {
+      throw new LongReads.SliceEnded();
+    }
+  }
 
   boolean holds(Dependencies.Condition condition) {
     return conditions.get(condition, () -> condition.holdsIn(this));

@@ -73,9 +73,9 @@ final class RunIndexer {
           link(position, posting));
     }
     if (record.details().origin() != null) {
-joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
-}
-noteOwnDoubts(item, group, position);
+      joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
+    }
+    noteOwnDoubts(item, group, position);
     if (!repeat) {
       noteRelations(item, position, posting);
     }
@@ -104,7 +104,6 @@ noteOwnDoubts(item, group, position);
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
     }
-    
 
     if (details.count() != null) {
       noteIncludes(details.count(), series, position, posting);

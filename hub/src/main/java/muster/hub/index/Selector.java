@@ -23,9 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Selector {
   /** Judging a record costs about as much as passing this many by their postings. */
-private static final int WORK_OF_JUDGING = 32;
+  private static final int WORK_OF_JUDGING = 32;
 
-/** The positions from {@code from} up to but not including {@code to}, by strand. */
+  /** The positions from {@code from} up to but not including {@code to}, by strand. */
   record Range(IntToLongFunction from, IntToLongFunction to) {
     private boolean overlaps(Subtotal some) {
       long start = from.applyAsLong(some.strand());
@@ -47,8 +47,8 @@ private static final int WORK_OF_JUDGING = 32;
     private final Verdicts verdicts;
     private @Nullable Subtotal selected;
 
-/** What its records have cost, in this read or an earlier one. */
-private long work;
+    /** What its records have cost, in this read or an earlier one. */
+    private long work;
 
     Draft(@Nullable Dependencies dependencies) {
       this.dependencies = dependencies;
@@ -61,13 +61,13 @@ private long work;
     }
 
     void spend(long more) {
-work += more;
-source.spend(more);
-}
+      work += more;
+      source.spend(more);
+    }
 
-void add(Judgements.Judgement judgement) {
+    void add(Judgements.Judgement judgement) {
       add(judgement.selected());
-work += judgement.work();
+      work += judgement.work();
       if (dependencies != null) {
         dependencies.addAll(judgement.dependencies());
       }
@@ -97,11 +97,15 @@ work += judgement.work();
   }
 
   /** No record of the series has a higher time. */
-long newestMillis() {
-return stretches().stream().flatMap(stretch -> stretch.subtotals().stream()).mapToLong(Subtotal::newestMillis).max().orElse(Long.MIN_VALUE);
-}
+  long newestMillis() {
+    return stretches().stream()
+        .flatMap(stretch -> stretch.subtotals().stream())
+        .mapToLong(Subtotal::newestMillis)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
 
-/** What the selected records come to, by strand. */
+  /** What the selected records come to, by strand. */
   Map<Integer, Subtotal> totals(Selection selection) {
     return totals(selection, standing(), Subtotal::strand);
   }
@@ -253,13 +257,15 @@ return stretches().stream().flatMap(stretch -> stretch.subtotals().stream()).map
         Draft made = unknown.get(all.group());
         if (made != null) {
           Dependencies.Frozen dependencies = Objects.requireNonNull(made.dependencies).at(scope);
-          var judgement = new Judgements.Judgement(made.selected, made.work, dependencies, source.since());
-Draft whole = Objects.requireNonNull(drafts.get(all.group()));
-// A stretch that only lay across some end is cheap to look into again.
-if (made.work > 2L * source.store().tuning().postingsPerBlock() || whole.dependencies == null) {
-judgements.put(question, all, judgement);
-}
-whole.add(judgement);
+          var judgement =
+              new Judgements.Judgement(made.selected, made.work, dependencies, source.since());
+          Draft whole = Objects.requireNonNull(drafts.get(all.group()));
+          // A stretch that only lay across some end is cheap to look into again.
+          if (made.work > 2L * source.store().tuning().postingsPerBlock()
+              || whole.dependencies == null) {
+            judgements.put(question, all, judgement);
+          }
+          whole.add(judgement);
         }
       }
     }
@@ -272,7 +278,7 @@ whole.add(judgement);
       Rule rule = ruleFor(all, draft.verdicts);
       if (rule == Rule.NEVER || (rule != Rule.MIXED && !isMarked(all))) {
         draft.spend(stretch instanceof SeriesStretch.Single ? 1 : 0);
-draft.add(rule == Rule.UNLESS_MARKED ? all : null);
+        draft.add(rule == Rule.UNLESS_MARKED ? all : null);
         return true;
       }
       if (stretch instanceof SeriesStretch.Single(Posting record)) {

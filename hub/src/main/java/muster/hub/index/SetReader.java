@@ -51,8 +51,7 @@ final class SetReader {
   /** The tips that another unit supersedes. */
   List<Tip> overruled() {
     return tips.stream()
-        .filter(
-            tip -> source.verdicts().isSuperseded(tip.posting(), Verdicts.ByUnit.OTHER))
+        .filter(tip -> source.verdicts().isSuperseded(tip.posting(), Verdicts.ByUnit.OTHER))
         .toList();
   }
 

@@ -1,11 +1,11 @@
 package muster.hub.index;
 
-import java.util.function.IntToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
@@ -37,11 +37,11 @@ final class Tracer {
   }
 
   /** Whether it has dependencies to note. */
-boolean notes() {
-return dependencies != null;
-}
+  boolean notes() {
+    return dependencies != null;
+  }
 
-boolean holds(Dependencies.Condition condition) {
+  boolean holds(Dependencies.Condition condition) {
     boolean holds = source.holds(condition);
     if (dependencies != null) {
       dependencies.add(condition, holds);
@@ -68,15 +68,15 @@ boolean holds(Dependencies.Condition condition) {
   }
 
   /** What {@link #remembering} has found for a key, if it still knows. */
-@Nullable Finding recall(Object key) {
-Finding finding = source.findings().get(key);
-if (finding != null && dependencies != null) {
-dependencies.addAll(finding.dependencies());
-}
-return finding;
-}
+  @Nullable Finding recall(Object key) {
+    Finding finding = source.findings().get(key);
+    if (finding != null && dependencies != null) {
+      dependencies.addAll(finding.dependencies());
+    }
+    return finding;
+  }
 
-/** For a record of the frontier that is its branch's first with its request id, or has none. */
+  /** For a record of the frontier that is its branch's first with its request id, or has none. */
   boolean stands(Spot spot) {
     note(source.slotOf(spot));
     return spot.position() < scope.standingEnd(spot.strand()) && !isOutranked(spot, _ -> true);
@@ -127,13 +127,14 @@ return finding;
   }
 
   /** Whether a copy of that record in the frontier passes a test, whatever its status. */
-boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
-note(Slot.of(origin));
-byte[] prefix = IndexKeys.labelled(FactLabel.ofOrigin(series, origin), false);
-return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(series, link)), 1).isEmpty();
-}
+  boolean anyCopyAtAll(byte[] series, RecordId origin, Predicate<Posting> test) {
+    note(Slot.of(origin));
+    byte[] prefix = IndexKeys.labelled(FactLabel.ofOrigin(series, origin), false);
+    return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(series, link)), 1)
+        .isEmpty();
+  }
 
-/** As {@link #anyWithOrigin}, for any other label. */
+  /** As {@link #anyWithOrigin}, for any other label. */
   boolean anyWith(byte[] series, FactLabel label, boolean includers, Predicate<Posting> test) {
     return !with(series, label, includers, test, 1).isEmpty();
   }
@@ -155,7 +156,8 @@ return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(serie
     holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
     if (holders.overflowed()) {
-      return firstOnEachStrand(IndexKeys.labelled(label, includers), scope::standingEnd, wanted, limit);
+      return firstOnEachStrand(
+          IndexKeys.labelled(label, includers), scope::standingEnd, wanted, limit);
     }
     return holders.first().stream()
         .filter(holder -> holder.includer() == includers)
@@ -166,7 +168,8 @@ return !firstOnEachStrand(prefix, scope::end, link -> test.test(Posting.of(serie
         .toList();
   }
 
-  private List<Spot> firstOnEachStrand(byte[] prefix, IntToLongFunction ends, Predicate<RecordLink> test, int limit) {
+  private List<Spot> firstOnEachStrand(
+      byte[] prefix, IntToLongFunction ends, Predicate<RecordLink> test, int limit) {
     List<Spot> found = new ArrayList<>(0);
     RecordLink link = source.relations().next(prefix, 0, 0);
     while (link != null) {

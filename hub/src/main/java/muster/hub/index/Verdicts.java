@@ -1,9 +1,8 @@
 package muster.hub.index;
 
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.BiPredicate;
+import java.util.Optional;
 import java.util.function.Predicate;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -17,24 +16,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class Verdicts {
   /** Which superseders to heed. It is a value, by which findings are remembered. */
-interface Heed {
-boolean heeds(Superseder by, long writer, Verdicts verdicts);
-}
+  interface Heed {
+    boolean heeds(Superseder by, long writer, Verdicts verdicts);
+  }
 
-/** Those that go by the units alone. */
-enum ByUnit implements Heed {
-ANY,
-OTHER;
+  /** Those that go by the units alone. */
+  enum ByUnit implements Heed {
+    ANY,
+    OTHER;
 
-@Override
-public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
-return this == ANY || by.unit() != writer;
-}
-}
+    @Override
+    public boolean heeds(Superseder by, long writer, Verdicts verdicts) {
+      return this == ANY || by.unit() != writer;
+    }
+  }
 
-private record Original(RecordId id, Heed heed) {}
+  private record Original(RecordId id, Heed heed) {}
 
-private final QuerySource source;
+  private final QuerySource source;
   private final Scope scope;
   private final Tracer tracer;
 
@@ -148,31 +147,36 @@ private final QuerySource source;
   }
 
   /** Whether a record is superseded, or the report that it restates. */
-boolean isSuperseded(Posting record, Heed heed) {
-long unit = scope.unitOf(record.strand());
-if (anySuperseding(record, by -> heed.heeds(by, unit, this))) {
-return true;
-}
-RecordId original = record.has(Trait.RESTATES) ? originalAt(record.spot()) : null;
-return original != null && tracer.remembering(new Original(original, heed), own -> Optional.of(record.spot()).filter(_ -> own.isSupersededFrom(original, heed))).isPresent();
-}
+  boolean isSuperseded(Posting record, Heed heed) {
+    long unit = scope.unitOf(record.strand());
+    if (anySuperseding(record, by -> heed.heeds(by, unit, this))) {
+      return true;
+    }
+    RecordId original = record.has(Trait.RESTATES) ? originalAt(record.spot()) : null;
+    return original != null
+        && tracer
+            .remembering(
+                new Original(original, heed),
+                own -> Optional.of(record.spot()).filter(_ -> own.isSupersededFrom(original, heed)))
+            .isPresent();
+  }
 
-/** A unit chooses the length of a chain of restatements, so it stops at one that is known. */
-private boolean isSupersededFrom(RecordId first, Heed heed) {
-for (RecordId id = first; id != null; id = originalAt(tracer.find(id))) {
-Tracer.Finding known = tracer.recall(new Original(id, heed));
-if (known != null) {
-return known.found().isPresent();
-}
-long writer = id.unit();
-if (tracer.anySuperseding(id, by -> heed.heeds(by, writer, this))) {
-return true;
-}
-}
-return false;
-}
+  /** A unit chooses the length of a chain of restatements, so it stops at one that is known. */
+  private boolean isSupersededFrom(RecordId first, Heed heed) {
+    for (RecordId id = first; id != null; id = originalAt(tracer.find(id))) {
+      Tracer.Finding known = tracer.recall(new Original(id, heed));
+      if (known != null) {
+        return known.found().isPresent();
+      }
+      long writer = id.unit();
+      if (tracer.anySuperseding(id, by -> heed.heeds(by, writer, this))) {
+        return true;
+      }
+    }
+    return false;
+  }
 
-/** Whether a standing record that passes a test supersedes it, its origin or a copy. */
+  /** Whether a standing record that passes a test supersedes it, its origin or a copy. */
   boolean anySuperseding(Posting record, Predicate<Superseder> test) {
     if (tracer.anySuperseding(record.spot(), test)) {
       return true;

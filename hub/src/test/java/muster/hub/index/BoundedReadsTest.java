@@ -1,7 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.merge.Restatement;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,8 +24,10 @@ import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.Restatement;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -111,7 +111,7 @@ class BoundedReadsTest {
             .revoke(0, w.n / 2)),
     ONE_NAME_FOR_ALL(w -> w.append(0, w.n, i -> named(add(i), 0))),
     DATED_FAR_AHEAD_NOW_AND_THEN(w -> w.append(0, w.n, i -> add(i % 10 == 0 ? 1L << 40 : i % 900))),
-CARRIED(w -> w.append(0, w.n, i -> add(i)).append(1, w.n, i -> add(i).copyOf(w.id(0, i)))),
+    CARRIED(w -> w.append(0, w.n, i -> add(i)).append(1, w.n, i -> add(i).copyOf(w.id(0, i)))),
     ENTRIES_ALL_SUPERSEDED(
         w -> w.append(0, w.n, i -> entry(i)).append(1, w.n, i -> note(w.id(0, i))));
 
@@ -211,22 +211,23 @@ CARRIED(w -> w.append(0, w.n, i -> add(i)).append(1, w.n, i -> add(i).copyOf(w.i
   }
 
   @Test
-void aPageOfRestatementsFollowsTheirChainOnce() {
-Writer writer = new Writer(300).append(0, 1, i -> set(i, i));
-for (int i = 0; i < writer.n; i++) {
-String id = Restatement.requestId("0123456789abcdef", writer.id(0, i));
-writer.append(0, 1, _ -> withId(set(0, 0), id));
-}
-Cut at = RandomLogs.cut(writer.branches, writer.roster);
-IndexTest.catchUp(writer.index, writer.logs.holdings(at));
-long before = writer.home.cursorMoves + writer.logs.recordsRead.get();
+  void aPageOfRestatementsFollowsTheirChainOnce() {
+    Writer writer = new Writer(300).append(0, 1, i -> set(i, i));
+    for (int i = 0; i < writer.n; i++) {
+      String id = Restatement.requestId("0123456789abcdef", writer.id(0, i));
+      writer.append(0, 1, _ -> withId(set(0, 0), id));
+    }
+    Cut at = RandomLogs.cut(writer.branches, writer.roster);
+    IndexTest.catchUp(writer.index, writer.logs.holdings(at));
+    long before = writer.home.cursorMoves + writer.logs.recordsRead.get();
 
-writer.index.answer(new Query.History(KEY, Page.FIRST), at.frontier(), at.roster());
+    writer.index.answer(new Query.History(KEY, Page.FIRST), at.frontier(), at.roster());
 
-assertThat(writer.home.cursorMoves + writer.logs.recordsRead.get() - before).isLessThan(20L * writer.n);
-}
+    assertThat(writer.home.cursorMoves + writer.logs.recordsRead.get() - before)
+        .isLessThan(20L * writer.n);
+  }
 
-/** Reading it all would take sixteen times the work. A deeper tree and chance may take four. */
+  /** Reading it all would take sixteen times the work. A deeper tree and chance may take four. */
   private static void assertBounded(IntFunction<List<Long>> workAtLength) {
     List<Long> little = workAtLength.apply(SHORT);
     List<Long> much = workAtLength.apply(LONG);

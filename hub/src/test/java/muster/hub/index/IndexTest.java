@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.hub.index.kv.OrderedStore.Pair;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -14,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
+import muster.hub.index.kv.OrderedStore.Pair;
 import muster.proof.legacy.DoubleCounts;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -241,23 +241,23 @@ class IndexTest {
   }
 
   @Test
-void anIndexOfTheLastReleaseIsRebuiltAndAnswersNothingUntilThen() {
-RandomLogs logs = new RandomLogs(1);
-FlakyHome home = new FlakyHome();
-byte[] version11 = {11, 0, 0};
-home.open().write(Stream.of(new Pair(IndexKeys.progress(), version11)));
-Index index = logs.index(home);
+  void anIndexOfTheLastReleaseIsRebuiltAndAnswersNothingUntilThen() {
+    RandomLogs logs = new RandomLogs(1);
+    FlakyHome home = new FlakyHome();
+    byte[] version11 = {11, 0, 0};
+    home.open().write(Stream.of(new Pair(IndexKeys.progress(), version11)));
+    Index index = logs.index(home);
 
-index.step(logs.holdings(logs.all()));
-assertThat(ask(index, EVERYTHING, logs.all())).isNull();
-catchUp(index, logs.holdings(logs.all()));
+    index.step(logs.holdings(logs.all()));
+    assertThat(ask(index, EVERYTHING, logs.all())).isNull();
+    catchUp(index, logs.holdings(logs.all()));
 
-assertThat(home.erasures).isEqualTo(1);
-assertPagesMatch(index, EVERYTHING, logs.all(), "rebuilt");
-}
+    assertThat(home.erasures).isEqualTo(1);
+    assertPagesMatch(index, EVERYTHING, logs.all(), "rebuilt");
+  }
 
-@Test
-void isRebuiltWhenAReaderFindsItCorrupt() {
+  @Test
+  void isRebuiltWhenAReaderFindsItCorrupt() {
     RandomLogs logs = new RandomLogs(1);
     FlakyHome home = new FlakyHome();
     Index index = logs.index(home);

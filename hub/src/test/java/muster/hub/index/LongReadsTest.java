@@ -1,22 +1,23 @@
 package muster.hub.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import muster.proof.merge.Answer;
-import java.util.concurrent.atomic.AtomicInteger;
-import muster.proof.log.Details;
-import muster.proof.merge.DoubtRules;
-import muster.proof.log.FieldRecord;
-import java.util.stream.IntStream;
-import muster.proof.merge.Keys;
+
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Series;
 import org.junit.jupiter.api.Test;
-import muster.hub.index.RandomLogs.Cut;
 
 class LongReadsTest {
   private static final int NAMES = 12_000;
@@ -54,14 +55,15 @@ class LongReadsTest {
 
   @Test
   void aReadOfWhichNothingIsKeptStillEnds() {
-    String answer = reads.run(work -> {
-              if (work < 100 * LongReads.FIRST_SLICE_WORK) {
-                throw new LongReads.SliceEnded();
-              }
-              return "done";
-            });
+    String answer =
+        reads.run(work -> {
+          if (work < 100 * LongReads.FIRST_SLICE_WORK) {
+            throw new LongReads.SliceEnded();
+          }
+          return "done";
+        });
 
-assertThat(answer).isEqualTo("done");
+    assertThat(answer).isEqualTo("done");
   }
 
   @Test
@@ -75,7 +77,8 @@ assertThat(answer).isEqualTo("done");
     Series heavy = index.heavyAfter(null);
     assertThat(index.heavyAfter(heavy)).isNull();
 
-    ReadAhead.queriesOn(heavy).forEach(query -> index.answer(query, twice.frontier(), twice.roster()));
+    HeavySeries.queriesOn(heavy)
+        .forEach(query -> index.answer(query, twice.frontier(), twice.roster()));
 
     Query doubts = new Query.Doubts(WATER.keys(), Page.FIRST, DoubtRules.THIRD);
     for (Query query : List.of(WATER, doubts)) {

@@ -187,7 +187,9 @@ final class RandomDetails {
   }
 
   private long time() {
-    return has(Feature.WRONG_CLOCK) ? random.nextInt(400) + (random.nextInt(9) == 0 ? 1L << 40 : 0) : ids.size() / 2;
+    return has(Feature.WRONG_CLOCK)
+        ? random.nextInt(400) + (random.nextInt(9) == 0 ? 1L << 40 : 0)
+        : ids.size() / 2;
   }
 
   private String value() {

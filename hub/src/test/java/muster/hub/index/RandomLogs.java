@@ -130,7 +130,7 @@ final class RandomLogs {
     random = new Random(new Random(seed).nextLong());
     details = withDetails ? new RandomDetails(random, ids, written) : null;
     int longest = withDetails ? pick(List.of(6, 25, 120)) : 120;
-int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
+    int branchCount = withDetails ? UNITS + random.nextInt(UNITS) : 2 * UNITS;
     keyCount = 1 + random.nextInt(KEYS.size());
     for (int i = 0; i < branchCount; i++) {
       long unit = ROSTER.units().get(i < UNITS ? i : random.nextInt(UNITS - 1)).id();

@@ -1,13 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.log.Count;
-import muster.proof.log.Details;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
-import org.junit.jupiter.params.ParameterizedTest;
-import muster.proof.log.RecordId;
-import muster.proof.roster.RosterChange;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.EnumSet;
@@ -16,6 +8,11 @@ import java.util.Set;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.RandomLogs.Log;
 import muster.hub.index.kv.MemoryHome;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
 import muster.proof.merge.DoubtRules;
@@ -24,7 +21,10 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds the index to the merge on names, sheets, counts and copies, with forks and revocations. */
 class SecondVersionTwinTest {
@@ -75,29 +75,52 @@ class SecondVersionTwinTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aCountTakesInARecordOfWhichItCoveredOnlyACopyThatDoesNotStand(boolean revoked) {
-RandomLogs logs = new RandomLogs(0);
-Cut empty = logs.upTo(0);
-List<Log> none = empty.roster().units().stream().map(unit -> new Log(unit.id(), List.of(), List.of())).toList();
-FieldRecord add = FieldRecord.of(KEY.kind(), KEY.text(), Op.ADD, 9, "WB-1", List.of(), new byte[] {'5'}, new byte[0]);
-FieldRecord sameId = FieldRecord.of("note", "", Op.LOG, 0, "WB-1", List.of(), new byte[] {'0'}, new byte[0]);
-Log first = none.get(0).plus(List.of(add));
-FieldRecord copy = add.copyOf(new RecordId(first.unit(), 0, first.entry().root()));
-Log second = none.get(1).plus(revoked ? List.of(copy) : List.of(sameId, copy));
-Details covering = Details.NONE.withCount(Count.covering(List.of(second.entry())));
-Log third = none.get(2).plus(List.of(FieldRecord.of(KEY.kind(), KEY.text(), Op.COUNT, 1, "", List.of(), new byte[] {'7'}, new byte[0], covering)));
-Roster roster = revoked ? empty.roster().apply(new RosterChange.Revoke(none.get(1).entry()).toRecord(0)) : empty.roster();
-Cut at = RandomLogs.cut(List.of(first, second, third), roster);
-Index index = logs.index(new MemoryHome());
-IndexTest.catchUp(index, logs.holdings(at));
+  @ValueSource(booleans = {false, true})
+  void aCountTakesInARecordOfWhichItCoveredOnlyACopyThatDoesNotStand(boolean revoked) {
+    RandomLogs logs = new RandomLogs(0);
+    Cut empty = logs.upTo(0);
+    List<Log> none =
+        empty.roster().units().stream()
+            .map(unit -> new Log(unit.id(), List.of(), List.of()))
+            .toList();
+    FieldRecord add =
+        FieldRecord.of(
+            KEY.kind(), KEY.text(), Op.ADD, 9, "WB-1", List.of(), new byte[] {'5'}, new byte[0]);
+    FieldRecord sameId =
+        FieldRecord.of("note", "", Op.LOG, 0, "WB-1", List.of(), new byte[] {'0'}, new byte[0]);
+    Log first = none.get(0).plus(List.of(add));
+    FieldRecord copy = add.copyOf(new RecordId(first.unit(), 0, first.entry().root()));
+    Log second = none.get(1).plus(revoked ? List.of(copy) : List.of(sameId, copy));
+    Details covering = Details.NONE.withCount(Count.covering(List.of(second.entry())));
+    Log third =
+        none.get(2)
+            .plus(
+                List.of(
+                    FieldRecord.of(
+                        KEY.kind(),
+                        KEY.text(),
+                        Op.COUNT,
+                        1,
+                        "",
+                        List.of(),
+                        new byte[] {'7'},
+                        new byte[0],
+                        covering)));
+    Roster roster =
+        revoked
+            ? empty.roster().apply(new RosterChange.Revoke(none.get(1).entry()).toRecord(0))
+            : empty.roster();
+    Cut at = RandomLogs.cut(List.of(first, second, third), roster);
+    Index index = logs.index(new MemoryHome());
+    IndexTest.catchUp(index, logs.holdings(at));
 
-assertThat(IndexTest.assertPagesMatch(index, new Query.Values(KEY, Page.FIRST), at, "sum"))
-.singleElement().satisfies(sum -> assertThat(((Result.Sum) sum).total()).isEqualTo(7));
-}
+    assertThat(IndexTest.assertPagesMatch(index, new Query.Values(KEY, Page.FIRST), at, "sum"))
+        .singleElement()
+        .satisfies(sum -> assertThat(((Result.Sum) sum).total()).isEqualTo(7));
+  }
 
-@Test
-void aReaderOfTheLastReleaseIsToldOfNoDoubtOnlyIfNeitherRulesFindOne() {
+  @Test
+  void aReaderOfTheLastReleaseIsToldOfNoDoubtOnlyIfNeitherRulesFindOne() {
     int answered = 0;
     int refused = 0;
     for (int seed = FIRST_SEED; seed < FIRST_SEED + 3 * SEEDS; seed++) {

@@ -1,6 +1,5 @@
 package muster.lab.bench;
 
-import muster.proof.merge.DoubtRules;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -19,6 +18,7 @@ import muster.hub.index.IndexHelpers;
 import muster.hub.index.Tuning;
 import muster.hub.index.kv.RocksHome;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -43,8 +43,8 @@ public final class IndexBench implements Callable<Integer> {
   @Option(names = "--request-ids", description = "Give every record a random request id.")
   private boolean requestIds;
 
-@Option(names = "--counts", description = "Count the hottest supply now and then.")
-private boolean counts;
+  @Option(names = "--counts", description = "Count the hottest supply now and then.")
+  private boolean counts;
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -77,10 +77,13 @@ private boolean counts;
         page(index, "all supplies", new Query.Values(Keys.all("supply"), Page.FIRST));
         page(index, "all casualties", new Query.Values(Keys.all("casualty"), Page.FIRST));
         Keys hottest = Keys.one("supply", "k0");
-page(index, "hottest history", new Query.History(hottest, Page.FIRST));
-page(index, "hottest sum", new Query.Values(hottest, Page.FIRST));
-page(index, "its doubts", new Query.Doubts(hottest, Page.first(100), DoubtRules.THIRD));
-page(index, "its newest report", new Query.Newest(hottest, Long.MAX_VALUE, false, Page.FIRST));
+        page(index, "hottest history", new Query.History(hottest, Page.FIRST));
+        page(index, "hottest sum", new Query.Values(hottest, Page.FIRST));
+        page(index, "its doubts", new Query.Doubts(hottest, Page.first(100), DoubtRules.THIRD));
+        page(
+            index,
+            "its newest report",
+            new Query.Newest(hottest, Long.MAX_VALUE, false, Page.FIRST));
       }
     } finally {
       home.erase();
@@ -155,11 +158,11 @@ page(index, "its newest report", new Query.Newest(hottest, Long.MAX_VALUE, false
     Holdings at = lastSeconds.getLast();
     Answer answer = Objects.requireNonNull(index.answer(query, at.frontier(), at.roster()));
     long start = 0;
-for (int i = 0; i < 30; i++) {
-start = threadNanos();
-index.answer(query, at.frontier(), at.roster());
-}
-double millis = (double) (threadNanos() - start) / 1e6;
+    for (int i = 0; i < 30; i++) {
+      start = threadNanos();
+      index.answer(query, at.frontier(), at.roster());
+    }
+    double millis = (double) (threadNanos() - start) / 1e6;
     System.out.printf("  %-20s %d results in %.1f ms%n", name, answer.results().size(), millis);
   }
 

@@ -1,9 +1,5 @@
 package muster.lab.bench;
 
-import muster.proof.roster.UnitInfo;
-import muster.proof.log.Count;
-import muster.proof.log.Details;
-import muster.proof.log.Entry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -17,12 +13,16 @@ import muster.lab.scenario.Skew;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Count;
+import muster.proof.log.Details;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
@@ -49,13 +49,13 @@ final class MadeUpLogs {
       new ArrayList<>(Collections.nCopies(UNITS + 1, List.of()));
   private final Roster roster = enrol();
   private final boolean requestIds;
-private final boolean counts;
+  private final boolean counts;
   private final Map<Long, List<FieldRecord>> fresh = new HashMap<>();
 
   /** With {@code counts}, the busiest unit now and then counts the hottest supply. */
-MadeUpLogs(boolean requestIds, boolean counts) {
-this.requestIds = requestIds;
-this.counts = counts;
+  MadeUpLogs(boolean requestIds, boolean counts) {
+    this.requestIds = requestIds;
+    this.counts = counts;
   }
 
   /** Makes the next records up, so that reading those costs the index nothing. */
@@ -80,9 +80,9 @@ this.counts = counts;
   }
 
   private FieldRecord record(long unit, long position) {
-if (counts && UnitId.ordinal(unit) == 1 && position % 20_000 == 19_999) {
-return count(position);
-}
+    if (counts && UnitId.ordinal(unit) == 1 && position % 20_000 == 19_999) {
+      return count(position);
+    }
     SplittableRandom dice = new SplittableRandom(unit * 31 + position);
     double share = dice.nextDouble();
     Kind kind = share < 0.5 ? SUPPLY : share < 0.8 ? CASUALTY : ROAD;
@@ -93,18 +93,23 @@ return count(position);
   }
 
   /** It covers its own log, and as much of each other as the quietest unit has written by then. */
-private FieldRecord count(long position) {
-long size = position / 1_000;
-List<Entry> covers = roster.units().stream().map(UnitInfo::id).map(unit -> entry(unit, UnitId.ordinal(unit) == 1 ? position : size)).toList();
-Details details = Details.NONE.withCount(Count.covering(covers));
-return FieldRecord.of(SUPPLY.name(), "k0", Op.COUNT, size - 1, "", List.of(), new byte[] {'1'}, BLOB, details);
-}
+  private FieldRecord count(long position) {
+    long size = position / 1_000;
+    List<Entry> covers =
+        roster.units().stream()
+            .map(UnitInfo::id)
+            .map(unit -> entry(unit, UnitId.ordinal(unit) == 1 ? position : size))
+            .toList();
+    Details details = Details.NONE.withCount(Count.covering(covers));
+    return FieldRecord.of(
+        SUPPLY.name(), "k0", Op.COUNT, size - 1, "", List.of(), new byte[] {'1'}, BLOB, details);
+  }
 
-private static Entry entry(long unit, long size) {
-return new Entry(unit, size, new Hash(unit, size, 0, 0));
-}
+  private static Entry entry(long unit, long size) {
+    return new Entry(unit, size, new Hash(unit, size, 0, 0));
+  }
 
-private Roster enrol() {
+  private Roster enrol() {
     List<RosterChange.NewUnit> units = new ArrayList<>();
     for (int i = 0; i < UNITS; i++) {
       units.add(new RosterChange.NewUnit("u" + i, "", newKey(), List.of(0)));

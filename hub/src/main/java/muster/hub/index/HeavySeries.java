@@ -12,16 +12,16 @@ import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the keys that have many marks before anyone asks, so that no reader has to wait while their
- * records are judged: after an import, a restore, a revocation or a restart.
+ * The series that have many marks. They are read before anyone asks, so that no reader has to wait
+ * while their records are judged: after an import, a restore, a revocation or a restart.
  */
-final class ReadAhead {
+final class HeavySeries {
   /** One mark in this many notes its series, so those with many are noted with no counter. */
   private static final int MARKS_PER_NOTE = 2048;
 
   private static final Page FIRST_ROW = Page.first(1).abridging();
 
-  private ReadAhead() {}
+  private HeavySeries() {}
 
   /** Whether a mark at this position is one that notes its series. */
   static boolean notesSeries(long position) {
