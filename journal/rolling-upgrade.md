@@ -77,6 +77,15 @@ fails if they are sent anything new.
 are three of each release, and turns the level on. Writers retry each record until it is saved, and every hub has a plain and a fresh reader. It prints the longest wait for a save, and the longest time
 in which no hub gave a complete fresh answer.
 
-The longest save took 311 ms and the longest gap in proving 116 ms, at 80 records a second on a busy machine.
+All runs were on one machine of 32 cores that other work kept at a load of 40 to 130, so these are upper bounds. With `FILLERS=200`, the unit of 0.4 adds 200 records to each write.
+
+| Records, in how long | Longest save, units of 0.3 | Longest save, the unit of 0.4 | Longest gap in proving |
+|---|---|---|---|
+| 5,839 in 141 s | 703 ms | 557 ms | 315 ms |
+| 336,004 in 88 s | 287 ms | 478 ms | 149 ms |
+| 311,735 in 80 s | 637 ms | 917 ms | 189 ms |
+| 271,519 in 103 s | 489 ms | 1,098 ms | 129 ms |
+
+The history is judged by `judge.mjs`, and not by the lab's checker, whose recorder needs units of this release in its own process. The nth record of a writer adds n, so a sum shows which records it has.
 
 A reader that uses only one hub waits while that hub restarts and rebuilds its index. Not measured: a large store, more than one machine, or a hub that loses power, whose units get no reset.

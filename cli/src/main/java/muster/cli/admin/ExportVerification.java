@@ -22,7 +22,7 @@ public final class ExportVerification {
   private record Sound(
       boolean valid, String status, String root, long records, List<String> couldNotCheck) {}
 
-  private record Unsound(boolean valid, String status, String reason) {}
+  private record NotValid(boolean valid, String status, String reason) {}
 
   private ExportVerification() {}
 
@@ -39,8 +39,12 @@ public final class ExportVerification {
       return report(TransferCheck.of(reader, cluster, earlier), sort, since, output);
     } catch (MalformedException e) {
       String reason = String.valueOf(e.getMessage());
-      output.result(new Unsound(false, "invalid", reason), "INVALID: " + reason + ".");
+      output.result(new NotValid(false, "invalid", reason), "INVALID: " + reason + ".");
       return Exit.FAILED;
+    } catch (IOException e) {
+      String reason = "it could not be read (" + e.getMessage() + ")";
+      output.result(new NotValid(false, "unchecked", reason), "NO VERDICT: " + reason + ".");
+      return Exit.NO_VERDICT;
     }
   }
 
