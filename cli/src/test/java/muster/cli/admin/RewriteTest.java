@@ -30,6 +30,8 @@ class RewriteTest extends OnAFreshCluster {
     site.submit("h2").exitedWith(0);
     assertThat(site.add("restored", "5s", 4000).exitedWith(3).err()).contains("muster carry");
 
+    Files.writeString(Files.createDirectory(restored.resolve(".carry-killed")).resolve("file"), "");
+
     assertThat(muster("carry", restored, "--wait=60s").exitedWith(0).err())
         .contains("Records 1 to 1 are no longer");
 

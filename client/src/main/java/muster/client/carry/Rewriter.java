@@ -1,21 +1,25 @@
 package muster.client.carry;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import muster.client.input.RecordVersions;
+import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxFiles;
 import muster.client.unit.Unit;
+import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
+import muster.io.disk.FolderLock;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
@@ -30,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * So a kill loses nothing, and the copies that another attempt writes count once.
  */
 public final class Rewriter {
+  private static final String SCRATCH = ".carry";
+
   /** The copies have the positions {@code [from, to)}. */
   public record Rewritten(long from, long to, UnitStatus status) {}
 
@@ -44,16 +50,31 @@ public final class Rewriter {
   public static Rewritten rewrite(
       UnitFolder folder, UnitOptions options, Duration wait, Consumer<String> notes)
       throws IOException {
-    Path scratch = Files.createTempDirectory(folder.path(), ".carry");
-    Disk disk = FolderDisk.at(scratch);
-    try {
-      return rewrite(folder, options, disk, wait, notes);
-    } finally {
-      for (String name : disk.list()) {
-        disk.delete(name);
+    try (FolderLock lock = FolderLock.tryTake(folder.path())) {
+      if (lock == null) {
+        throw new UnitBusyException(folder.path());
       }
-      Files.delete(scratch);
+      // Only a killed attempt can have left any.
+      try (DirectoryStream<Path> left = Files.newDirectoryStream(folder.path(), SCRATCH + "*")) {
+        for (Path scratch : left) {
+          delete(scratch);
+        }
+      }
     }
+    Path scratch = Files.createTempDirectory(folder.path(), SCRATCH);
+    try {
+      return rewrite(folder, options, FolderDisk.at(scratch), wait, notes);
+    } finally {
+      delete(scratch);
+    }
+  }
+
+  private static void delete(Path scratch) throws IOException {
+    Disk disk = FolderDisk.at(scratch);
+    for (String name : disk.list()) {
+      disk.delete(name);
+    }
+    Files.delete(scratch);
   }
 
   private static Rewritten rewrite(
@@ -61,7 +82,13 @@ public final class Rewriter {
       throws IOException {
     OutboxFiles.copyAllOthers(folder.disk(), scratch);
     try (Unit unit = Unit.open(folder.on(scratch), options)) {
-      require(unit.settle(wait), "no current hub has shown where its saved log ends");
+      String obstacle = unit.settle(wait);
+      if (unit.status().revoked()) {
+        throw new RefusedException(
+            unit.name() + " has been revoked.",
+            "Nothing was written. Name its successor's folder too.");
+      }
+      require(obstacle, "no current hub has shown where its saved log ends");
       Entry savedEnd = unit.entry();
       try (Outbox old = Outbox.open(folder.disk(), unit.id(), Long.MAX_VALUE)) {
         if (Entry.of(unit.id(), old.queued()).equals(savedEnd)) {

@@ -3,7 +3,6 @@ package muster.client.decision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
-import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.Question;
@@ -60,8 +58,9 @@ public final class Cancellation {
     if (hub != null) {
       try {
         taken = atHub(hub, fresh);
-      } catch (ApiException e) {
-        if (taken == null || e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+      } catch (IOException e) {
+        // The hub is out of reach, or the token may not read decisions.
+        if (taken == null) {
           throw e;
         }
       }

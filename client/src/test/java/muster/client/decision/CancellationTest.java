@@ -60,6 +60,17 @@ class CancellationTest {
   }
 
   @Test
+  void norOneThatAnswers() throws IOException {
+    cluster.hub.duringNextRead(() -> {
+      throw new IOException("No answer.");
+    });
+
+    desk.cancel("T1");
+
+    requireSums(500, 500);
+  }
+
+  @Test
   void aCancellationFindsATakeThatWasCarried() throws IOException {
     depot.cancel("T1");
     depot.takes("T2", WATER, 1);
