@@ -114,8 +114,9 @@ function crossedCount({ records, series, sum }) {
   );
   const isLate = (add) => add.time <= sum.winner.time && !records.isWithin(add, sum.winner.count.checked);
   const corrections = new Set(standing.filter((add) => isLate(add) || sum.takesIn(add)).flatMap(({ superseders }) => superseders));
+  const known = new Set(series.standing.flatMap(({ text, identity }) => [text, identity]));
   const crosses = (add) => add.amount !== 0n && (isLate(add) || (add.row && rowIsLost) || corrections.has(add));
-  const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => sum.isCovered({ id })));
+  const cancelsAcross = (add) => add.role === 'cancel' && (corrections.has(add) || add.supersedes.some((id) => !known.has(idText(id))));
   return sum.added.filter((add) => crosses(add) || cancelsAcross(add));
 }
 
@@ -135,14 +136,16 @@ function twoOps({ records, series, set }) {
 
 function lackedCutOff({ records, series }) {
   const isSuspects = ({ id }) => records.suspects.has(id.unit);
-  const isTouched = (record) => isSuspects(record) || record.supersessions.some(({ by, restated }) => !restated && isSuspects(by));
-  const first = series.standing.find(
-    (record) =>
-      isTouched(record) ||
-      records.sheets.replacersOf(record).some(isSuspects) ||
-      (record.row && records.sheets.of(series.kind, record.row.sheet).all.some(isTouched)),
-  );
-  return first ? [first] : [];
+  const listers = ({ supersessions }) => supersessions.filter(({ restated }) => !restated).map(({ by }) => by);
+  const isTouched = (record) => isSuspects(record) || listers(record).some(isSuspects);
+  const restsOnSuspect = (record) =>
+    isTouched(record) ||
+    records.sheets.replacersOf(record).some(isSuspects) ||
+    (record.row && records.sheets.of(series.kind, record.row.sheet).all.some(isTouched));
+  const resting = series.standing.filter(restsOnSuspect);
+  if (series.op !== 'set') return resting.slice(0, 1);
+  const last = records.setValue(series).last.filter((record) => restsOnSuspect(record) && listers(record).every(isSuspects));
+  return [...resting.filter(({ status }) => status === 'void').slice(0, 1), ...last];
 }
 
 function hiddenReport({ records, series, set, isTheKey }) {
@@ -150,11 +153,16 @@ function hiddenReport({ records, series, set, isTheKey }) {
   const nameOf = (unit) => records.roster.units.get(unit)?.name;
   const holdsNameOf = (unit, author) => unit >= author && nameOf(unit) === nameOf(author);
   const isSettled = (record) => record.supersessions.some(({ by, author }) => looksLike(by, record) || !holdsNameOf(by.id.unit, author));
+  const winner = highest(set.candidates);
+  const isRevivedFrom = (settled) =>
+    settled && winner?.id.unit === settled.id.unit && winner.requestId === '' && winner.supersedes.length === 0 &&
+    winner.time === settled.time && sameContent(winner, settled);
   return records.branches.flatMap((branch) => {
     const own = series.counted.filter(({ branches }) => branches.has(branch));
     const hidden = highest(own.slice(own.findLastIndex(isSettled) + 1).filter(({ superseded }) => !superseded));
     const shown = own.at(-1)?.superseded ? set.candidates : own.slice(-1);
-    return hidden && shown.some((record) => !sameContent(record, hidden)) ? [hidden] : [];
+    const isHidden = hidden && shown.some((record) => !sameContent(record, hidden));
+    return [...(isHidden ? [hidden] : []), ...(isRevivedFrom(own.findLast(isSettled)) ? [winner] : [])];
   });
 }
 
@@ -175,7 +183,7 @@ export const CAUSES = [
   ['hidden_report', hiddenReport],
   ['look_alike'],
 ];
-const LOOK_ALIKE = CAUSES.length - 1;
+const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 
 /** Maps each record in doubt, and perhaps VALUE, to the number of its first cause. */
 export function doubtsOn(records, series, isTheKey) {
@@ -187,8 +195,9 @@ export function doubtsOn(records, series, isTheKey) {
 
 /** The same for a series of a key that looks like the one that was asked for. */
 export function doubtsOnLookAlike(records, series) {
-  if (series.op === 'log') return new Map(series.counted.filter(({ superseded }) => !superseded).map((entry) => [entry, LOOK_ALIKE]));
-  if (series.op === 'set') return new Map(records.setValue(series).candidates.length > 0 ? [[VALUE, LOOK_ALIKE]] : []);
-  const found = doubtsOn(records, series, false);
-  return sumOf(records, series).total === 0n ? found : found.set(VALUE, LOOK_ALIKE);
+  const alike = (rows) => rows.map((row) => [row, LOOK_ALIKE]);
+  if (series.op === 'add') return new Map([...doubtsOn(records, series, false), ...alike(sumOf(records, series).total === 0n ? [] : [VALUE])]);
+  const hasValue = series.op === 'set' && records.setValue(series).candidates.length > 0;
+  const rows = series.op === 'log' ? series.counted.filter(({ superseded }) => !superseded) : hasValue ? [VALUE] : [];
+  return new Map([...alike(rows), ...lackedCutOff({ records, series }).map((record) => [record, LACKED_CUT_OFF])]);
 }

@@ -127,7 +127,7 @@ export class Records {
   #supersessionsOf(record) {
     const copies = this.#copies.get(record.seriesName + record.identity) ?? [];
     const names = [record.text, record.identity, ...copies.map(({ text }) => text)];
-    const author = (record.origin ?? record.id).unit;
+    const author = record.id.unit;
     const found = names.flatMap((text) => this.#listing.get(text) ?? []).map(({ by }) => ({ by, author }));
     // An id has a hash of its record, so these steps cannot loop.
     for (let step = record; step?.restates; step = this.#byId.get(step.restates)) {

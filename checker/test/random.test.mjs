@@ -48,7 +48,7 @@ function history(seed) {
   const records = [
     () => `add ${key()} ${amount()} ${id()} ${name()} ${supersedes()}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${id()} ${supersedes()} ${any([name(), 'v1'])}`,
-    () => `set ${key()} ${value()} ${supersedes()}`,
+    () => `set ${key()} ${value()} ${supersedes()} ${maybe(2, () => 'time=77')}`,
     () => `add ${key()} ${amount()} ${row()} ${name()}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${row()}`,
     () => `sheet ${any(['s', 's', 't'])} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +

@@ -116,6 +116,7 @@ public final class ConfirmationGatherer {
     final Wanted wanted;
     final Hash digest;
     final Confirm request;
+    final long[] sizes;
     final long endMillis;
     final Set<Integer> asked = new TreeSet<>();
     final Set<Integer> declined = new HashSet<>();
@@ -129,6 +130,7 @@ public final class ConfirmationGatherer {
       this.wanted = wanted;
       this.digest = wanted.answers().digest(wanted.frontier().root());
       this.request = Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries());
+      this.sizes = request.sizes();
       this.endMillis = turn.millis() + wanted.waitMillis();
     }
 
@@ -188,7 +190,7 @@ public final class ConfirmationGatherer {
       peers.send(
           peer,
           toldInFull.contains(peer.hub())
-              ? Confirm.spelledOut(request.id(), wanted.frontier(), request.queries())
+              ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries())
               : request);
     }
 
@@ -231,8 +233,8 @@ public final class ConfirmationGatherer {
               || peer.suspicion(turn.millis()) != null
               || (failedAt != null && turn.millis() - failedAt < PASSED_OVER_MILLIS);
       long lacked = 0;
-      for (int ordinal = 0; newest != null && ordinal < request.sizes().size(); ordinal++) {
-        lacked += Math.max(0, request.sizes().get(ordinal) - newest.sizeAt(ordinal));
+      for (int ordinal = 0; newest != null && ordinal < sizes.length; ordinal++) {
+        lacked += Math.max(0, sizes[ordinal] - newest.sizeAt(ordinal));
       }
       return (doubted ? PASSED_OVER_MILLIS : 0)
           + peer.roundTripMillis()

@@ -41,6 +41,7 @@ public final class Confirmer {
 
   private static final class Request {
     final Confirm asked;
+    final long[] sizes;
     final long heldBytes;
     long askedAtMillis;
     int logsHeld;
@@ -48,17 +49,17 @@ public final class Confirmer {
 
     Request(Confirm asked, long askedAtMillis) {
       this.asked = asked;
+      this.sizes = asked.sizes();
       this.heldBytes = asked.heldBytes();
       this.askedAtMillis = askedAtMillis;
     }
 
     /** Whether the hub has as many records as it names. Each log is passed only once. */
     boolean isWithin(Holdings held) {
-      List<Long> sizes = asked.sizes();
-      for (; logsHeld < sizes.size() + asked.spelled().size(); logsHeld++) {
-        Entry entry = logsHeld < sizes.size() ? null : asked.spelled().get(logsHeld - sizes.size());
+      for (; logsHeld < sizes.length + asked.spelled().size(); logsHeld++) {
+        Entry entry = logsHeld < sizes.length ? null : asked.spelled().get(logsHeld - sizes.length);
         int ordinal = entry == null ? logsHeld : held.ordinalOf(entry.unit());
-        long size = entry == null ? sizes.get(ordinal) : entry.size();
+        long size = entry == null ? sizes[ordinal] : entry.size();
         if (ordinal < 0 || ordinal >= held.count() || size > held.sizeAt(ordinal)) {
           return false;
         }

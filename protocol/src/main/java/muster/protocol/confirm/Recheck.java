@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.log.Entry;
@@ -37,6 +38,7 @@ public final class Recheck {
   private final Confirm request;
   private final Holdings held;
   private final List<Hash> hashes = new ArrayList<>();
+  private List<Bytes> queries = List.of();
   private @Nullable Frontier frontier;
   private @Nullable Roster roster;
   private State state = State.OPEN;
@@ -50,20 +52,21 @@ public final class Recheck {
   public boolean step(Source source) {
     try {
       if (frontier == null) {
+        queries = request.queries();
         frontier = namedFrontier();
       }
       if (frontier == null) {
-        state = request.sizes().isEmpty() ? State.FAILED : State.OTHER_FRONTIER;
+        state = request.sizes().length == 0 ? State.FAILED : State.OTHER_FRONTIER;
         return false;
       }
       if (roster == null) {
         roster = Prover.rosterAt(held, frontier);
       }
-      if (hashes.size() < request.queries().size()) {
-        Query query = Query.decode(request.queries().get(hashes.size()).toArray());
+      if (hashes.size() < queries.size()) {
+        Query query = Query.decode(queries.get(hashes.size()).toArray());
         hashes.add(source.answer(query, frontier, roster).hash());
       }
-      state = hashes.size() < request.queries().size() ? State.OPEN : State.ANSWERED;
+      state = hashes.size() < queries.size() ? State.OPEN : State.ANSWERED;
     } catch (RuntimeException _) {
       // A query that is not sound, damage, or an index that is behind: others are asked instead.
       state = State.FAILED;
@@ -76,7 +79,7 @@ public final class Recheck {
   }
 
   Hash digest() {
-    return new Answers(request.queries(), hashes).digest(request.stateRoot());
+    return new Answers(queries, hashes).digest(request.stateRoot());
   }
 
   /** Null unless this hub holds all of it. */
@@ -86,9 +89,10 @@ public final class Recheck {
       return null;
     }
     Set<Long> spelled = entries.stream().map(Entry::unit).collect(Collectors.toSet());
-    for (int ordinal = 0; ordinal < request.sizes().size(); ordinal++) {
+    long[] sizes = request.sizes();
+    for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
       if (!spelled.contains(held.unitAt(ordinal))) {
-        Entry prefix = held.prefixAt(ordinal, request.sizes().get(ordinal));
+        Entry prefix = held.prefixAt(ordinal, sizes[ordinal]);
         if (prefix == null) {
           return null;
         }

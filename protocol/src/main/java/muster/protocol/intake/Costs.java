@@ -63,8 +63,7 @@ public final class Costs {
   private static long ofOther(Message message) {
     return switch (message) {
       case Message.StandingBody(Standing standing) -> ofStanding(standing);
-      case ConfirmMessage.Confirm asked ->
-          SIGNATURE + asked.sizes().size() / 16 + asked.spelled().size() + asked.queries().size();
+      case ConfirmMessage.Confirm asked -> SIGNATURE + asked.heldBytes() / BYTES_HASHED_IN_A_MICRO;
       case ConfirmMessage _ -> SIGNATURE;
       default -> 0;
     };

@@ -1,15 +1,16 @@
 package muster.protocol.wire;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.Confirmation;
+import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -21,13 +22,15 @@ public sealed interface ConfirmMessage extends Message {
   long id();
 
   /**
-   * Asks for a confirmation of the answers to these queries, at the frontier with that state root.
+   * Asks for a confirmation of the answers to some queries, at the frontier with that state root. A
+   * few bytes can stand for a long list, so two stay packed until the sender's share has paid.
    *
-   * @param sizes by ordinal, for each log that is not spelled out. The receiver has the hashes.
+   * @param packedSizes {@link Deltas} by ordinal, for each log that is not spelled out. The
+   *     receiver has the hashes.
    * @param spelled all the entries of some logs
    */
   record Confirm(
-      long id, Hash stateRoot, List<Long> sizes, List<Entry> spelled, List<Bytes> queries)
+      long id, Hash stateRoot, Bytes packedSizes, List<Entry> spelled, Bytes packedQueries)
       implements ConfirmMessage {
     private static final int MAX_PROMPT_BYTES = 16 << 10;
 
@@ -45,27 +48,45 @@ public sealed interface ConfirmMessage extends Message {
           sizes[UnitId.ordinal(unit)] = entries.get(i).size();
         }
       }
-      return new Confirm(
-          id, frontier.root(), Arrays.stream(sizes).boxed().toList(), spelled, queries);
+      return of(id, frontier.root(), sizes, spelled, queries);
     }
 
     public static Confirm spelledOut(long id, Frontier frontier, List<Bytes> queries) {
-      return new Confirm(id, frontier.root(), List.of(), frontier.entries(), queries);
+      return of(id, frontier.root(), new long[0], frontier.entries(), queries);
     }
 
-    /** About how much memory it keeps alive. */
+    public static Confirm of(
+        long id, Hash stateRoot, long[] sizes, List<Entry> spelled, List<Bytes> queries) {
+      Encoder deltas = new Encoder();
+      Deltas.write(deltas, sizes);
+      byte[] listed = new Encoder().list(queries, Bytes::write).toByteArray();
+      return new Confirm(id, stateRoot, Bytes.of(deltas.toByteArray()), spelled, Bytes.of(listed));
+    }
+
+    /** Throws {@link MalformedException} if they do not parse. */
+    public long[] sizes() {
+      return Decoder.whole(packedSizes.toArray(), in -> Deltas.read(in, Frontier.MAX_ENTRIES));
+    }
+
+    /** Throws {@link MalformedException} if they do not parse. */
+    public List<Bytes> queries() {
+      return Decoder.whole(packedQueries.toArray(), Answers::readQueries);
+    }
+
+    /** About how much memory it takes, once it is unpacked and answered. */
     public long heldBytes() {
       return 256
-          + 24L * sizes.size()
+          + 8L * countIn(packedSizes, Frontier.MAX_ENTRIES)
+          + packedSizes.length()
           + 96L * spelled.size()
-          + queries.stream().mapToLong(query -> 96L + query.length()).sum();
+          + 96L * countIn(packedQueries, ProofFile.MAX_READS)
+          + 2L * packedQueries.length();
     }
 
     @Override
     public void write(Encoder out) {
-      Deltas.write(
-          out.i64(id).hash(stateRoot), sizes.stream().mapToLong(Long::longValue).toArray());
-      out.list(spelled, Entry::write).list(queries, Bytes::write);
+      packedSizes.write(out.i64(id).hash(stateRoot));
+      packedQueries.write(out.list(spelled, Entry::write));
     }
 
     /** A large one must not hold up inventories. */
@@ -78,9 +99,18 @@ public sealed interface ConfirmMessage extends Message {
       return new Confirm(
           in.i64(),
           Hash.read(in),
-          Arrays.stream(Deltas.read(in, Frontier.MAX_ENTRIES)).boxed().toList(),
+          Bytes.read(in, Wire.MAX_FRAME_BYTES),
           in.list(Frontier.MAX_ENTRIES, Entry::read),
-          Answers.readQueries(in));
+          Bytes.read(in, Wire.MAX_FRAME_BYTES));
+    }
+
+    /** Of a list that does not start with a sound count, the most that it could be. */
+    private static int countIn(Bytes packed, int max) {
+      try {
+        return new Decoder(packed.toArray()).count(max);
+      } catch (MalformedException _) {
+        return max;
+      }
     }
   }
 

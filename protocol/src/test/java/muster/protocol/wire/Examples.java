@@ -104,8 +104,8 @@ final class Examples {
         new PeerMessage.Room(70_000),
         new PeerMessage.Pull(1, Lane.BULK, Wire.MAX_RUN_BYTES, List.of(named, longest)),
         new PeerMessage.Pulled(1, List.of(RUN)),
-        new ConfirmMessage.Confirm(
-            -7, Hash.ZERO, List.of(2L, 0L, 9L), List.of(Entry.empty(5)), List.of(Bytes.utf8("q"))),
+        ConfirmMessage.Confirm.of(
+            -7, Hash.ZERO, new long[] {2, 0, 9}, List.of(Entry.empty(5)), List.of(Bytes.utf8("q"))),
         new ConfirmMessage.Confirmed(
             -7, Hash.ZERO, new Confirmation(3, Signature.of(new byte[Signature.BYTES]))),
         new ConfirmMessage.Unconfirmed(-7, true),

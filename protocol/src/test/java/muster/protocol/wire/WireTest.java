@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -13,6 +15,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.log.Head;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
@@ -25,6 +28,21 @@ import org.junit.jupiter.params.provider.MethodSource;
 class WireTest {
   static Stream<byte[]> frames() {
     return Examples.all().stream().map(Wire::encode);
+  }
+
+  @Test
+  void aFewBytesThatAskForAConfirmationOfManyLogsTakeLittleMemoryToDecode() {
+    long[] sizes = new long[Frontier.MAX_ENTRIES];
+    byte[] frame =
+        Wire.encode(ConfirmMessage.Confirm.of(1, Hash.ZERO, sizes, List.of(), List.of()));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    Wire.decode(frame);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Message decoded = Wire.decode(frame);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(100L * frame.length);
+    assertThat(((ConfirmMessage.Confirm) decoded).heldBytes()).isGreaterThan(8L * sizes.length);
   }
 
   @Test
