@@ -45,10 +45,6 @@ public final class SharedIds {
     return Hash.of(new Encoder().text(occasion)).hex().substring(0, SUFFIX_DIGITS);
   }
 
-  public static boolean isShared(String requestId) {
-    return FORM.matcher(requestId).matches();
-  }
-
   private static String contentOf(String batch) {
     return batch.substring(0, BatchName.CONTENT_DIGITS);
   }

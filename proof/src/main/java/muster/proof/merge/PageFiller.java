@@ -1,13 +1,12 @@
 package muster.proof.merge;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -110,7 +109,7 @@ final class PageFiller {
             PlacedRecord::id,
             PlacedRecord::spelledId,
             id -> {
-              PlacedRecord one = Objects.requireNonNull(records.find(id));
+              PlacedRecord one = find(id);
               return sum.isSuperseded(one) || sum.statusOf(one) != Status.COUNTED;
             },
             one -> SumDoubtFinder.isTake(one) || one.details().role() == RecordRole.CANCEL);
@@ -120,7 +119,7 @@ final class PageFiller {
   private void addSheet(SeriesRecords sheet) {
     SheetChoice choice = sheets.of(sheet.series());
     for (Report candidate : choice.candidates()) {
-      PlacedRecord held = Objects.requireNonNull(records.find(candidate.id()));
+      PlacedRecord held = find(candidate.id());
       page.add(sheet.report(held, query.page()).marked(choice.statusOf(candidate), false));
     }
   }
@@ -150,12 +149,22 @@ final class PageFiller {
         keep(wanted, record, record.series(), (same, _) -> same);
       }
     }
-    Map<Series, SeriesRecords> bySeries = new HashMap<>();
-    wanted.forEach((id, key) -> {
+    // One series is judged at a time, and no record is held, since either may be large.
+    record Judged(Status status, boolean superseded) {}
+    TreeMap<RecordId, Judged> judged = new TreeMap<>();
+    wanted.keySet().stream()
+        .collect(Collectors.groupingBy(wanted::get))
+        .forEach((key, ids) -> {
+          SeriesRecords series = new SeriesRecords(records, sheets, key);
+          ids.stream()
+              .map(this::find)
+              .forEach(one ->
+                  judged.put(one.id(), new Judged(series.statusOf(one), series.isSuperseded(one))));
+        });
+    judged.forEach((id, as) -> {
       if (!page.closed()) {
         page.add(
-            reportOf(
-                bySeries.computeIfAbsent(key, _ -> new SeriesRecords(records, sheets, key)), id));
+            Report.of(id, find(id).record(), query.page().blobs(), as.status(), as.superseded()));
       }
     });
   }
@@ -180,6 +189,10 @@ final class PageFiller {
   }
 
   private Report reportOf(SeriesRecords series, RecordId id) {
-    return series.report(Objects.requireNonNull(records.find(id)), query.page());
+    return series.report(find(id), query.page());
+  }
+
+  private PlacedRecord find(RecordId id) {
+    return Objects.requireNonNull(records.find(id));
   }
 }
