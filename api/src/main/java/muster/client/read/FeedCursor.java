@@ -55,13 +55,12 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
     if (cluster != clusterId.w0()) {
       return this;
     }
-    return withSalt(newSalt(), clusterId, frontier);
+    return at(clusterId, frontier, newSalt());
   }
 
-  /** This cursor, which is at that frontier, with one from {@link #newSalt} in place of its own. */
-  public FeedCursor withSalt(long salt, Hash clusterId, Frontier frontier) {
-    long salted = clusterId.w0() ^ salt;
-    return salted == cluster ? this : at(new FeedCursor(salted, 1, List.of()), clusterId, frontier);
+  /** Past exactly the records of a frontier, with a salt from {@link #newSalt}. */
+  public static FeedCursor at(Hash cluster, Frontier frontier, long salt) {
+    return at(new FeedCursor(cluster.w0() ^ salt, 1, List.of()), cluster, frontier);
   }
 
   public static long newSalt() {

@@ -11,15 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keys null for every key
  */
-public record Interest(Predicate<String> kinds, @Nullable KeyTest keys, LongPredicate units) {
-  /** Is asked only about kinds that are wanted. */
-  public interface KeyTest {
-    boolean test(String kind, String key);
-  }
-
+public record Interest(
+    Predicate<String> kinds, @Nullable Predicate<String> keys, LongPredicate units) {
   /** Whether the record has a wanted kind and key, whoever wrote it. */
   boolean matches(FieldRecord record) {
-    return kinds.test(record.kind()) && (keys == null || keys.test(record.kind(), record.key()));
+    return kinds.test(record.kind()) && (keys == null || keys.test(record.key()));
   }
 
   /** The same, but a sheet bears on every key of its kind. */

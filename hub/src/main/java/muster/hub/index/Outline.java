@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -62,10 +63,10 @@ final class Outline {
     }
     BitSet found = new BitSet();
     for (int at = 0; at < items.length; at += ITEM_INTS) {
-      int offset = (int) (from - position) + (items[at] & ((1 << REACH_SHIFT) - 1));
+      int offset = (int) (from - position) + offsetOf(at);
       boolean ofKind = wantedKinds.get(items[at] >>> KIND_SHIFT);
       if (offset >= 0
-          && switch (REACHES.get((items[at] >>> REACH_SHIFT) & 3)) {
+          && switch (reachOf(at)) {
             case OF_ITS_UNIT -> ofKind && unitIsWanted && hasKey(interest, at);
             case OF_ANY_UNIT -> ofKind && hasKey(interest, at);
             case OF_ANY_KEY -> ofKind;
@@ -77,12 +78,38 @@ final class Outline {
     return found;
   }
 
+  /** Tells what the records of a range bear on. */
+  void tell(long start, long end, Outlines.Listener listener) {
+    for (int at = 0; at < items.length; at += ITEM_INTS) {
+      long position = from + offsetOf(at);
+      if (start <= position && position < end) {
+        Reach reach = reachOf(at);
+        listener.bearsOn(
+            reach == Reach.OF_ANY_KIND ? null : kindOf(at),
+            reach == Reach.OF_ANY_KIND || reach == Reach.OF_ANY_KEY ? null : keyOf(at));
+      }
+    }
+  }
+
+  private int offsetOf(int at) {
+    return items[at] & ((1 << REACH_SHIFT) - 1);
+  }
+
+  private Reach reachOf(int at) {
+    return REACHES.get((items[at] >>> REACH_SHIFT) & 3);
+  }
+
+  private String kindOf(int at) {
+    return kinds.get(items[at] >>> KIND_SHIFT);
+  }
+
+  private String keyOf(int at) {
+    return keys.substring(at == 0 ? 0 : items[at - 1], items[at + 1]);
+  }
+
   private boolean hasKey(Interest interest, int at) {
-    Interest.KeyTest test = interest.keys();
-    return test == null
-        || test.test(
-            kinds.get(items[at] >>> KIND_SHIFT),
-            keys.substring(at == 0 ? 0 : items[at - 1], items[at + 1]));
+    Predicate<String> wanted = interest.keys();
+    return wanted == null || wanted.test(keyOf(at));
   }
 
   /** Goes on from an outline with the records that follow it. */

@@ -25,11 +25,27 @@ public final class Outlines {
   /** A record that supersedes more is read by every follower. */
   private static final int MAX_TARGETS = 16;
 
+  /** Is told what a record bears on. */
+  public interface Listener {
+    /** Null stands for any kind, or for any key of the kind. */
+    void bearsOn(@Nullable String kind, @Nullable String key);
+  }
+
   private record Block(Log log, long number) {}
 
   private final Map<Long, List<Log>> logsByUnit = new ConcurrentHashMap<>();
   private final BoundedCache<Block, Outline> blocks =
       new BoundedCache<>(MAX_BYTES, Outline::heldBytes);
+
+  /** Tells what the records {@code [from, to)} of a held branch bear on. */
+  public void tell(Holdings held, Branch branch, long from, long to, Listener listener) {
+    Log log = of(branch);
+    for (long position = from; position < to; ) {
+      Outline outline = log.at(branch, position, to, held, _ -> {});
+      outline.tell(position, to, listener);
+      position = outline.to;
+    }
+  }
 
   /** The outlines of a branch, which is known by its roots alone. */
   Log of(Branch branch) {

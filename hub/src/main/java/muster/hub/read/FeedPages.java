@@ -1,5 +1,8 @@
 package muster.hub.read;
 
+import muster.proof.log.UnitId;
+import java.util.TreeSet;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Duration;
@@ -48,11 +51,28 @@ final class FeedPages {
       boolean readAgain,
       Map<Long, Long> heldBack,
       boolean slow,
-      long heldBytes) {}
+      long heldBytes) {
+    Made withCursor(String other) {
+      return new Made(results, doubts, other, more, readAgain, heldBack, slow, heldBytes);
+    }
 
-  private record Asked(Subscription subscription, String cursor, Hash frontier) {}
+    /** Whether it goes all the way to its frontier. */
+    boolean isWhole() {
+      return !more && heldBack.isEmpty();
+    }
+  }
+
+  /** {@code from} is a cursor, or else the root of the frontier that a stream has reached. */
+  private record Asked(Subscription subscription, String from, Hash frontier) {}
+
+  private record Salted(String token, Hash frontier) {}
+
+  private static final Made NOTHING =
+      new Made(List.of(), List.of(), "", false, false, Map.of(), false, 0);
 
   private final BoundedCache<Asked, Made> made = new BoundedCache<>(12 << 20, Made::heldBytes);
+  private final BoundedCache<Salted, String> cursors = new BoundedCache<>(2 << 20, String::length);
+  private final long ownSalt = FeedCursor.newSalt();
   private final BoundedCache<String, Long> salts = new BoundedCache<>(1 << 14);
 
   /** By the unit and size of a log that was held back. */
@@ -77,35 +97,74 @@ final class FeedPages {
     Asked asked = new Asked(subscription, cursor, proof.frontier().root());
     Made page = made.get(asked);
     if (page == null) {
-      try (FeedTurns.Work work = turns.begin()) {
-        page = make(asked, proof, held, work);
+      page = make(asked, FeedCursor.parse(cursor), proof.frontier(), proof, held);
+    }
+    return page.isWhole() ? page.withCursor(cursorAt(proof, subscription)) : page;
+  }
+
+  /**
+   * The same beyond a frontier, from which only these logs have news for the follower. It costs
+   * next to nothing for each other log, and all tokens share it. Null if it is not whole.
+   */
+  @Nullable Made after(
+      Frontier reached, Set<Long> units, Subscription subscription, SharedProof proof, Holdings held)
+      throws ApiException {
+    Asked asked = new Asked(subscription.ofAnyToken(), reached.root().hex(), proof.frontier().root());
+    Made page = units.isEmpty() ? NOTHING : made.get(asked);
+    if (page == null) {
+      Roster roster = proof.claim().roster();
+      Set<Long> logs = new TreeSet<>(units);
+      logs.add(UnitId.ROSTER);
+      if (subscription.filter().unit() != null) {
+        logs.add(new Names(roster).idOf(subscription.filter().unit()));
       }
+      FeedCursor cursor = FeedCursor.at(roster.cluster(), partOf(reached, logs), ownSalt);
+      page = make(asked, cursor, partOf(proof.frontier(), logs), proof, held);
+    }
+    return page.isWhole() ? page.withCursor(cursorAt(proof, subscription)) : null;
+  }
+
+  private static Frontier partOf(Frontier whole, Set<Long> units) {
+    return Frontier.of(units.stream().flatMap(unit -> whole.entriesOf(unit).stream()).toList());
+  }
+
+  private String cursorAt(SharedProof proof, Subscription subscription) {
+    return cursors.get(
+        new Salted(subscription.token(), proof.frontier().root()),
+        () ->
+            FeedCursor.at(
+                    proof.claim().roster().cluster(),
+                    proof.frontier(),
+                    salts.get(subscription.token(), FeedCursor::newSalt))
+                .text());
+  }
+
+  private Made make(Asked asked, FeedCursor from, Frontier upTo, SharedProof proof, Holdings held)
+      throws ApiException {
+    try (FeedTurns.Work work = turns.begin()) {
+      ChangeFilter filter = asked.subscription.filter();
+      Roster roster = proof.claim().roster();
+      ChangeScan.Found found =
+          new ChangeScan(
+                  held,
+                  outlines,
+                  from,
+                  interestOf(asked.subscription, roster),
+                  filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
+              .upTo(upTo, roster, hindsightAt(proof));
+      Made page = render(found, asked, proof, work);
       if (page.heldBack().isEmpty()) {
         made.put(asked, page);
       }
+      return page;
     }
-    return page;
   }
 
-  private Made make(Asked asked, SharedProof proof, Holdings held, FeedTurns.Work work)
-      throws ApiException {
+  private Made render(ChangeScan.Found found, Asked asked, SharedProof proof, FeedTurns.Work work) {
     Frontier frontier = proof.frontier();
     Roster roster = proof.claim().roster();
     ChangeFilter filter = asked.subscription.filter();
-    ChangeScan.Found found =
-        new ChangeScan(
-                held,
-                outlines,
-                FeedCursor.parse(asked.cursor),
-                interestOf(asked.subscription, roster),
-                filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-            .upTo(frontier, roster, hindsightAt(proof));
-    FeedCursor next = found.next();
-    if (!found.more() && found.heldBack().isEmpty()) {
-      long salt = salts.get(asked.subscription.token(), FeedCursor::newSalt);
-      next = next.withSalt(salt, roster.cluster(), frontier);
-    }
-    String cursor = next.text();
+    String cursor = found.more() || !found.heldBack().isEmpty() ? found.next().text() : "";
     List<Report> reports = index.reports(found.records(), filter.blobs(), frontier, roster);
     ResultJson json = new ResultJson(roster, true);
     List<byte[]> rows = reports.stream().map(json::utf8).toList();
@@ -120,7 +179,7 @@ final class FeedPages {
         found.heldBack(),
         work.isSlow(),
         1024L * (1 + doubts.size())
-            + asked.cursor.length()
+            + asked.from.length()
             + cursor.length()
             + rows.stream().mapToLong(row -> 64 + row.length).sum());
   }
@@ -130,7 +189,7 @@ final class FeedPages {
     Long onlyUnit = filter.unit() == null ? null : new Names(roster).idOf(filter.unit());
     return new Interest(
         subscription::hasKind,
-        filter.narrowsKeys() ? (_, key) -> filter.hasKey(key) : null,
+        filter.narrowsKeys() ? filter::hasKey : null,
         unit -> onlyUnit == null || unit == onlyUnit);
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,16 +13,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import muster.client.read.ApiException;
-import muster.client.read.FeedCursor;
-import muster.hub.index.ChangeScan;
 import muster.hub.index.Outlines;
+import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks at new records once for all the streams that are up to date, and wakes those that they
- * concern. It decides only when a stream reads its next page, and never what that holds.
+ * Looks at new records once for all the streams that are up to date. It wakes those that they
+ * concern, and tells each which logs to read.
  */
 final class FeedWatch implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(FeedWatch.class.getName());
@@ -36,22 +34,40 @@ final class FeedWatch implements AutoCloseable {
   private static final Duration WAKE_EVERY = Duration.ofSeconds(8);
 
   private static final int KEPT_LOOKS = 20;
-  private static final ChangeScan.Hindsight NO_HINDSIGHT =
-      new ChangeScan.Hindsight(ids -> !ids.isEmpty(), _ -> false, (_, _) -> false);
 
-  /** The news up to a proof, since that of the look before. */
-  private record Look(SharedProof proof, News news) {}
+  /** A hub that catches up gains more between two looks, and streams then page by themselves. */
+  private static final long MAX_LOOK_RECORDS = 500_000;
+
+  /** Stands for the look of a proof that the watch did not offer. */
+  static final long NO_LOOK = -1;
+
+  /**
+   * Tells a stream to read a page.
+   *
+   * @param proof the one to read at, which is indexed if the index keeps up
+   * @param units the only logs with news for it since its last page; null if any may have
+   */
+  record Call(long look, SharedProof proof, @Nullable Set<Long> units) {}
+
+  /**
+   * A stream whose last page went all the way to a proof.
+   *
+   * @param look the one that offered that proof, or {@link #NO_LOOK}
+   * @param listed whether that page listed records
+   */
+  record Reached(SharedProof proof, long look, boolean listed) {}
+
+  private record Look(long number, News news) {}
 
   private static final class Waiter {
     final Subscription subscription;
+    final Reached reached;
     final Predicate<SharedProof> changesLabel;
-    final SharedProof reached;
-    final CompletableFuture<SharedProof> woken = new CompletableFuture<>();
+    final CompletableFuture<Call> woken = new CompletableFuture<>();
     final long period;
-    long servedAtLook = Long.MIN_VALUE / 2;
-    boolean concerned = true;
+    boolean concerned;
 
-    Waiter(Subscription subscription, SharedProof reached, Predicate<SharedProof> changesLabel) {
+    Waiter(Subscription subscription, Reached reached, Predicate<SharedProof> changesLabel) {
       this.subscription = subscription;
       this.reached = reached;
       this.changesLabel = changesLabel;
@@ -63,8 +79,8 @@ final class FeedWatch implements AutoCloseable {
   private final Outlines outlines;
   private final Set<Waiter> waiters = new HashSet<>();
   private final Deque<Look> looks = new ArrayDeque<>();
+  private final NewsSources sources = new NewsSources();
   private @Nullable Thread watcher;
-  private @Nullable FeedCursor cursor;
   private long lookCount;
   private long awaitedAtLook;
   private boolean closed;
@@ -74,20 +90,11 @@ final class FeedWatch implements AutoCloseable {
     this.outlines = outlines;
   }
 
-  /**
-   * Waits until a stream that has had all up to one proof should read a page, and gives the proof
-   * for it, which is indexed if the index keeps up. Empty if the watch is held up.
-   *
-   * @param listed whether the stream's last page listed records
-   */
-  Optional<SharedProof> await(
-      Subscription subscription,
-      SharedProof reached,
-      boolean listed,
-      Predicate<SharedProof> changesLabel)
+  /** Waits until a stream should read a page. Empty if the watch fails or is held up. */
+  Optional<Call> await(Subscription subscription, Reached reached, Predicate<SharedProof> changesLabel)
       throws InterruptedException {
     Waiter waiter = new Waiter(subscription, reached, changesLabel);
-    enter(waiter, listed);
+    enter(waiter);
     try {
       return Caller.await(() -> {
         try {
@@ -103,16 +110,14 @@ final class FeedWatch implements AutoCloseable {
     }
   }
 
-  private synchronized void enter(Waiter waiter, boolean listed) {
-    boolean missedNews = false;
-    for (Look look : looks.reversed()) {
-      if (!look.proof.isNewerThan(waiter.reached)) {
-        waiter.concerned = missedNews;
-        break;
-      }
-      missedNews |= look.news.concerns(waiter.subscription);
-    }
-    waiter.servedAtLook = listed ? lookCount : waiter.servedAtLook;
+  private synchronized void enter(Waiter waiter) {
+    long after = waiter.reached.look;
+    waiter.concerned =
+        !sources.knowsAllAfter(after)
+            || (after < lookCount - looks.size()
+                ? sources.after(after, waiter.subscription, 0) == null
+                : looks.stream()
+                    .anyMatch(look -> look.number > after && look.news.concerns(waiter.subscription)));
     waiters.add(waiter);
     awaitedAtLook = lookCount;
     if (watcher == null && !closed) {
@@ -122,9 +127,9 @@ final class FeedWatch implements AutoCloseable {
 
   private void watch() {
     try {
-      while (isWanted()) {
+      for (SharedProof last = null; isWanted(); ) {
         long startNanos = System.nanoTime();
-        look();
+        last = look(last);
         Thread.sleep(LOOK_EVERY.minusNanos(System.nanoTime() - startNanos));
       }
     } catch (InterruptedException _) {
@@ -133,89 +138,90 @@ final class FeedWatch implements AutoCloseable {
   }
 
   private synchronized boolean isWanted() {
-    if (closed || (waiters.isEmpty() && lookCount - awaitedAtLook > KEPT_LOOKS)) {
+    if (closed || (waiters.isEmpty() && lookCount - awaitedAtLook > 5 * KEPT_LOOKS)) {
       watcher = null;
-      cursor = null;
-      looks.clear();
     }
     return watcher != null;
   }
 
-  private void look() throws InterruptedException {
-    SharedProof proof = null;
-    News news = new News();
+  /** Returns the proof that it looked at, if any. */
+  private @Nullable SharedProof look(@Nullable SharedProof last) throws InterruptedException {
     try {
-      proof = service.newestIndexed();
-      gather(proof, news);
+      SharedProof proof = service.newestIndexed();
+      wake(proof, last == null ? null : newsBetween(last, proof));
+      return proof;
     } catch (ApiException | RuntimeException e) {
-      boolean expected = e instanceof ApiException || e instanceof DamagedException;
-      LOG.log(expected ? Level.DEBUG : Level.ERROR, "New records could not be looked at", e);
-      cursor = null;
-      news.concernAll();
+      if (!(e instanceof ApiException || e instanceof DamagedException)) {
+        LOG.log(System.Logger.Level.ERROR, "New records could not be looked at", e);
+      }
+      sendAway(e);
+      return null;
     }
-    wake(proof, news);
   }
 
-  private void gather(SharedProof proof, News news) throws ApiException {
+  /** Null if it cannot be told. */
+  private @Nullable News newsBetween(SharedProof last, SharedProof proof) throws ApiException {
     Roster roster = proof.claim().roster();
-    Look last = lastLook();
-    if (cursor != null && last != null && last.proof.frontier().equals(proof.frontier())) {
-      return;
+    if (last.era() != proof.era()
+        || !roster.hasPrefix(last.claim().roster().entry())
+        || recordsIn(proof) - recordsIn(last) > MAX_LOOK_RECORDS) {
+      return null;
     }
-    ChangeScan.Found found =
-        cursor == null
-            ? null
-            : new ChangeScan(
-                    service.state().view().holdings(),
-                    outlines,
-                    cursor,
-                    news.listener(),
-                    Integer.MAX_VALUE)
-                .upTo(proof.frontier(), roster, NO_HINDSIGHT);
-    boolean sawAll = found != null && !found.more() && found.heldBack().isEmpty();
-    if (found == null || !sawAll || found.readAgain()) {
-      news.concernAll();
-    }
-    cursor =
-        found != null && sawAll ? found.next() : FeedCursor.at(roster.cluster(), proof.frontier());
+    return News.between(
+        last.frontier(),
+        proof.frontier(),
+        roster.units(),
+        service.state().view().holdings(),
+        outlines);
   }
 
-  private synchronized @Nullable Look lastLook() {
-    return looks.peekLast();
+  private static long recordsIn(SharedProof proof) {
+    return proof.frontier().entries().stream().mapToLong(Entry::size).sum();
   }
 
-  /** With no proof, the streams find out for themselves what is wrong. */
-  private synchronized void wake(@Nullable SharedProof proof, News news) {
+  /** The streams then find out for themselves what is wrong. */
+  private synchronized void sendAway(Exception cause) {
+    waiters.forEach(waiter -> waiter.woken.completeExceptionally(cause));
+  }
+
+  private synchronized void wake(SharedProof proof, @Nullable News news) {
     lookCount++;
-    if (proof == null) {
+    if (news == null) {
+      sources.forgetUpTo(lookCount);
       looks.clear();
-      waiters.forEach(waiter -> waiter.woken.completeExceptionally(new TimeoutException()));
-      return;
+    } else {
+      news.addTo(sources, lookCount);
+      looks.add(new Look(lookCount, news));
     }
-    looks.add(new Look(proof, news));
     if (looks.size() > KEPT_LOOKS) {
       looks.remove();
     }
     long nowNanos = System.nanoTime();
+    int fewUnits = proof.claim().roster().units().size() / 4 + 1;
     for (Iterator<Waiter> each = waiters.iterator(); each.hasNext(); ) {
       Waiter waiter = each.next();
-      waiter.concerned = waiter.concerned || news.concerns(waiter.subscription);
+      waiter.concerned = waiter.concerned || news == null || news.concerns(waiter.subscription);
       if (isDue(waiter, proof, nowNanos)) {
         // A follower that queries a key after its page must not be shown less.
         service.adopt(proof);
-        waiter.woken.complete(proof);
+        Set<Long> units =
+            waiter.concerned
+                ? sources.after(waiter.reached.look, waiter.subscription, fewUnits)
+                : Set.of();
+        waiter.woken.complete(new Call(lookCount, proof, units));
         each.remove();
       }
     }
   }
 
   private boolean isDue(Waiter waiter, SharedProof proof, long nowNanos) {
-    if (waiter.reached.isNewerThan(proof)) {
+    Reached reached = waiter.reached;
+    if (reached.proof.isNewerThan(proof)) {
       return false;
     }
     boolean roundNumber = lookCount % LOOKS_BETWEEN_PAGES == 0;
-    return (waiter.concerned
-            && (roundNumber || lookCount - waiter.servedAtLook >= LOOKS_BETWEEN_PAGES))
+    boolean rested = !reached.listed || lookCount - reached.look >= LOOKS_BETWEEN_PAGES;
+    return (waiter.concerned && (roundNumber || rested))
         || period(waiter.subscription, nowNanos) != waiter.period
         || (roundNumber && waiter.changesLabel.test(proof));
   }

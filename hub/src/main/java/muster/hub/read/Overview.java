@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import muster.protocol.view.Holdings;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -102,14 +104,13 @@ public final class Overview implements AutoCloseable {
     private String cursor = "";
     private boolean more;
     private boolean slow;
-    private boolean listed;
     private boolean complete;
     private long maxAgeMillis;
 
     /**
      * The proof whose whole frontier the last page reached, unless it only stood in for another.
      */
-    private @Nullable SharedProof reached;
+    private FeedWatch.@Nullable Reached reached;
 
     FollowedFeed(Subscription subscription) {
       this.subscription = subscription;
@@ -125,26 +126,27 @@ public final class Overview implements AutoCloseable {
                   service.asFarAsIndexed(
                       options,
                       asked,
-                      basis -> after(cursorOf(start, basis.proof()).text(), basis)));
+                      basis -> after(cursorOf(start, basis.proof()).text(), basis, null)));
       lastWasSlow.put(subscription, slow);
       return page;
     }
 
     @Override
     public Changes next(ReadOptions options) throws IOException, InterruptedException {
-      Optional<SharedProof> offered = awaitNews(options);
+      FeedWatch.Call call = awaitNews(options).orElse(null);
       return turns.take(
           slow,
           () ->
-              offered.isPresent() && (options.maxAge() == null || isComplete(offered.get()))
+              call != null && (options.maxAge() == null || isComplete(call.proof()))
                   ? service.asFarAsIndexed(
-                      new Basis(offered.get(), maxAgeMillis, null), basis -> after(cursor, basis))
-                  : service.asFarAsIndexed(options, asked, basis -> after(cursor, basis)));
+                      new Basis(call.proof(), maxAgeMillis, null),
+                      basis -> after(cursor, basis, basis.proof().equals(call.proof()) ? call : null))
+                  : service.asFarAsIndexed(options, asked, basis -> after(cursor, basis, null)));
     }
 
-    private Optional<SharedProof> awaitNews(ReadOptions options) throws InterruptedException {
+    private Optional<FeedWatch.Call> awaitNews(ReadOptions options) throws InterruptedException {
       if (reached != null && options.fresh() == null) {
-        return watch.await(subscription, reached, listed, proof -> isComplete(proof) != complete);
+        return watch.await(subscription, reached, proof -> isComplete(proof) != complete);
       }
       return Caller.await(() -> {
         Thread.sleep(more ? Duration.ZERO : POLL);
@@ -156,24 +158,36 @@ public final class Overview implements AutoCloseable {
       return service.isComplete(proof, maxAgeMillis);
     }
 
-    private Changes after(String from, Basis basis) throws ApiException {
-      SharedProof proof = basis.proof();
+    private FeedPages.Made read(String from, SharedProof proof, @Nullable Set<Long> onlyUnits)
+        throws ApiException {
       answerer.requireIndexed(proof);
-      FeedPages.Made page;
+      Holdings held = service.state().view().holdings();
       try {
-        page = pages.after(from, subscription, proof, service.state().view().holdings());
+        FeedPages.Made page =
+            reached == null || onlyUnits == null
+                ? null
+                : pages.after(reached.proof().frontier(), onlyUnits, subscription, proof, held);
+        return page != null ? page : pages.after(from, subscription, proof, held);
       } catch (DamagedException e) {
         throw Answerer.damaged();
       }
+    }
+
+    private Changes after(String from, Basis basis, FeedWatch.@Nullable Call call)
+        throws ApiException {
+      SharedProof proof = basis.proof();
+      FeedPages.Made page = read(from, proof, call == null ? null : call.units());
       Reading label = label(basis, page.heldBack());
       cursor = page.cursor();
       more = page.more();
       slow = page.slow();
-      listed = !page.results().isEmpty();
       complete = label.complete();
       maxAgeMillis = basis.maxAgeMillis();
-      boolean whole = !more && page.heldBack().isEmpty();
-      reached = whole && proof.choice() == SharedProof.Choice.NEWEST ? proof : null;
+      long look = call == null ? FeedWatch.NO_LOOK : call.look();
+      reached =
+          page.isWhole() && proof.choice() == SharedProof.Choice.NEWEST
+              ? new FeedWatch.Reached(proof, look, !page.results().isEmpty())
+              : null;
       return new Changes(
           label.withPage(page.results(), cursor).withDoubts(page.doubts()), more, page.readAgain());
     }

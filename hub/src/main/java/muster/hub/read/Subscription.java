@@ -15,4 +15,9 @@ public record Subscription(String token, @Nullable List<String> grantedKinds, Ch
     return (filter.kind() == null || filter.kind().equals(kind))
         && (grantedKinds == null || grantedKinds.contains(kind));
   }
+
+  /** The same, for pages that hold nothing of one token's own. No token has an empty name. */
+  Subscription ofAnyToken() {
+    return new Subscription("", grantedKinds, filter);
+  }
 }

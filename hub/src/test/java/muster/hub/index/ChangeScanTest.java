@@ -192,7 +192,7 @@ class ChangeScanTest {
         Interest interest =
             new Interest(
                 one.record().kind()::equals,
-                follower % 2 == 0 ? null : (_, key) -> key.equals(one.record().key()),
+                follower % 2 == 0 ? null : one.record().key()::equals,
                 follower % 3 == 0 ? unit -> unit == one.id().unit() : _ -> true);
         assertThat(
                 follow(
@@ -284,7 +284,7 @@ class ChangeScanTest {
   }
 
   private static Interest ofKey(String kind, String wanted) {
-    return new Interest(kind::equals, (_, key) -> key.equals(wanted), _ -> true);
+    return new Interest(kind::equals, wanted::equals, _ -> true);
   }
 
   private static FieldRecord add(String kind, int key) {

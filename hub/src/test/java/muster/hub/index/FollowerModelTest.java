@@ -105,7 +105,7 @@ class FollowerModelTest {
                   cursor,
                   new Interest(
                       keys.kind()::equals,
-                      (kind, key) -> keys.contains(new Series(kind, key, Op.SET)),
+                      key -> keys.contains(new Series(keys.kind(), key, Op.SET)),
                       _ -> true),
                   1 + logs.random.nextInt(4))
               .upTo(hub.frontier(), hub.roster(), hindsight);

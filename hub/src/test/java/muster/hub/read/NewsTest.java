@@ -11,7 +11,7 @@ class NewsTest {
 
   @Test
   void itWakesOnlyTheFollowersOfItsKindsAndKeys() {
-    news.listener().keys().test("supply", "depot-3/water");
+    news.note(1, "supply", "depot-3/water");
 
     assertThat(concerns(null, null, null)).isTrue();
     assertThat(concerns("supply", null, null)).isTrue();
@@ -26,10 +26,27 @@ class NewsTest {
   @Test
   void keysThatItHasNoRoomForStillWakeTheirFollowers() {
     for (int key = 0; key < 5_000; key++) {
-      news.listener().keys().test("supply", "" + key);
+      news.note(1, "supply", "" + key);
     }
     assertThat(concerns("supply", "4999", null)).isTrue();
     assertThat(concerns("road", null, null)).isFalse();
+  }
+
+  @Test
+  void itsSourcesAreTheLogsWithNewsOfAKindOrOfAny() {
+    Subscription roads = new Subscription("t", null, ChangeFilter.ofKind("road"));
+    NewsSources sources = new NewsSources();
+    news.note(1, "supply", "water");
+    news.note(2, "road", null);
+    news.note(3, null, null);
+    news.addTo(sources, 7);
+
+    assertThat(sources.after(6, roads, 10)).containsExactlyInAnyOrder(2L, 3L);
+    assertThat(sources.after(7, roads, 10)).isEmpty();
+    assertThat(sources.after(6, roads, 1)).isNull();
+    sources.forgetUpTo(8);
+    assertThat(sources.after(7, roads, 10)).as("a look was missed").isNull();
+    assertThat(sources.after(8, roads, 10)).isEmpty();
   }
 
   private boolean concerns(String kind, String key, String prefix) {
