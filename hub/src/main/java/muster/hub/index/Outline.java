@@ -1,10 +1,10 @@
 package muster.hub.index;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;

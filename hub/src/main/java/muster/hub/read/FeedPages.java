@@ -1,13 +1,12 @@
 package muster.hub.read;
 
-import muster.proof.log.UnitId;
-import java.util.TreeSet;
-import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
@@ -22,6 +21,7 @@ import muster.hub.index.QueryIndex;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.roster.Roster;
@@ -107,9 +107,14 @@ final class FeedPages {
    * next to nothing for each other log, and all tokens share it. Null if it is not whole.
    */
   @Nullable Made after(
-      Frontier reached, Set<Long> units, Subscription subscription, SharedProof proof, Holdings held)
+      Frontier reached,
+      Set<Long> units,
+      Subscription subscription,
+      SharedProof proof,
+      Holdings held)
       throws ApiException {
-    Asked asked = new Asked(subscription.ofAnyToken(), reached.root().hex(), proof.frontier().root());
+    Asked asked =
+        new Asked(subscription.ofAnyToken(), reached.root().hex(), proof.frontier().root());
     Made page = units.isEmpty() ? NOTHING : made.get(asked);
     if (page == null) {
       Roster roster = proof.claim().roster();
@@ -124,7 +129,7 @@ final class FeedPages {
     return page.isWhole() ? page.withCursor(cursorAt(proof, subscription)) : null;
   }
 
-  private static Frontier partOf(Frontier whole, Set<Long> units) {
+  static Frontier partOf(Frontier whole, Set<Long> units) {
     return Frontier.of(units.stream().flatMap(unit -> whole.entriesOf(unit).stream()).toList());
   }
 

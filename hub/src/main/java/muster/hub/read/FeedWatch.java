@@ -91,7 +91,8 @@ final class FeedWatch implements AutoCloseable {
   }
 
   /** Waits until a stream should read a page. Empty if the watch fails or is held up. */
-  Optional<Call> await(Subscription subscription, Reached reached, Predicate<SharedProof> changesLabel)
+  Optional<Call> await(
+      Subscription subscription, Reached reached, Predicate<SharedProof> changesLabel)
       throws InterruptedException {
     Waiter waiter = new Waiter(subscription, reached, changesLabel);
     enter(waiter);
@@ -117,7 +118,8 @@ final class FeedWatch implements AutoCloseable {
             || (after < lookCount - looks.size()
                 ? sources.after(after, waiter.subscription, 0) == null
                 : looks.stream()
-                    .anyMatch(look -> look.number > after && look.news.concerns(waiter.subscription)));
+                    .anyMatch(
+                        look -> look.number > after && look.news.concerns(waiter.subscription)));
     waiters.add(waiter);
     awaitedAtLook = lookCount;
     if (watcher == null && !closed) {

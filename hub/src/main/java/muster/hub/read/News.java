@@ -57,7 +57,8 @@ final class News {
         news.note(unit.id(), null, null);
       } else {
         long to = entries.getFirst().size();
-        outlines.tell(held, branch, from.size(), to, (kind, key) -> news.note(unit.id(), kind, key));
+        outlines.tell(
+            held, branch, from.size(), to, (kind, key) -> news.note(unit.id(), kind, key));
       }
     }
     return news;

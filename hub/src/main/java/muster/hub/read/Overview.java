@@ -1,7 +1,5 @@
 package muster.hub.read;
 
-import muster.protocol.view.Holdings;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
@@ -28,6 +27,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
 /** What a dashboard asks beside queries: the records since a cursor, and the kinds. Thread-safe. */
@@ -140,7 +140,8 @@ public final class Overview implements AutoCloseable {
               call != null && (options.maxAge() == null || isComplete(call.proof()))
                   ? service.asFarAsIndexed(
                       new Basis(call.proof(), maxAgeMillis, null),
-                      basis -> after(cursor, basis, basis.proof().equals(call.proof()) ? call : null))
+                      basis ->
+                          after(cursor, basis, basis.proof().equals(call.proof()) ? call : null))
                   : service.asFarAsIndexed(options, asked, basis -> after(cursor, basis, null)));
     }
 

@@ -44,7 +44,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 
 /** Seeded logs, full of forks, retries and supersedes, over few enough keys that they collide. */
-final class RandomLogs {
+public final class RandomLogs {
   private static final int UNITS = 4;
   private static final Roster ROSTER = roster();
   private static final List<String> KINDS = List.of("road", "roads", "Road");
@@ -55,7 +55,7 @@ final class RandomLogs {
       List.of("import:%s:%d", "import:%s:%d", "import:%s:undo:%d", "resolve:%s:%d", "take:%s:%d");
 
   /** One branch, with the root after each of its records. */
-  record Log(long unit, List<FieldRecord> records, List<Hash> roots) {
+  public record Log(long unit, List<FieldRecord> records, List<Hash> roots) {
     int size() {
       return records.size();
     }
@@ -84,8 +84,8 @@ final class RandomLogs {
   }
 
   /** Some of the records, as a hub or a frontier has them: no log is a prefix of another. */
-  record Cut(List<Log> logs, Roster roster) {
-    Frontier frontier() {
+  public record Cut(List<Log> logs, Roster roster) {
+    public Frontier frontier() {
       List<Entry> entries = new ArrayList<>(List.of(roster.entry()));
       logs.forEach(log -> entries.add(log.entry()));
       return Frontier.of(entries);
@@ -117,12 +117,12 @@ final class RandomLogs {
 
   private int leastBlobBytes;
 
-  RandomLogs(long seed) {
+  public RandomLogs(long seed) {
     this(seed, false);
   }
 
   /** Logs of {@link RandomDetails}. */
-  static RandomLogs withDetails(long seed) {
+  public static RandomLogs withDetails(long seed) {
     return new RandomLogs(seed, true);
   }
 
@@ -146,7 +146,7 @@ final class RandomLogs {
   }
 
   /** The first few records of each branch. */
-  Cut upTo(int size) {
+  public Cut upTo(int size) {
     return cut(
         branches.stream().map(log -> log.first(Math.min(size, log.size()))).toList(), ROSTER);
   }
@@ -218,7 +218,7 @@ final class RandomLogs {
     return cut(logs, ROSTER);
   }
 
-  Holdings holdings(Cut cut) {
+  public Holdings holdings(Cut cut) {
     List<List<Branch>> logs = new ArrayList<>(List.of(List.of(branchOf(cut.roster()))));
     long[] sizes = new long[UNITS + 1];
     sizes[0] = cut.roster().size();
@@ -247,7 +247,7 @@ final class RandomLogs {
   }
 
   /** A roster and each that follows it, as units are revoked at cut-offs on any branch. */
-  List<Roster> revocations(int count) {
+  public List<Roster> revocations(int count) {
     List<Roster> rosters = new ArrayList<>(List.of(ROSTER));
     while (rosters.size() <= count) {
       rosters.add(withRevocation(rosters.getLast()));
@@ -262,7 +262,7 @@ final class RandomLogs {
   }
 
   /** The cut with one more record on some branch. */
-  Cut grown(Cut held) {
+  public Cut grown(Cut held) {
     Log branch = pick(branches);
     int size = 1;
     while (size < branch.size() && held.includes(new Cut(List.of(branch.first(size)), ROSTER))) {

@@ -1,0 +1,99 @@
+package muster.hub.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import muster.client.read.ChangeFilter;
+import muster.client.read.FeedCursor;
+import muster.hub.index.ChangeScan;
+import muster.hub.index.Interest;
+import muster.hub.index.Outlines;
+import muster.hub.index.RandomLogs;
+import muster.hub.index.RandomLogs.Cut;
+import muster.proof.log.Frontier;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.protocol.view.Holdings;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A stream that reads only the logs with news for it gets the page that a scan of all would give.
+ */
+class NewsModelTest {
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
+  private static final int STEPS = 150;
+  private static final ChangeScan.Hindsight ANY_RIVALS =
+      new ChangeScan.Hindsight(ids -> !ids.isEmpty(), _ -> false, (_, _) -> false);
+  private static final List<ChangeFilter> FILTERS =
+      List.of(
+          ChangeFilter.ALL,
+          ChangeFilter.ofKind("road"),
+          ChangeFilter.ofKind("roads"),
+          new ChangeFilter("road", "a", null, null, 0, false),
+          new ChangeFilter("road", null, "b", null, 0, false));
+
+  @Test
+  void underForksRevocationsAndRecordsOfBothVersions() {
+    int unconcerned = 0;
+    int listed = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      RandomLogs logs = seed % 2 == 0 ? new RandomLogs(seed) : RandomLogs.withDetails(seed);
+      List<Roster> rosters = logs.revocations(seed % 3);
+      Outlines outlines = new Outlines();
+      NewsSources sources = new NewsSources();
+      Cut before = new Cut(logs.upTo(0).logs(), rosters.getFirst());
+      for (int look = 1; look < STEPS; look++) {
+        Cut now =
+            new Cut(
+                logs.grown(logs.grown(before)).logs(), rosters.get(look * rosters.size() / STEPS));
+        Holdings held = logs.holdings(now);
+        Frontier from = before.frontier();
+        Frontier to = now.frontier();
+        News news = News.between(from, to, now.roster().units(), held, outlines);
+        news.addTo(sources, look);
+        for (ChangeFilter filter : FILTERS) {
+          Subscription follower = new Subscription("t", null, filter);
+          boolean concerned = news.concerns(follower);
+          Set<Long> units =
+              new HashSet<>(concerned ? sources.after(look - 1, follower, 99) : Set.of());
+          units.add(UnitId.ROSTER);
+
+          var whole = scan(held, new Outlines(), follower, from, to, now.roster());
+          var part =
+              scan(
+                  held,
+                  outlines,
+                  follower,
+                  FeedPages.partOf(from, units),
+                  FeedPages.partOf(to, units),
+                  now.roster());
+
+          assertThat(part.records()).as("seed %d, look %d", seed, look).isEqualTo(whole.records());
+          assertThat(part.readAgain())
+              .as("seed %d, look %d", seed, look)
+              .isEqualTo(whole.readAgain());
+          assertThat(concerned || !whole.readAgain()).isTrue();
+          unconcerned += concerned ? 0 : 1;
+          listed += whole.records().size();
+        }
+        before = now;
+      }
+    }
+    assertThat(unconcerned).isGreaterThan(SEEDS);
+    assertThat(listed).isGreaterThan(SEEDS);
+  }
+
+  private static ChangeScan.Found scan(
+      Holdings held,
+      Outlines outlines,
+      Subscription follower,
+      Frontier from,
+      Frontier to,
+      Roster roster) {
+    var interest = new Interest(follower::hasKind, follower.filter()::hasKey, _ -> true);
+    return new ChangeScan(held, outlines, FeedCursor.at(roster.cluster(), from), interest, 1_000)
+        .upTo(to, roster, ANY_RIVALS);
+  }
+}
