@@ -50,6 +50,8 @@ Below release 0.4 `resolve` refuses a sum. It could write 0.3's difference, but 
 
 A cancellation adds 0 and supersedes the take. An opposite amount would need a name to count once, and would still add stock if the take were excluded. If a count lies between the two, nobody knows whether the goods were on the shelf, so that is a doubt.
 
+The cancellation first listed the decision too. The merge then learned to doubt a cancel that lists anything which does not stand in its sum, and every cancellation after any count came into doubt. The decision is now superseded by a record of its own.
+
 ## Adopting old sums
 
 A count dates its sum. An adopted one is therefore dated at the sum's newest report, and not now, or an upgrade would make month-old stock meet `@age<=6h`.

@@ -19,7 +19,6 @@ import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
@@ -31,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * twice, or at two units, gives the stock back once.
  */
 public final class Cancellation {
+  /** The kind that has an entry for each cancellation, keyed by its ref. */
+  public static final String KIND = "cancellation";
+
   /** The records {@code [from, to)} are queued. */
   public record Cancelled(List<Take> returned, long from, long to) {}
 
@@ -76,23 +78,34 @@ public final class Cancellation {
       throw new RefusedException(ref + " has been cancelled already.", "Nothing was written.");
     }
     long nowMillis = log.nowMillis();
-    RecordId decision = taken.decision.identity();
-    Outbox.Span span =
-        log.append(null, takes.stream().map(take -> record(take, decision, nowMillis)).toList());
+    Stream<FieldRecord> records =
+        Stream.concat(
+            takes.stream().map(take -> record(take, nowMillis)),
+            Stream.of(notice(taken.decision, nowMillis)));
+    Outbox.Span span = log.append(null, records.toList());
     return new Cancelled(takes.stream().map(Take::of).toList(), span.from(), span.to());
   }
 
-  private static FieldRecord record(Report take, RecordId decision, long nowMillis) {
+  private static FieldRecord record(Report take, long nowMillis) {
     return FieldRecord.of(
         take.series().kind(),
         take.series().key(),
         Op.ADD,
         nowMillis,
         "",
-        List.of(take.identity(), decision),
+        List.of(take.identity()),
         new byte[] {'0'},
         new byte[0],
         Details.NONE.withRole(RecordRole.CANCEL));
+  }
+
+  /**
+   * A record of its own, since a cancel that lists anything but a take is in doubt after a count.
+   */
+  private FieldRecord notice(Report decision, long nowMillis) {
+    byte[] value = "\"cancelled\"".getBytes(UTF_8);
+    return FieldRecord.of(
+        KIND, ref, Op.LOG, nowMillis, "", List.of(decision.identity()), value, new byte[0]);
   }
 
   private @Nullable Taken inOutbox() throws IOException {

@@ -12,6 +12,9 @@ import muster.client.MemoryUnit;
 import muster.client.outbox.IdInUseException;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Report;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +114,24 @@ class CancellationTest {
     desk.flush();
 
     assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.CROSSED_COUNT);
+  }
+
+  @Test
+  void oneBeforeTheTakeCannotHave() throws IOException {
+    desk.count(WATER, 400);
+    desk.takes("T2", WATER, 10);
+
+    desk.cancel("T2");
+
+    requireSums(400, 493);
+    assertThat(
+            cluster
+                .hub
+                .view()
+                .answer(new Query.History(Keys.one("decision", "T2"), Page.FIRST))
+                .results())
+        .singleElement()
+        .matches(row -> ((Report) row).superseded());
   }
 
   @Test
