@@ -9,4 +9,3 @@
 | `SigningTest.aHandOverThatMustWaitHoldsUpNoLaterRevocation`, expected to fail | `aHandOverThatMustWaitIsNotSignedAndSoHoldsUpNoRevocation` | It signed with no hub to ask, which [stays a limit](bugs/hand-over-refused-after-signing.md) |
 | The script `hand-over-guard-counts-lost-hubs`, and its control | `SigningTest.savingGoesOnAfterAHandOverThatLostHubsCannotMakeIsRefused` | The script needs `roster add --hub` to sign a change that cannot be handed over, and now exits with 2 because that is refused. The test has the same story: signing is refused, a change signed offline is refused by `submit`, and saving goes on |
 | `KnownLimitsTest`, two cases that were expected to fail | The same two scenarios | They now assert the limit that the manual states, and that its way around works |
-| `FormerHubsTest.norAtOneThatHoldsAsManyRecordsOfAnotherBranch` | The same, with its two full hubs started in the other order | It failed once on a busy machine: the hub that should lack a branch had pulled it before finding its disk full, and the change that was then signed rightly expected both branches |

@@ -63,8 +63,7 @@ class FormerHubsTest extends OnAFreshCluster {
     muster("export", site.dir("clone"), "-o", root.resolve("branch")).exitedWith(0);
     muster("ingest", site.dir("h2"), root.resolve("branch")).exitedWith(0);
     site.stop("h2");
-    // h2 goes first, or it could pull the other branch before it has found its disk full.
-    for (String hub : List.of("h2", "h1")) {
+    for (String hub : List.of("h1", "h2")) {
       site.startOnDiskWhose("freeBytes", () -> 0L, hub, HubOptions.DEFAULT);
       eventually(() -> status(hub), now -> !now.disk().writable());
     }
