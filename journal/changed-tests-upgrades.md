@@ -9,3 +9,4 @@
 | `SigningTest.aHandOverThatMustWaitHoldsUpNoLaterRevocation`, expected to fail | `aHandOverThatMustWaitIsNotSignedAndSoHoldsUpNoRevocation` | It signed with no hub to ask, which [stays a limit](bugs/hand-over-refused-after-signing.md) |
 | The script `hand-over-guard-counts-lost-hubs`, and its control | `SigningTest.savingGoesOnAfterAHandOverThatLostHubsCannotMakeIsRefused` | The script needs `roster add --hub` to sign a change that cannot be handed over, and now exits with 2 because that is refused. The test has the same story: signing is refused, a change signed offline is refused by `submit`, and saving goes on |
 | `KnownLimitsTest`, two cases that were expected to fail | The same two scenarios | They now assert the limit that the manual states, and that its way around works |
+| `FormerHubsTest.norAtOneThatHoldsAsManyRecordsOfAnotherBranch` | The same, with the two full hubs' reserves deleted | A full hub now pulls into its reserve once saving has stopped, so it no longer lacked the branch, and the change was rightly signed with both. A first guess, a race at the start, was wrong |

@@ -64,6 +64,8 @@ class FormerHubsTest extends OnAFreshCluster {
     muster("ingest", site.dir("h2"), root.resolve("branch")).exitedWith(0);
     site.stop("h2");
     for (String hub : List.of("h1", "h2")) {
+      // Full hubs that have stopped all saving would pull each other's branch into this room.
+      Files.delete(site.dir(hub).resolve("data/reserve"));
       site.startOnDiskWhose("freeBytes", () -> 0L, hub, HubOptions.DEFAULT);
       eventually(() -> status(hub), now -> !now.disk().writable());
     }
