@@ -17,7 +17,7 @@ A log's root at any size is needed for cut-offs, forks and what counts cover. Ke
 and no hashing, since the peaks at a size are the last peaks at that size less each of its low bits.
 
 **Measured,** on a busy machine. `AuditMemoryTest` merges 400,000 records of one key, each with a request id and a name, in a heap of 48 MB. Values and doubts
-took 17.9 s at first, since each pass judged every record again. Filing records by status once made it 9.3 s.
+took 17.9 s at first, since each pass judged every record again. Filing records by status once made it 9.3 s. Against real hubs, `verify --audit --full` of a key with 1,500,000 request ids took 17 s in a heap of 64 MB.
 
 **Costs.** Each query reads its key's history again, so a file of many decisions on one hot key takes time in their product. The heap still grows with the number
 of imports on one key, with chains of restatements, and, for the doubts of 0.2 and 0.3, with the history of the keys that were asked.

@@ -1,6 +1,7 @@
 package muster.cli.read;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -113,8 +114,10 @@ public final class VerifyCommand implements Callable<Integer> {
       report.fail(String.valueOf(e.getMessage()));
       print(report, false);
       return Exit.FAILED;
-    } catch (OutOfMemoryError e) {
-      report.giveUp(OUT_OF_MEMORY);
+    } catch (CommandFailure e) {
+      throw e;
+    } catch (RuntimeException | VirtualMachineError e) {
+      report.giveUp(e instanceof OutOfMemoryError ? OUT_OF_MEMORY : "the check failed with " + e);
       print(report, false);
       return Exit.NO_VERDICT;
     }
@@ -122,7 +125,12 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private Trust trust() throws IOException {
     if (!trusted.matches("\\p{XDigit}{64}")) {
-      return TrustFile.readTrust(Path.of(trusted));
+      try {
+        return TrustFile.readTrust(Path.of(trusted));
+      } catch (AccessDeniedException e) {
+        throw CommandFailure.badInput(
+            "No permission to read " + trusted + ".", "Nothing was checked.");
+      }
     }
     if (pin) {
       throw CommandFailure.badInput(
