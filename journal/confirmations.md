@@ -21,6 +21,10 @@ A hub lists only what has reached a peer, so I first thought that the witnesses 
 always the first to come, so each retry would fail alike. `Spread` therefore leaves out a witness whose listing has been ahead of the rest for 400 ms, while the others
 can make `R`. Two more things had to be exact that ordinary proofs round up: an entry ends at the listed size and not at the next head, and a forked log has only the listed branches.
 
+**Reads must not go back.** I first kept a lean proof out of the hub's memory of its last proof, since it may have less. But it may also have more, and then a plain read just after a go could
+lack a saved record that the go had read. Now the proof after a lean one has all that is held. The other way round, a `query -o` without `--fresh` waits up to 300 ms for the
+shared proof's records to be listed by peers, and takes a lean proof only if they are not. That wait is in none of the figures below.
+
 ## What the lean frontier leaves out
 
 A closure that only the asked hub holds stopped a go in 0.3, and must still. So while it waits for its peers, the hub answers the same queries from all that it holds. These answers are

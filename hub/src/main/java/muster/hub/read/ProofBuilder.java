@@ -115,6 +115,7 @@ public final class ProofBuilder {
   boolean isSpent(SharedProof proof, Moment now) {
     Published state = Objects.requireNonNull(published);
     return proof.choice() == SharedProof.Choice.CHALLENGED
+        || proof.choice() == SharedProof.Choice.LEAN
         || proof.era() != state.era()
         || (proof.claim().asOf() != null
             && !proof.claim().completeAt(now, Long.MAX_VALUE, state.view()));
@@ -222,13 +223,14 @@ public final class ProofBuilder {
     }
   }
 
-  /** It is not the latest proof, since later reads must not go back to its frontier. */
   private void offerLean(Waiter waiter, Moment asked, Published state) {
     Moment start = clock.get();
     Claim claim =
         Prover.proveLean(state.view(), start, waiter.need.since(), asked, waiter.need.challenge());
     if (claim != null) {
       noteBuilt(claim, start);
+      // It may be ahead of the latest proof in some logs, so the next has all that is held.
+      latest = null;
       waiter.proof.complete(new SharedProof(claim, state.era(), start, SharedProof.Choice.LEAN));
     }
   }

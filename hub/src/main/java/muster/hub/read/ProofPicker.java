@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -48,6 +49,9 @@ final class ProofPicker {
 
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
+
+  private static final Duration SPREAD_LOOK = Duration.ofMillis(5);
+  private static final int MAX_SPREAD_LOOKS = 60;
 
   private final ProofService desk;
   private final CommonProof common;
@@ -99,23 +103,38 @@ final class ProofPicker {
         options.fresh() != null
             ? fresh(lean ? need.lean(asked) : need, options.fresh(), maxAgeMillis)
             : recent(state.view(), clock.get(), maxAgeMillis);
-    if (current.proof().choice() != SharedProof.Choice.LEAN) {
-      common.adopt(current.proof());
-    }
+    common.adopt(current.proof());
     return lean && options.fresh() == null ? leanIfAhead(current, state.view()) : current;
   }
 
+  /** It keeps to the shared proof unless that has a backlog in it, so that reads seldom go back. */
   private Basis leanIfAhead(Basis shared, HubView view) throws InterruptedException {
-    Moment now = clock.get();
     Claim claim = shared.proof().claim();
     Moment asOf = claim.asOf();
     if (asOf == null
-        || !claim.completeAt(now, shared.maxAgeMillis(), view)
-        || Prover.hasSpread(view, shared.proof().frontier(), now)) {
+        || !claim.completeAt(clock.get(), shared.maxAgeMillis(), view)
+        || spreadsSoon(shared.proof().frontier())) {
       return shared;
     }
-    SharedProof lean = desk.await(new Need(asOf, 0, 0, null).lean(now), BUILD_WAIT);
-    return lean == null ? shared : new Basis(lean, shared.maxAgeMillis(), null);
+    SharedProof lean = desk.await(new Need(asOf, 0, 0, null).lean(clock.get()), BUILD_WAIT);
+    if (lean == null) {
+      return shared;
+    }
+    common.adopt(lean);
+    return new Basis(lean, shared.maxAgeMillis(), null);
+  }
+
+  private boolean spreadsSoon(Frontier frontier) throws InterruptedException {
+    for (int looks = 1; ; looks++) {
+      HubView view = Objects.requireNonNull(desk.published()).view();
+      boolean spread = Prover.hasSpread(view, frontier, clock.get());
+      if (spread || looks == MAX_SPREAD_LOOKS) {
+        return spread;
+      }
+      try (var _ = ReadLimiter.lend()) {
+        Thread.sleep(SPREAD_LOOK);
+      }
+    }
   }
 
   Basis recent(HubView view, Moment asked, long maxAgeMillis) throws InterruptedException {

@@ -31,6 +31,7 @@ import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
@@ -111,6 +112,27 @@ class ConfirmedDecisionsTest {
     Path past = temp.resolve("past.proof");
     done("query", cluster.hub(2), "--kind=road", "--at", file, "-o", past);
     assertThat(done("verify", past, "--trust", cluster.trust()).out()).contains("confirmed by");
+  }
+
+  @Test
+  void readsDoNotGoBackFromOneThatIsToBeConfirmed() throws IOException {
+    HubClient hub = HubClient.open(cluster.hub(0));
+    ReadOptions fresh = ReadOptions.RECENT.withFresh(Duration.ofSeconds(60));
+    FieldRecord note =
+        FieldRecord.of("note", "n", Op.LOG, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
+    try (Unit gate = Unit.open(cluster.unit(2))) {
+      for (int round = 1; round <= 5; round++) {
+        // The more readers share a proof, the longer it is kept.
+        for (int read = 0; read < 300; read++) {
+          hub.prove(ReadOptions.RECENT);
+        }
+        gate.append(note);
+        gate.flush(Duration.ofSeconds(60));
+        for (ReadOptions options : List.of(fresh.withConfirmable(true), ReadOptions.RECENT)) {
+          assertThat(hub.query(Question.ofUnit("u2", 0), options).results()).hasSize(round);
+        }
+      }
+    }
   }
 
   @Test

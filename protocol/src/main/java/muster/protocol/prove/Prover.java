@@ -142,13 +142,17 @@ public final class Prover {
 
   /** Whether enough other hubs list all of a frontier for it to be confirmed at once. */
   public static boolean hasSpread(HubView view, Frontier frontier, Moment now) {
-    long[] spread = new Spread(view).sizesBy(now.millis());
-    return view.holdings().forked().isEmpty()
-        && frontier.entries().stream()
-            .allMatch(entry -> {
-              int ordinal = view.holdings().ordinalOf(entry.unit());
-              return ordinal >= 0 && entry.size() <= spread[ordinal];
-            });
+    Spread peers = new Spread(view);
+    long[] spread = peers.sizesBy(now.millis());
+    Holdings held = view.holdings();
+    return frontier.entries().stream()
+        .allMatch(entry -> {
+          int ordinal = held.ordinalOf(entry.unit());
+          return ordinal >= 0
+              && (held.branchesAt(ordinal).size() > 1
+                  ? peers.lists(ordinal, entry)
+                  : entry.size() <= spread[ordinal]);
+        });
   }
 
   private static Anchor anchor(List<OwnInventory> chain, CurrencyEvidence currency) {

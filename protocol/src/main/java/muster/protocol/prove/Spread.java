@@ -6,7 +6,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.proof.log.Entry;
 import muster.protocol.Moment;
+import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.view.SyncStatus;
@@ -40,7 +42,7 @@ final class Spread {
   long[] sizesBy(long millis) {
     List<ReceivedInventory> listing =
         reached.stream().map(log -> log.arrivedBy(millis)).filter(Objects::nonNull).toList();
-    int rank = Math.min(listing.size(), Math.max(1, 2 * view.roster().quorum().liars()));
+    int rank = enoughOf(listing.size());
     long[] sizes = new long[view.holdings().count()];
     long[] listed = new long[listing.size()];
     for (int ordinal = 0; rank > 0 && ordinal < sizes.length; ordinal++) {
@@ -50,6 +52,29 @@ final class Spread {
       sizes[ordinal] = highest(listed, rank);
     }
     return sizes;
+  }
+
+  /**
+   * Whether as many peers list the whole of this branch of a forked log, which sizes cannot tell.
+   */
+  boolean lists(int ordinal, Entry entry) {
+    Holdings held = view.holdings();
+    long listing =
+        reached.stream()
+            .map(WitnessLog::newest)
+            .filter(Objects::nonNull)
+            .flatMap(newest ->
+                newest.spelled().getOrDefault(ordinal, List.of()).stream()
+                    .filter(tip -> tip.size() >= entry.size())
+                    .map(held::branchWith)
+                    .filter(branch -> branch != null && branch.holds(entry.size(), entry.root()))
+                    .limit(1))
+            .count();
+    return listing >= Math.max(1, enoughOf(reached.size()));
+  }
+
+  private int enoughOf(int peers) {
+    return Math.min(peers, Math.max(1, 2 * view.roster().quorum().liars()));
   }
 
   /** Admits no inventory of a hub that lists a backlog, if the others are enough for a proof. */
