@@ -84,9 +84,8 @@ Listings, in `large-store.md`, removed that.
 ## Forks
 
 A repeat on a record's own branch never counts, so it is settled when it is indexed. A repeat across
-branches counts or not depending on the frontier, and the loser may already be inside a fold. Those
-pairs are stored apart, and a query takes the losers back out, for forked units only. If a branch
-ends in a long run of losers for one key, a query refolds once for each of them.
+branches counts or not depending on the frontier, and the loser may already be inside a fold. Until 0.3 a
+query took all losers back out, one by one. They are now [marked and judged once](bounded-reads.md).
 
 The index names branches by their roots, and not by the replica's branch ids, which can change. The
 same check finds an index that is ahead of the replica, or from another one.

@@ -7,6 +7,10 @@
  * {@code Follower}, {@code ReadRun}, {@code RunIndexer} and {@code Epoch}; answers come out by
  * {@code Lookup} and {@code SeriesReader}. {@code Fold} and {@code SortedPostings} keep a reader
  * from having to read a whole series.
+ *
+ * <p>A record that others bear on is <i>marked</i>, and {@code Verdicts} judges it at the reader's
+ * frontier. {@code Selector} sums up all others from a {@code SubtotalTree}, and keeps what it has
+ * judged in {@code Judgements}.
  */
 @NullMarked
 package muster.hub.index;
