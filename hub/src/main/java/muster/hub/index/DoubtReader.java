@@ -141,8 +141,8 @@ final class DoubtReader {
     }
     OnTop onTop = sum.onTop();
     findInAnyOp(onTop);
-    if (series.hasMarks()) {
-      findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
+    if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
+findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {
       findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
@@ -197,7 +197,9 @@ final class DoubtReader {
   private void findInAnyOp(OnTop onTop) {
     if (series.hasMarks() || source.relations().hasMarksOfUnknownSeries()) {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
-      findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
+      }
+if (isPossible(Cause.NAME_CONFLICT)) {
+findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
     }
     if (series.series().op() != Op.ADD || series.hasBatches()) {
       new BatchDoubts(series, onTop, this::note).findRivalVersions();
@@ -221,7 +223,11 @@ final class DoubtReader {
     }
   }
 
-  private boolean hasAny(Selection selection) {
+  private boolean isPossible(Cause cause) {
+return source.relations().hasKeys(IndexKeys.possible(series.key(), cause));
+}
+
+private boolean hasAny(Selection selection) {
     return !selector.totals(selection).isEmpty();
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.merge.Cause;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series              it has a take, a count or a batch, so it may be in doubt with no mark
- * f series epoch         a {@link Fold} of all chunks of the series up to and with that epoch
+  * e series cause        two records with one label could be in doubt for that cause
+ * f series epoch          a {@link Fold} of all chunks of the series up to and with that epoch
  * h series              it is likely to have many marks; see {@link HeavySeries}
  * l series strand last  part of a {@link SortedPostings}
  * m series slot         a mark: others may bear on a record there, so readers must judge it
@@ -45,7 +47,8 @@ final class IndexKeys {
   private static final byte CHUNK = 'c';
 
   private static final byte DOUBTFUL = 'd';
-  private static final byte FOLD = 'f';
+  private static final byte POSSIBLE = 'e';
+private static final byte FOLD = 'f';
 
   private static final byte HEAVY = 'h';
   private static final byte LISTING = 'l';
@@ -215,7 +218,11 @@ final class IndexKeys {
     return key != null && key[0] == HEAVY ? retagged(key, CHUNK) : null;
   }
 
-  static byte[] doubtful(byte[] series) {
+  static byte[] possible(byte[] series, Cause cause) {
+return new Encoder().raw(retagged(series, POSSIBLE)).text(cause.text()).toByteArray();
+}
+
+static byte[] doubtful(byte[] series) {
     return retagged(series, DOUBTFUL);
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.function.Predicate;
 import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -17,7 +18,12 @@ record LabelHolders(List<Holder> first, boolean overflowed) {
   /** One of them. */
   record Holder(boolean includer, RecordLink link) {}
 
-  byte[] encode() {
+  /** Whether the first that is no includer passes a test, or is not known. */
+boolean firstMay(Predicate<RecordLink> test) {
+return first.stream().filter(holder -> !holder.includer).findFirst().map(holder -> test.test(holder.link)).orElse(overflowed);
+}
+
+byte[] encode() {
     return new Encoder(48)
         .bool(overflowed)
         .list(first, (holder, out) -> out.bool(holder.includer).bytes(holder.link.encode()))

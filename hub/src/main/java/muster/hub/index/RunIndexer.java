@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.merge.Cause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +40,7 @@ final class RunIndexer {
   private final Entries entries;
   private final RequestIds requestIds;
   private final Map<ImportBatch, Long> batchNumbers = new HashMap<>();
-  private final Set<Bytes> doubtful = new HashSet<>();
+  private final Set<Bytes> noted = new HashSet<>();
 
   RunIndexer(BufferedStore store, Holdings holdings, IndexedLog log, IndexedLog.Gap gap) {
     this.holdings = holdings;
@@ -66,11 +67,10 @@ final class RunIndexer {
         Postings.write(new Encoder(24 + body.length), group, position, body).toByteArray();
     entries.postings().add(new Pair(item.series(), posting));
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {
-      join(
-          FactLabel.ofRequestId(item.series(), record.requestId()),
-          false,
-          item.series(),
-          link(position, posting));
+      FactLabel id = FactLabel.ofRequestId(item.series(), record.requestId());
+if (join(id, false, item.series(), link(position, posting)).firstMay(first -> first.unit() != strand.unit())) {
+notePossible(item.series(), Cause.ENTERED_TWICE);
+}
     }
     if (record.details().origin() != null) {
       joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
@@ -86,10 +86,9 @@ final class RunIndexer {
     if (corrects || (group.traits() & JUDGED_TRAITS) != 0) {
       entries.mark(item.series(), new Slot(strand.unit(), position));
     }
-    if ((group.batch() != Group.NO_BATCH || (group.traits() & DOUBTFUL_TRAITS) != 0)
-        && doubtful.add(Bytes.of(item.series()))) {
-      entries.pairs().add(new Pair(IndexKeys.doubtful(item.series()), new byte[0]));
-    }
+    if (group.batch() != Group.NO_BATCH || (group.traits() & DOUBTFUL_TRAITS) != 0) {
+noteOnce(IndexKeys.doubtful(item.series()));
+}
   }
 
   private void noteRelations(ReadRun.Item item, long position, byte[] posting) {
@@ -102,7 +101,10 @@ final class RunIndexer {
       markSuperseded(series, target);
     }
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
-      join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
+      RecordLink own = link(position, posting);
+if (join(FactLabel.ofName(series, details.name()), false, series, own).firstMay(first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
+notePossible(series, Cause.NAME_CONFLICT);
+}
     }
 
     if (details.count() != null) {
@@ -116,7 +118,22 @@ final class RunIndexer {
     noteTake(item, position, posting);
   }
 
-  private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
+  private static boolean mayDiffer(Posting one, Posting other) {
+return !one.isAdd() || !one.amount().equals(other.amount()) || one.has(Trait.NAME_AND_BLOB) || other.has(Trait.NAME_AND_BLOB);
+}
+
+/** Without this note, readers spare themselves a pass over the series' marked records. */
+private void notePossible(byte[] series, Cause cause) {
+noteOnce(IndexKeys.possible(series, cause));
+}
+
+private void noteOnce(byte[] key) {
+if (noted.add(Bytes.of(key))) {
+entries.pairs().add(new Pair(key, new byte[0]));
+}
+}
+
+private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
     for (String name : count.names()) {
       join(FactLabel.ofName(series, name), true, series, link(position, posting));
       join(FactLabel.ofRequestId(series, name), true, series, link(position, posting));
@@ -139,8 +156,9 @@ final class RunIndexer {
     }
   }
 
-  /** The first record with a label costs one look-up and one entry. Only a second marks them. */
-  private void join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
+  /** The first record with a label costs one look-up and one entry. Only a second marks them.
+ * Returns those that had it before. */
+private LabelHolders join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
     byte[] key = IndexKeys.holders(label);
     LabelHolders before = LabelHolders.decode(entries.get(key));
     List<LabelHolders.Holder> all = new ArrayList<>(before.first());
@@ -151,14 +169,15 @@ final class RunIndexer {
     }
     if (all.size() <= LabelHolders.MAX_LISTED) {
       entries.put(key, new LabelHolders(all, false).encode());
-      return;
-    }
+return before;
+}
     for (LabelHolders.Holder holder : before.overflowed() ? List.of(all.getLast()) : all) {
       entries.pairs().add(holder.link().under(IndexKeys.labelled(label, holder.includer())));
     }
     if (!before.overflowed()) {
       entries.put(key, new LabelHolders(before.first(), true).encode());
-    }
+}
+return before;
   }
 
   /** The record with that id stands in for the first with the label, whether or not it has come. */

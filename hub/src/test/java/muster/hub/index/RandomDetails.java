@@ -50,8 +50,9 @@ final class RandomDetails {
     RESTATEMENT,
     OTHER_OP,
     OTHER_KEY,
-    WRONG_CLOCK
-  }
+    WRONG_CLOCK,
+BLOB
+}
 
   private final Random random;
   private final List<RecordId> ids;
@@ -59,6 +60,7 @@ final class RandomDetails {
   private final Map<Feature, Integer> percent = new EnumMap<>(Feature.class);
   private final Op usualOp;
   private final int labels;
+private final int amounts;
 
   /** The caller adds each record that it is given to these lists. */
   RandomDetails(Random random, List<RecordId> ids, List<FieldRecord> written) {
@@ -70,7 +72,8 @@ final class RandomDetails {
     }
     percent.merge(Feature.SHEET, percent.get(Feature.ROW) > 0 ? 4 : 0, Math::max);
     usualOp = pick(List.of(Op.ADD, Op.ADD, Op.ADD, Op.SET, Op.LOG));
-    labels = pick(List.of(4, 40, 200));
+    amounts = pick(List.of(1, 5, 5, 5));
+labels = pick(List.of(4, 40, 200));
   }
 
   FieldRecord next(List<FieldRecord> log) {
@@ -132,9 +135,7 @@ final class RandomDetails {
         time(),
         take ? takeId() + ":" + random.nextInt(9) : has(Feature.REQUEST_ID) ? label() : "",
         supersedes,
-        value().getBytes(UTF_8),
-        new byte[0],
-        details);
+        value().getBytes(UTF_8), new byte[has(Feature.BLOB) ? 1 : 0], details);
   }
 
   private FieldRecord old(String key, Op op) {
@@ -193,7 +194,7 @@ final class RandomDetails {
   }
 
   private String value() {
-    return Integer.toString(random.nextInt(5) - 2);
+    return Integer.toString(random.nextInt(amounts) - 2);
   }
 
   private String oldName() {
