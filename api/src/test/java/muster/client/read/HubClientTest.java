@@ -1,7 +1,5 @@
 package muster.client.read;
 
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -17,6 +15,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -132,23 +132,29 @@ class HubClientTest {
   }
 
   @Test
-void aHubOfTheLastReleaseIsAskedForDoubtsAgainWithoutCauses() throws IOException {
-List<String> asked = new ArrayList<>();
-HubClient client = clientOf(exchange -> {
-asked.add(exchange.getRequestURI().getQuery());
-String error = asked.size() == 1 ? "Unknown parameter causes. /v1/query takes []." : "Later.";
-exchange.sendResponseHeaders(400, 0);
-try (var reply = exchange.getResponseBody()) {
-reply.write("{\"error\":\"%s\"}".formatted(error).getBytes(UTF_8));
-}
-});
-Question doubts = Question.of(new Question.DoubtsOn("road", "R1"));
+  void aHubOfTheLastReleaseIsAskedForDoubtsAgainWithoutCauses() throws IOException {
+    List<String> asked = new ArrayList<>();
+    HubClient client =
+        clientOf(exchange -> {
+          asked.add(exchange.getRequestURI().getQuery());
+          String error =
+              asked.size() == 1 ? "Unknown parameter causes. /v1/query takes []." : "Later.";
+          exchange.sendResponseHeaders(400, 0);
+          try (var reply = exchange.getResponseBody()) {
+            reply.write("{\"error\":\"%s\"}".formatted(error).getBytes(UTF_8));
+          }
+        });
+    Question doubts = Question.of(new Question.DoubtsOn("road", "R1"));
 
-assertThatIOException().isThrownBy(() -> client.query(doubts, ReadOptions.RECENT)).withMessageContaining("Later.");
-assertThat(asked).extracting(query -> query.contains("causes=true")).containsExactly(true, false);
-}
+    assertThatIOException()
+        .isThrownBy(() -> client.query(doubts, ReadOptions.RECENT))
+        .withMessageContaining("Later.");
+    assertThat(asked)
+        .extracting(query -> query.contains("causes=true"))
+        .containsExactly(true, false);
+  }
 
-private HubClient clientOf(HttpHandler replies) throws IOException {
+  private HubClient clientOf(HttpHandler replies) throws IOException {
     hub.createContext("/", replies);
     hub.start();
     return new HubClient(new ApiAccess(url, "token", null), HubClient.DEFAULT_TIMEOUT);

@@ -1,10 +1,6 @@
 package muster.cli.read;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import muster.client.read.Evidence;
-import java.nio.file.Files;
-import java.net.http.HttpClient;
-import muster.client.read.Reading;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -14,8 +10,10 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +21,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.read.ApiJson;
+import muster.client.read.Evidence;
+import muster.client.read.Reading;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -200,54 +200,79 @@ class QueryFormatsTest {
   }
 
   @Test
-void aHistoryShowsNamesSheetsAndCountsAndADoubtSaysWhatSettlesIt() throws IOException {
-String delivery = "{'kind':'stock','key':'rice','op':'add','value':%d,'name':'WB-881'}";
-cluster.save(0, delivery.formatted(100));
-cluster.save(1, delivery.formatted(90));
-cluster.awaitCurrent(0);
-assertThat(muster("query", hub, "--kind=stock").out()).contains("rice: u1 #", "has its name \"WB-881\". Settle it with `muster count`.");
-assertThat(muster("query", hub, "--kind=stock", "--json").json().at("/doubts/0/cause").asText()).isEqualTo("name_conflict");
+  void aHistoryShowsNamesSheetsAndCountsAndADoubtSaysWhatSettlesIt() throws IOException {
+    String delivery = "{'kind':'stock','key':'rice','op':'add','value':%d,'name':'WB-881'}";
+    cluster.save(0, delivery.formatted(100));
+    cluster.save(1, delivery.formatted(90));
+    cluster.awaitCurrent(0);
+    assertThat(muster("query", hub, "--kind=stock").out())
+        .contains("rice: u1 #", "has its name \"WB-881\". Settle it with `muster count`.");
+    assertThat(muster("query", hub, "--kind=stock", "--json").json().at("/doubts/0/cause").asText())
+        .isEqualTo("name_conflict");
 
-Path unit = cluster.folder.unit(2);
-muster("count", unit, "--hub", hub, "--kind=stock", "--key=rice", "--value=95", "--wait=60s").exitedWith(0);
-Path ledger = Files.writeString(temp.resolve("ledger.csv"), "item,n\noil,3\n");
-muster("import", unit, ledger, "--sheet=ledger", "--kind=stock", "--op=add", "--key=item", "--value=n", "--wait=60s").exitedWith(0);
-muster("import", unit, "--sheet=ledger", "--kind=stock", "--undo", "--wait=60s").exitedWith(0);
-cluster.awaitCurrent(0);
+    Path unit = cluster.folder.unit(2);
+    muster("count", unit, "--hub", hub, "--kind=stock", "--key=rice", "--value=95", "--wait=60s")
+        .exitedWith(0);
+    Path ledger = Files.writeString(temp.resolve("ledger.csv"), "item,n\noil,3\n");
+    muster(
+            "import",
+            unit,
+            ledger,
+            "--sheet=ledger",
+            "--kind=stock",
+            "--op=add",
+            "--key=item",
+            "--value=n",
+            "--wait=60s")
+        .exitedWith(0);
+    muster("import", unit, "--sheet=ledger", "--kind=stock", "--undo", "--wait=60s").exitedWith(0);
+    cluster.awaitCurrent(0);
 
-assertThat(csv(0, "--kind=stock", "--history"))
-.extracting(row -> row.getField("key"), row -> row.getField("op"), row -> row.getField("sheet"), row -> row.getField("warning"))
-.containsExactly(
-tuple("ledger", "sheet", "", "This record does not count: superseded."), tuple("ledger", "sheet", "", ""),
-tuple("oil", "add", "ledger", "This record does not count: void."),
-tuple("rice", "add", "", ""), tuple("rice", "add", "", "This record does not count: duplicate."), tuple("rice", "count", "", ""));
-assertThat(muster("query", hub, "--kind=stock", "--history").out()).contains("name WB-881 [duplicate]", "sheet ledger [void]", "rice count 95");
-}
+    assertThat(csv(0, "--kind=stock", "--history"))
+        .extracting(
+            row -> row.getField("key"),
+            row -> row.getField("op"),
+            row -> row.getField("sheet"),
+            row -> row.getField("warning"))
+        .containsExactly(
+            tuple("ledger", "sheet", "", "This record does not count: superseded."),
+            tuple("ledger", "sheet", "", ""),
+            tuple("oil", "add", "ledger", "This record does not count: void."),
+            tuple("rice", "add", "", ""),
+            tuple("rice", "add", "", "This record does not count: duplicate."),
+            tuple("rice", "count", "", ""));
+    assertThat(muster("query", hub, "--kind=stock", "--history").out())
+        .contains("name WB-881 [duplicate]", "sheet ledger [void]", "rice count 95");
+  }
 
-@Test
-void aProgramOfTheLastReleaseGetsItsOwnFormOfNoDoubtOrIsToldToUpgrade() throws Exception {
-cluster.save(0, set("ford", "F1", "1"), set("ford", "F2", "1"), set("ford", "f2", "2"));
-cluster.awaitCurrent(0);
+  @Test
+  void aProgramOfTheLastReleaseGetsItsOwnFormOfNoDoubtOrIsToldToUpgrade() throws Exception {
+    cluster.save(0, set("ford", "F1", "1"), set("ford", "F2", "1"), set("ford", "f2", "2"));
+    cluster.awaitCurrent(0);
 
-HttpResponse<byte[]> clear = askAsTheLastRelease("F1");
-Evidence signed = ApiJson.MAPPER.readValue(clear.body(), Reading.class).evidence();
-assertThat(signed.decoded().results()).isEmpty();
+    HttpResponse<byte[]> clear = askAsTheLastRelease("F1");
+    Evidence signed = ApiJson.MAPPER.readValue(clear.body(), Reading.class).evidence();
+    assertThat(signed.decoded().results()).isEmpty();
 
-HttpResponse<byte[]> doubted = askAsTheLastRelease("F2");
-assertThat(doubted.statusCode()).isEqualTo(400);
-assertThat(new String(doubted.body(), UTF_8)).contains("may be in doubt", "Upgrade");
-}
+    HttpResponse<byte[]> doubted = askAsTheLastRelease("F2");
+    assertThat(doubted.statusCode()).isEqualTo(400);
+    assertThat(new String(doubted.body(), UTF_8)).contains("may be in doubt", "Upgrade");
+  }
 
-private static HttpResponse<byte[]> askAsTheLastRelease(String key) throws Exception {
-JsonNode api = ApiJson.MAPPER.readTree(hub.resolve("api.json").toFile());
-String query = "/v1/query?kind=ford&doubts=true&canonical_only=true&key=" + key;
-try (HttpClient http = HttpClient.newHttpClient()) {
-return http.send(HttpRequest.newBuilder(URI.create(api.path("url").asText() + query)).header("Authorization", "Bearer " + api.path("token").asText()).build(), HttpResponse.BodyHandlers.ofByteArray());
-}
-}
+  private static HttpResponse<byte[]> askAsTheLastRelease(String key) throws Exception {
+    JsonNode api = ApiJson.MAPPER.readTree(hub.resolve("api.json").toFile());
+    String query = "/v1/query?kind=ford&doubts=true&canonical_only=true&key=" + key;
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(
+          HttpRequest.newBuilder(URI.create(api.path("url").asText() + query))
+              .header("Authorization", "Bearer " + api.path("token").asText())
+              .build(),
+          HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
 
-@Test
-void noOptionIsIgnored() {
+  @Test
+  void noOptionIsIgnored() {
     muster("query", hub, "--kind=site", "--format=xml").exitedWith(2);
     muster("query", hub, "--kind=site", "--format=csv", "--json").exitedWith(2);
     muster("query", hub, "--kind=site", "--format=csv", "--lat=y", "--lon=x").exitedWith(2);

@@ -142,7 +142,7 @@ final class DoubtReader {
     OnTop onTop = sum.onTop();
     findInAnyOp(onTop);
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
-findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
+      findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
     }
     if (series.hasAny(Trait.OLD_CORRECTION)) {
       findFirst(Cause.OLD_CORRECTION, onTop.with(Trait.OLD_CORRECTION));
@@ -197,9 +197,9 @@ findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
   private void findInAnyOp(OnTop onTop) {
     if (series.hasMarks() || source.relations().hasMarksOfUnknownSeries()) {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
-      }
-if (isPossible(Cause.NAME_CONFLICT)) {
-findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
+    }
+    if (isPossible(Cause.NAME_CONFLICT)) {
+      findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
     }
     if (series.series().op() != Op.ADD || series.hasBatches()) {
       new BatchDoubts(series, onTop, this::note).findRivalVersions();
@@ -224,10 +224,10 @@ findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
   }
 
   private boolean isPossible(Cause cause) {
-return source.relations().hasKeys(IndexKeys.possible(series.key(), cause));
-}
+    return source.relations().hasKeys(IndexKeys.possible(series.key(), cause));
+  }
 
-private boolean hasAny(Selection selection) {
+  private boolean hasAny(Selection selection) {
     return !selector.totals(selection).isEmpty();
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.merge.Cause;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series              it has a take, a count or a batch, so it may be in doubt with no mark
-  * e series cause        two records with one label could be in doubt for that cause
+ * e series cause        two records with one label could be in doubt for that cause
  * f series epoch          a {@link Fold} of all chunks of the series up to and with that epoch
  * h series              it is likely to have many marks; see {@link HeavySeries}
  * l series strand last  part of a {@link SortedPostings}
@@ -48,7 +48,7 @@ final class IndexKeys {
 
   private static final byte DOUBTFUL = 'd';
   private static final byte POSSIBLE = 'e';
-private static final byte FOLD = 'f';
+  private static final byte FOLD = 'f';
 
   private static final byte HEAVY = 'h';
   private static final byte LISTING = 'l';
@@ -219,10 +219,10 @@ private static final byte FOLD = 'f';
   }
 
   static byte[] possible(byte[] series, Cause cause) {
-return new Encoder().raw(retagged(series, POSSIBLE)).text(cause.text()).toByteArray();
-}
+    return new Encoder().raw(retagged(series, POSSIBLE)).text(cause.text()).toByteArray();
+  }
 
-static byte[] doubtful(byte[] series) {
+  static byte[] doubtful(byte[] series) {
     return retagged(series, DOUBTFUL);
   }
 

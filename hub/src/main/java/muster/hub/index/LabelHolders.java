@@ -1,7 +1,7 @@
 package muster.hub.index;
 
-import java.util.function.Predicate;
 import java.util.List;
+import java.util.function.Predicate;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The records that have one {@link FactLabel}, and the counts that include it, in the order in
  * which they were indexed. Most labels have one or two, which one look-up then finds.
  *
- * @param overflowed whether there are more, so that all are links under the label's own keys
+ * @param overflowed whether there are more, which are links under the label's own keys. No holder
+ *     ever moves there, since a read's cursor may be older than its look-up
  */
 record LabelHolders(List<Holder> first, boolean overflowed) {
   static final int MAX_LISTED = 4;
@@ -19,11 +20,15 @@ record LabelHolders(List<Holder> first, boolean overflowed) {
   record Holder(boolean includer, RecordLink link) {}
 
   /** Whether the first that is no includer passes a test, or is not known. */
-boolean firstMay(Predicate<RecordLink> test) {
-return first.stream().filter(holder -> !holder.includer).findFirst().map(holder -> test.test(holder.link)).orElse(overflowed);
-}
+  boolean firstMay(Predicate<RecordLink> test) {
+    return first.stream()
+        .filter(holder -> !holder.includer)
+        .findFirst()
+        .map(holder -> test.test(holder.link))
+        .orElse(overflowed);
+  }
 
-byte[] encode() {
+  byte[] encode() {
     return new Encoder(48)
         .bool(overflowed)
         .list(first, (holder, out) -> out.bool(holder.includer).bytes(holder.link.encode()))

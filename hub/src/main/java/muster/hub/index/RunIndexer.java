@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.merge.Cause;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +17,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Cause;
 import muster.proof.merge.Series;
 import muster.proof.merge.Subtraction;
 import muster.protocol.replica.Branch;
@@ -68,9 +68,10 @@ final class RunIndexer {
     entries.postings().add(new Pair(item.series(), posting));
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {
       FactLabel id = FactLabel.ofRequestId(item.series(), record.requestId());
-if (join(id, false, item.series(), link(position, posting)).firstMay(first -> first.unit() != strand.unit())) {
-notePossible(item.series(), Cause.ENTERED_TWICE);
-}
+      if (join(id, false, item.series(), link(position, posting))
+          .firstMay(first -> first.unit() != strand.unit())) {
+        notePossible(item.series(), Cause.ENTERED_TWICE);
+      }
     }
     if (record.details().origin() != null) {
       joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
@@ -87,8 +88,8 @@ notePossible(item.series(), Cause.ENTERED_TWICE);
       entries.mark(item.series(), new Slot(strand.unit(), position));
     }
     if (group.batch() != Group.NO_BATCH || (group.traits() & DOUBTFUL_TRAITS) != 0) {
-noteOnce(IndexKeys.doubtful(item.series()));
-}
+      noteOnce(IndexKeys.doubtful(item.series()));
+    }
   }
 
   private void noteRelations(ReadRun.Item item, long position, byte[] posting) {
@@ -102,9 +103,10 @@ noteOnce(IndexKeys.doubtful(item.series()));
     }
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       RecordLink own = link(position, posting);
-if (join(FactLabel.ofName(series, details.name()), false, series, own).firstMay(first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
-notePossible(series, Cause.NAME_CONFLICT);
-}
+      if (join(FactLabel.ofName(series, details.name()), false, series, own)
+          .firstMay(first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
+        notePossible(series, Cause.NAME_CONFLICT);
+      }
     }
 
     if (details.count() != null) {
@@ -119,21 +121,24 @@ notePossible(series, Cause.NAME_CONFLICT);
   }
 
   private static boolean mayDiffer(Posting one, Posting other) {
-return !one.isAdd() || !one.amount().equals(other.amount()) || one.has(Trait.NAME_AND_BLOB) || other.has(Trait.NAME_AND_BLOB);
-}
+    return !one.isAdd()
+        || !one.amount().equals(other.amount())
+        || one.has(Trait.NAME_AND_BLOB)
+        || other.has(Trait.NAME_AND_BLOB);
+  }
 
-/** Without this note, readers spare themselves a pass over the series' marked records. */
-private void notePossible(byte[] series, Cause cause) {
-noteOnce(IndexKeys.possible(series, cause));
-}
+  /** Without this note, readers spare themselves a pass over the series' marked records. */
+  private void notePossible(byte[] series, Cause cause) {
+    noteOnce(IndexKeys.possible(series, cause));
+  }
 
-private void noteOnce(byte[] key) {
-if (noted.add(Bytes.of(key))) {
-entries.pairs().add(new Pair(key, new byte[0]));
-}
-}
+  private void noteOnce(byte[] key) {
+    if (noted.add(Bytes.of(key))) {
+      entries.pairs().add(new Pair(key, new byte[0]));
+    }
+  }
 
-private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
+  private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
     for (String name : count.names()) {
       join(FactLabel.ofName(series, name), true, series, link(position, posting));
       join(FactLabel.ofRequestId(series, name), true, series, link(position, posting));
@@ -156,9 +161,11 @@ private void noteIncludes(Count count, byte[] series, long position, byte[] post
     }
   }
 
-  /** The first record with a label costs one look-up and one entry. Only a second marks them.
- * Returns those that had it before. */
-private LabelHolders join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
+  /**
+   * The first record with a label costs one look-up and one entry. Only a second marks them.
+   * Returns those that had it before.
+   */
+  private LabelHolders join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
     byte[] key = IndexKeys.holders(label);
     LabelHolders before = LabelHolders.decode(entries.get(key));
     List<LabelHolders.Holder> all = new ArrayList<>(before.first());
@@ -169,15 +176,13 @@ private LabelHolders join(FactLabel label, boolean includes, byte[] series, Reco
     }
     if (all.size() <= LabelHolders.MAX_LISTED) {
       entries.put(key, new LabelHolders(all, false).encode());
-return before;
-}
-    for (LabelHolders.Holder holder : before.overflowed() ? List.of(all.getLast()) : all) {
-      entries.pairs().add(holder.link().under(IndexKeys.labelled(label, holder.includer())));
+      return before;
     }
+    entries.pairs().add(own.under(IndexKeys.labelled(label, includes)));
     if (!before.overflowed()) {
       entries.put(key, new LabelHolders(before.first(), true).encode());
-}
-return before;
+    }
+    return before;
   }
 
   /** The record with that id stands in for the first with the label, whether or not it has come. */

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
@@ -155,17 +156,19 @@ final class Tracer {
     LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
     holders.first().forEach(holder -> note(holder.link().slot()));
     Predicate<RecordLink> wanted = link -> test.test(Posting.of(series, link));
-    if (holders.overflowed()) {
-      return firstOnEachStrand(
-          IndexKeys.labelled(label, includers), scope::standingEnd, wanted, limit);
+    List<Spot> found =
+        holders.first().stream()
+            .filter(holder -> holder.includer() == includers)
+            .map(LabelHolders.Holder::link)
+            .filter(link -> isWithin(link) && wanted.test(link))
+            .limit(limit)
+            .map(RecordLink::spot)
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (holders.overflowed() && found.size() < limit) {
+      byte[] rest = IndexKeys.labelled(label, includers);
+      found.addAll(firstOnEachStrand(rest, scope::standingEnd, wanted, limit - found.size()));
     }
-    return holders.first().stream()
-        .filter(holder -> holder.includer() == includers)
-        .map(LabelHolders.Holder::link)
-        .filter(link -> isWithin(link) && wanted.test(link))
-        .limit(limit)
-        .map(RecordLink::spot)
-        .toList();
+    return found;
   }
 
   private List<Spot> firstOnEachStrand(

@@ -29,8 +29,8 @@ enum Trait {
   RESTATES,
   /** What {@code resolve} added to a sum in version 1. */
   OLD_CORRECTION,
-/** It has both. */
-NAME_AND_BLOB;
+  /** It has both. */
+  NAME_AND_BLOB;
 
   @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
   int bit() {
@@ -47,7 +47,7 @@ NAME_AND_BLOB;
     int traits = details.name().isEmpty() ? 0 : NAMED.bit();
     traits |= record.requestId().isEmpty() ? 0 : HAS_ID.bit();
     traits |= details.name().isEmpty() || record.blob().length == 0 ? 0 : NAME_AND_BLOB.bit();
-traits |= details.origin() == null ? 0 : COPY.bit();
+    traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
     if (record.op() != Op.ADD) {
       return record.op() == Op.COUNT ? traits | COUNT.bit() : traits;

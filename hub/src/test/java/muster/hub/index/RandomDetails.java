@@ -51,8 +51,8 @@ final class RandomDetails {
     OTHER_OP,
     OTHER_KEY,
     WRONG_CLOCK,
-BLOB
-}
+    BLOB
+  }
 
   private final Random random;
   private final List<RecordId> ids;
@@ -60,7 +60,7 @@ BLOB
   private final Map<Feature, Integer> percent = new EnumMap<>(Feature.class);
   private final Op usualOp;
   private final int labels;
-private final int amounts;
+  private final int amounts;
 
   /** The caller adds each record that it is given to these lists. */
   RandomDetails(Random random, List<RecordId> ids, List<FieldRecord> written) {
@@ -73,7 +73,7 @@ private final int amounts;
     percent.merge(Feature.SHEET, percent.get(Feature.ROW) > 0 ? 4 : 0, Math::max);
     usualOp = pick(List.of(Op.ADD, Op.ADD, Op.ADD, Op.SET, Op.LOG));
     amounts = pick(List.of(1, 5, 5, 5));
-labels = pick(List.of(4, 40, 200));
+    labels = pick(List.of(4, 40, 200));
   }
 
   FieldRecord next(List<FieldRecord> log) {
@@ -135,7 +135,9 @@ labels = pick(List.of(4, 40, 200));
         time(),
         take ? takeId() + ":" + random.nextInt(9) : has(Feature.REQUEST_ID) ? label() : "",
         supersedes,
-        value().getBytes(UTF_8), new byte[has(Feature.BLOB) ? 1 : 0], details);
+        value().getBytes(UTF_8),
+        new byte[has(Feature.BLOB) ? 1 : 0],
+        details);
   }
 
   private FieldRecord old(String key, Op op) {

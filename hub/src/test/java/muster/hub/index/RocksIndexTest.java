@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.RocksHome;
 import muster.proof.merge.Answer;
+import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -30,6 +32,38 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The index on real RocksDB files, and on its own thread. */
 class RocksIndexTest {
+  /** Its cursors see the store as it was when they were opened, while look-ups see it as it is. */
+  @Test
+  void whatIsIndexedInTheMidstOfAReadChangesNoAnswer(@TempDir Path folders) {
+    Keys key = Keys.one(RandomDetails.KIND, "a");
+    for (int seed = 0; seed < 30; seed++) {
+      RandomLogs logs = RandomLogs.withDetails(seed);
+      try (Index index = logs.index(new RocksHome(folders.resolve("index" + seed)))) {
+        List<RandomLogs.Cut> held = logs.deliveries(8);
+        IndexTest.catchUp(index, logs.holdings(held.getFirst()));
+        for (int i = 1; i < held.size(); i++) {
+          RandomLogs.Cut at = held.get(i - 1);
+          Holdings later = logs.holdings(held.get(i));
+          Query query =
+              i % 2 == 0
+                  ? new Query.History(key, Page.FIRST)
+                  : new Query.Doubts(key, Page.FIRST, DoubtRules.THIRD);
+          Answer answer =
+              index.read(
+                  at.frontier(),
+                  at.roster(),
+                  source -> {
+                    IntStream.rangeClosed('a', 'z')
+                        .forEach(tag -> source.relations().hasKeys(new byte[] {(byte) tag}));
+                    IndexTest.catchUp(index, later);
+                    return new Lookup(query, source).answer();
+                  });
+          assertThat(answer).as("seed %d, step %d", seed, i).isEqualTo(at.merge(query));
+        }
+      }
+    }
+  }
+
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Query EVERYTHING = new Query.History(Keys.all("road"), Page.FIRST);
 
