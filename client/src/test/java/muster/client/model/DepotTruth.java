@@ -1,9 +1,11 @@
 package muster.client.model;
 
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -106,7 +108,7 @@ final class DepotTruth {
   }
 
   private List<Meaning> said(MemoryHub.View view) {
-    Set<RecordId> originals = new HashSet<>();
+    Map<RecordId, FieldRecord> byOriginal = new HashMap<>();
     for (WholeLog branch : view.branches()) {
       Entry cutOff = view.roster().unit(branch.unit()).cutOff();
       int size = cutOff == null ? branch.size() : (int) Math.min(cutOff.size(), branch.size());
@@ -114,12 +116,30 @@ final class DepotTruth {
       if (cutOff == null || standing.entry().equals(cutOff)) {
         List<RecordId> ids = standing.ids();
         for (int i = 0; i < size; i++) {
-          originals.add(
-              Objects.requireNonNullElse(branch.records().get(i).details().origin(), ids.get(i)));
+          FieldRecord record = branch.records().get(i);
+          byOriginal.put(Objects.requireNonNullElse(record.details().origin(), ids.get(i)), record);
         }
       }
     }
-    return originals.stream().map(meanings::get).filter(Objects::nonNull).toList();
+    return byOriginal.keySet().stream()
+        .filter(meanings::containsKey)
+        .map(id ->
+            meanings.get(id) instanceof Ledger ledger
+                ? withRowsThatStand(ledger, byOriginal.get(id), byOriginal.values())
+                : meanings.get(id))
+        .toList();
+  }
+
+  /** A cut-off that is lowered after a carry can exclude rows whose sheet record has a copy. */
+  private static Ledger withRowsThatStand(Ledger ledger, FieldRecord sheet, Collection<FieldRecord> standing) {
+    Set<String> names =
+        standing.stream()
+            .map(FieldRecord::details)
+            .filter(row -> row.row() != null && sheet.details().sheet().parts().contains(row.row().part()))
+            .map(Details::name)
+            .collect(Collectors.toSet());
+    List<Entered> rows = ledger.rows.stream().filter(row -> names.contains(row.move.handle)).toList();
+    return new Ledger(rows, ledger.edition, ledger.serial);
   }
 
   private static <T> Stream<T> only(Class<T> type, List<Meaning> said) {
