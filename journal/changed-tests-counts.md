@@ -17,7 +17,7 @@ Where an old test made a doubt with hand-written import ids, so that `resolve` w
 | `OwnRecordsTest.aResolutionDoesNotBuryAnUnseenLookAlike` | `ResolverTest.aResolutionBuriesNoUnseen…` | |
 | `OwnRecordsTest.aSumIsCorrectedOnlyAsItWasSeen…`, `aRetryThatWasSeenVouches…`, `aWholeNumberSettlesASum…`, `aDoubledSumBesideAStocktake…` | `ResolverTest`, under like names | |
 | `OwnRecordsTest.aDeliveryThatWaitedDuringACount…`, `butNotARetryThatCounts…`, `butAnImportOfThatTime…` | `CounterTest`, under like names | |
-| `OwnRecordsTest.whatMovesWhileAResolutionWaits…` | The same, and in `CounterTest` and `ResolverTest` | The fast clock is now another unit's, since a unit with one has all of its records covered. An undo is no longer an addition |
+| `OwnRecordsTest.whatMovesWhileAResolutionWaits…` | The same, and in `CounterTest` and `ResolverTest` | An undo is no longer an addition |
 | `OwnRecordsTest.aDoubtEndsThoughAUnitWithASlowClock…`, `alsoIfItsRecordsAreDatedBefore…` | `CounterTest.aDoubtEndsThough…` | It now takes `--time` and `--rest-later`, since [no clock may end a doubt by itself](counts.md#the-moment-of-a-count-with-no-proof) |
 | `OwnRecordsTest.butLateWaybillsAreNoSign…`, `soDoesOneWhoseClockWasAhead` (expected to fail) | `CounterTest.aLateWaybillIsNoSign…`, `aWaybillThatTheCountIncludes…` | The second asserts the limit, and the way around it |
 | `OwnRecordsTest.soDoesOneThatWaitedDuringACountOfTheReleaseBefore` (expected to fail) | `CounterTest.aSumThatAnEarlierReleaseResolved…` | |

@@ -19,6 +19,7 @@ The design was to list them and refuse. That needs a second implementation of th
 So `count` writes first, and then prints the hub's own doubts. Giving it again from the same proof replaces it.
 
 `--rest-later` covers all that the hub has at that moment. A list of ids would be safer against a record that comes between the two commands, but on a busy sum it would never be complete.
+It also [includes the names that were entered again](bugs/rest-later-excuses-a-second-entry.md).
 
 ## The moment of a count with no proof
 
@@ -32,7 +33,8 @@ The hub answers after the command has started, so the read may have a take that 
 | Cut `covers` before it | A record id does not show its branch, so it fails on a fork |
 | **Add it to the amount** | Chosen, as 0.3's `resolve` promised. The history is read only if the sum moved in that time |
 
-This is the one place where a time changes a sum with no doubt, for records dated within the read's own duration. A unit that has any record dated later is taken to have a fast clock, and is left out. `--seen` has no such window.
+This is the one place where a time changes a sum with no doubt, for records dated within the read's own duration. A record that is dated later shows a fast clock, so its unit's records up to it are left out. At first all of that unit's were, and a review
+of the tests found that one mistyped year then hid its takes for good. `--seen` has no such window.
 
 0.3 also allowed for a busy unit whose clock was slow, by the time in its newest head. That let a clock decide silently, so it is gone. `--time` and `--rest-later` end such a doubt on a person's word.
 

@@ -404,7 +404,7 @@ class OwnRecordsTest {
 
   @Test
   void whatMovesWhileAResolutionWaitsForItsHubIsAddedToTheCount() throws IOException {
-    cluster.save(2, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
+    cluster.save(1, WATER.formatted("9,'time':'" + Instant.now().plusSeconds(3600) + "'"));
 
     resolveWhile(
             WATER.formatted(-60),

@@ -80,7 +80,7 @@ public final class CountBasis {
   }
 
   /** The same, with a person's word that all else which {@code now} has came after the counting. */
-  public CountBasis withRestLater(CountBasis now) {
+  CountBasis withRestLater(CountBasis now) {
     Set<Entry> unchanged = Set.copyOf(covers);
     return new CountBasis(
         proof,

@@ -42,14 +42,19 @@ public final class Counter {
     }
     long nowMillis = log.nowMillis();
     CountBasis seen = CountBasis.of(request.seen(), log.folder());
-    if (request.restLater()) {
-      HubReads now = required(hub, "--rest-later needs --hub, to see what has come.");
-      seen = seen.withRestLater(basisNow(found.keys(), now, fresh));
-    }
     Long given = request.timeMillis();
-    return write(
-        seen.record(found, given == null ? Math.max(nowMillis, millisAt(hub, fresh)) : given),
-        seen);
+    long timeMillis = given == null ? Math.max(nowMillis, millisAt(hub, fresh)) : given;
+    if (request.restLater()) {
+      HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
+      CheckedRead now = readNow(found.keys(), asked, fresh);
+      found = found.including(historyOf(found, now).enteredAgain(seen, timeMillis));
+      seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
+    }
+    return write(seen.record(found, timeMillis), seen);
+  }
+
+  private static SumHistory historyOf(Stocktake found, CheckedRead read) {
+    return new SumHistory(read, new Series(found.kind(), found.key(), Op.ADD));
   }
 
   /** If this unit's clock is slow, what came during the counting would pass for later. */
@@ -79,8 +84,7 @@ public final class Counter {
     CheckedRead read = readNow(found.keys(), hub, fresh);
     CountBasis basis = CountBasis.of(read.file(), read.proof());
     var during = SumHistory.Interval.of(startMillis, log.nowMillis(), basis);
-    var sum = new SumHistory(read, new Series(found.kind(), found.key(), Op.ADD));
-    Stocktake atRead = found.plus(sum.moved(during, found.includes()));
+    Stocktake atRead = found.plus(historyOf(found, read).moved(during, found.includes()));
     return write(basis.record(atRead, during.fromMillis(), basis.replacedBy(found)), basis);
   }
 

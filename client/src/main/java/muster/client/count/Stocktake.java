@@ -3,6 +3,7 @@ package muster.client.count;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import muster.client.input.RefusedException;
 import muster.proof.codec.Bytes;
 import muster.proof.file.Answers;
@@ -66,6 +67,11 @@ public record Stocktake(String kind, String key, BigInteger amount, List<String>
 
   public Keys keys() {
     return Keys.one(kind, key);
+  }
+
+  Stocktake including(List<String> more) {
+    return new Stocktake(
+        kind, key, amount, Stream.concat(includes.stream(), more.stream()).distinct().toList());
   }
 
   Stocktake plus(BigInteger moved) {

@@ -4,12 +4,15 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.decision.CheckedRead;
 import muster.client.read.Question;
@@ -33,8 +36,9 @@ record SumHistory(CheckedRead read, Series sum) {
   }
 
   /**
-   * The takes and deliveries of the time in which the read waited for its hub. A unit with a record
-   * dated after that has a fast clock, so its records may be of any age, and pass for counted.
+   * The takes and deliveries of the time in which the read waited for its hub. A record that is
+   * dated after that shows a fast clock, so its unit's earlier ones may be of any age, and pass for
+   * counted.
    */
   BigInteger moved(Interval during, List<String> included) throws IOException {
     var newest = new Question.NewestOn(sum.kind(), sum.key(), during.toMillis, true);
@@ -43,11 +47,11 @@ record SumHistory(CheckedRead read, Series sum) {
       return BigInteger.ZERO;
     }
     List<Report> moves = new ArrayList<>();
-    Set<Long> fast = new HashSet<>();
+    Map<Long, Long> lastAhead = new HashMap<>();
     Set<Object> counted = new HashSet<>(included);
     visit(record -> {
       if (record.timeMillis() > during.toMillis) {
-        fast.add(record.id().unit());
+        lastAhead.merge(record.id().unit(), record.id().position(), Math::max);
       } else if (record.timeMillis() > during.fromMillis) {
         moves.add(record);
       } else if (record.status() == Report.Status.REPEAT
@@ -55,8 +59,9 @@ record SumHistory(CheckedRead read, Series sum) {
         counted.addAll(sameFactBy(record));
       }
     });
-    moves.removeIf(
-        move -> move.status() != Report.Status.COUNTED || fast.contains(move.id().unit()));
+    moves.removeIf(move ->
+        move.status() != Report.Status.COUNTED
+            || move.id().position() <= lastAhead.getOrDefault(move.id().unit(), -1L));
     if (moves.stream().anyMatch(SumHistory::isUnclear)) {
       throw new IOException(
           "A file was imported into the sum, or a take was cancelled, while it was read."
@@ -82,6 +87,35 @@ record SumHistory(CheckedRead read, Series sum) {
             Stream.of(Map.entry(record.id().unit(), record.requestId()))
                 .filter(request -> !request.getValue().isEmpty()))
         .toList();
+  }
+
+  /**
+   * The names that were on record before a count, and that have been entered again with a time
+   * before its end. Such a second entry does not count, so nobody is asked about it. But it would
+   * take the place of the first if that were excluded, and must not then pass for a later delivery.
+   */
+  List<String> enteredAgain(CountBasis before, long countedMillis) throws IOException {
+    Predicate<Report> isSurelyOld =
+        record ->
+            before.reaches(record)
+                && read.proof().frontier().entriesOf(record.id().unit()).size() == 1;
+    Set<String> since = new HashSet<>();
+    visit(record -> {
+      if (!record.details().name().isEmpty()
+          && record.timeMillis() <= countedMillis
+          && !isSurelyOld.test(record)) {
+        since.add(record.details().name());
+      }
+    });
+    Set<String> again = new TreeSet<>();
+    if (!since.isEmpty()) {
+      visit(record -> {
+        if (isSurelyOld.test(record) && since.contains(record.details().name())) {
+          again.add(record.details().name());
+        }
+      });
+    }
+    return List.copyOf(again);
   }
 
   /**

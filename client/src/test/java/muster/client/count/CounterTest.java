@@ -143,6 +143,30 @@ class CounterTest {
   }
 
   @Test
+  void aSecondEntryOfACountedWaybillIsNeverAmongThoseThatCameLater() throws IOException {
+    String waybill = ADD.formatted("30,'name':'WB-1'");
+    MemoryUnit gate = cluster.enrol("gate");
+    depot.save(waybill);
+    ProofFile before = desk.beginCount(WATER);
+    gate.save(waybill, ADD.formatted("7,'name':'WB-2'"));
+    desk.count(new CountRequest(found(WATER, 530), before, true, null));
+
+    cluster.revoke(depot, 1);
+
+    requireSum(537);
+  }
+
+  @Test
+  void oneMistypedYearHidesNoLaterTakeOfItsUnit() throws IOException {
+    depot.save(ADD.formatted("9,'time':'2090-01-01'"));
+    cluster.hub.duringNextRead(() -> depot.save(ADD.formatted(-60)));
+
+    desk.count(WATER, 100);
+
+    requireSum(40);
+  }
+
+  @Test
   void aDoubtEndsThoughAUnitWithASlowClockKeepsAddingToTheSum() throws IOException {
     depot.setClockAhead(-MINUTE);
     ProofFile before = desk.beginCount(WATER);

@@ -1,9 +1,7 @@
 package muster.client.model;
 
-import muster.proof.log.Details;
-import muster.proof.log.FieldRecord;
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +12,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.MemoryHub;
 import muster.client.WholeLog;
+import muster.proof.log.Details;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 
 /**
@@ -131,14 +131,17 @@ final class DepotTruth {
   }
 
   /** A cut-off that is lowered after a carry can exclude rows whose sheet record has a copy. */
-  private static Ledger withRowsThatStand(Ledger ledger, FieldRecord sheet, Collection<FieldRecord> standing) {
+  private static Ledger withRowsThatStand(
+      Ledger ledger, FieldRecord sheet, Collection<FieldRecord> standing) {
     Set<String> names =
         standing.stream()
             .map(FieldRecord::details)
-            .filter(row -> row.row() != null && sheet.details().sheet().parts().contains(row.row().part()))
+            .filter(row ->
+                row.row() != null && sheet.details().sheet().parts().contains(row.row().part()))
             .map(Details::name)
             .collect(Collectors.toSet());
-    List<Entered> rows = ledger.rows.stream().filter(row -> names.contains(row.move.handle)).toList();
+    List<Entered> rows =
+        ledger.rows.stream().filter(row -> names.contains(row.move.handle)).toList();
     return new Ledger(rows, ledger.edition, ledger.serial);
   }
 
