@@ -71,4 +71,7 @@ So at peak the median is within the 30 ms, and one read in ten is not. None went
 `--fresh 10s`, all 23 confirmed decisions were goes: the table's four columns, and three each for the dispatcher's delivery behind another unit's backlog, for takes from its own unsaved delivery, and after a restart of the hub.
 The slowest took 1.6 s, and the slowest with `--one-hub` 1.7 s. By the end the peers had at most 19 of each backlog's 2,000 records.
 
-My first run piled nothing up at the hub, since a hub with links slows its units down. The dispatcher's delivery then stayed in its outbox, and was a no-go with or without `--one-hub`, as in 0.3.
+One more run had the real index and HTTP, but also a busy machine. Five hubs on loopback took up to 2,000 additions a second, and a running unit decided on one of those sums, in turn with and without `one_hub`.
+Of about 115 each, the median, 90th and 99th percentile were 64, 102 and 148 ms with it, and 84, 137 and 190 ms confirmed. That has yet to be repeated on a quiet machine.
+
+My first run of the table piled nothing up at the hub, since a hub with links slows its units down. The dispatcher's delivery then stayed in its outbox, and was a no-go with or without `--one-hub`, as in 0.3.

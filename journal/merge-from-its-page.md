@@ -20,6 +20,8 @@ the same random histories, with the Java one as a black box, and compares the by
 | 4 | 0 of 4,000 | |
 | 5, with keys in other scripts, rows over 4 MiB, the first rule of cut-offs and later holders of a name | 2 of 3,000 | A suspect that supersedes a restated record of another series raises no doubt on the restatement |
 
+The rules then changed twice more, in counts and in three doubts. Each time the JavaScript followed from the page's new sentences, and 2,000 histories showed no difference.
+
 Only the first would have shown in ordinary use. No difference was a fault of the Java merge. Each was settled by making the JavaScript follow it, and by reporting the sentence.
 
 ## What is not compared
