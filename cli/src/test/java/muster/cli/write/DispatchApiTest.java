@@ -107,6 +107,9 @@ class DispatchApiTest {
         continue;
       }
       assertThat(response.status()).as("%s", response).isEqualTo(200);
+      if (example.has("take")) {
+        assertThat(water()).isEqualTo(150);
+      }
       JsonNode named = operation.at("/responses/200").findPath("$ref");
       if (named.isTextual()) {
         JsonNode schema = description.at(named.asText().substring(1));

@@ -26,6 +26,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -155,6 +156,17 @@ class CarryTest {
     restored.flush();
     requireSum(111);
     assertThatThrownBy(() -> restored.carryFrom(depot)).hasMessageContaining("it is done");
+  }
+
+  @Test
+  void aNameThatTheHeirHasGivenUpGetsNoSecondCarry() throws IOException {
+    depot.save(ADD.formatted(1), ADD.formatted(10));
+    MemoryUnit heir = succeed(depot, 1);
+    cluster.change(new RosterChange.SetUnit(heir.log().unit(), "north", "", List.of(0)));
+    MemoryUnit third = cluster.enrol("depot");
+
+    assertThatThrownBy(() -> third.carryFrom(depot)).hasMessageContaining("not taken");
+    requireSum(11);
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import muster.proof.merge.Cause;
+import muster.proof.merge.Keys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -37,6 +39,16 @@ class DepotModelTest {
   @Test
   void cleanNamedWorkIsNeverInDoubtAndAlwaysAGo() throws IOException {
     play(DepotModelTest::cleanDay, 13);
+  }
+
+  @Test
+  void aWholeCarryChangesNeitherASumNorWhetherItIsInDoubt() throws IOException {
+    play(DepotModelTest::dayOfCarries, 13);
+  }
+
+  @Test
+  void aForkAmidPlainDeliveriesAndTakesRaisesNoDoubt() throws IOException {
+    play(DepotModelTest::dayOfForks, 3);
   }
 
   private interface Day {
@@ -88,6 +100,48 @@ class DepotModelTest {
       cleanWork(depot, depot.random.nextInt(UNITS));
       assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isFalse();
       assertThat(depot.check(depot.viewOf(depot.random.nextInt(UNITS)))).as(depot::told).isFalse();
+    }
+  }
+
+  private static void dayOfCarries(Depot depot) throws IOException {
+    for (int unit = 0; unit < UNITS; unit++) {
+      for (int step = 0; step < STEPS / UNITS; step++) {
+        depot.nextStep();
+        anyWork(depot, depot.random.nextInt(UNITS));
+      }
+      depot.flushAll();
+      long sum = depot.cluster.hub.view().sum(WATER);
+      boolean inDoubt = depot.check(depot.cluster.hub.view());
+
+      depot.replace(unit, true, false);
+      depot.flushAll();
+
+      // Of two amounts under one name and time, a copy may put the other first.
+      if (!depot.cluster.hub.view().doubts(WATER).contains(Cause.NAME_CONFLICT)) {
+        assertThat(depot.cluster.hub.view().sum(WATER)).as(depot::told).isEqualTo(sum);
+      }
+      assertThat(depot.check(depot.cluster.hub.view())).as(depot::told).isEqualTo(inDoubt);
+    }
+  }
+
+  /** The unit that dispatches is never restored. */
+  private static void dayOfForks(Depot depot) throws IOException {
+    Random random = depot.random;
+    depot.deliver(0, WATER.text(), 10_000, true, false);
+    for (int step = 0; step < STEPS; step++) {
+      depot.nextStep();
+      int unit = 1 + random.nextInt(UNITS - 1);
+      switch (random.nextInt(5)) {
+        case 0 -> assertThat(depot.take(0, 1 + random.nextInt(50))).as(depot::told).isTrue();
+        case 1 -> depot.backUp(unit);
+        case 2 -> {
+          depot.unit(unit).flush();
+          depot.restore(unit, false);
+        }
+        default ->
+            depot.deliver(unit, WATER.text(), 2 + random.nextInt(50), random.nextBoolean(), false);
+      }
+      assertThat(depot.check(depot.viewOf(0))).as(depot::told).isFalse();
     }
   }
 
@@ -150,6 +204,7 @@ class DepotModelTest {
     int desk = depot.random.nextInt(UNITS);
     depot.resolve(desk);
     assertThat(depot.viewOf(desk).doubts(WATER)).as(depot::told).isEmpty();
+    assertThat(depot.viewOf(desk).doubts(Keys.all(WATER.kind()))).as(depot::told).isEmpty();
     assertThat(depot.take(desk, DepotTruth.total(depot.truth.shelf()))).as(depot::told).isTrue();
   }
 

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -263,6 +265,7 @@ class ImportMishapsTest extends OnAnImportSite {
     u0.report("R4", "before");
     TableFile file = site.sheet("R1,closed~R4,closed");
     u0.load(file, "set");
+    u0.report("R3", "monday");
     u0.revert(backup);
     u0.load("R3,tuesday", "set");
     TableFile typo = site.sheet("R3,typo");
@@ -273,7 +276,7 @@ class ImportMishapsTest extends OnAnImportSite {
     assertThat(u0.refusal(file, "set --undo")).contains("--hub");
     u0.load(file, "set --undo --hub");
     u0.load(typo, "set --undo");
-    assertThat(site.sureValues()).isEqualTo("R2=open R3=tuesday R4=before");
+    assertThat(site.sureValues()).isEqualTo("R2=open R3=tuesday? R4=before");
   }
 
   /**
@@ -322,6 +325,9 @@ class ImportMishapsTest extends OnAnImportSite {
             assertThat(site.sureValues())
                 .as("%s, %s, %s", first, file, again)
                 .isEqualTo("water=" + sum);
+          } else {
+            assertThat(Integer.parseInt(site.values().substring("water=".length())))
+                .isBetween(sum, 400);
           }
         }
       }
@@ -488,11 +494,13 @@ class ImportMishapsTest extends OnAnImportSite {
     assertThat(withdrawals).isPositive();
   }
 
-  /** The unit is restored again and again. Its clock is right, so the latest report must win. */
+  /**
+   * The unit is restored again and again. Its clock is right, so the latest report must win, and
+   * one that no branch has overtaken must contest it.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void theLatestReportThatWasNotTakenBackWinsOnEveryBranch(int seed) throws IOException {
-    record Said(String sheet, String key, int step) {}
     Random random = new Random(new Random(seed).nextLong());
     List<Said> truth = new ArrayList<>();
     List<String> sheets = new ArrayList<>();
@@ -522,7 +530,34 @@ class ImportMishapsTest extends OnAnImportSite {
           .as("step %d", step)
           .isEqualTo(
               latest.entrySet().stream().map(Object::toString).collect(Collectors.joining(" ")));
+      for (String road : latest.keySet()) {
+        if (lastWords(road, truth).size() > 1) {
+          assertThat(site.values())
+              .as("step %d", step)
+              .contains(road + "=" + latest.get(road) + "?");
+        }
+      }
     }
+  }
+
+  private record Said(String sheet, String key, int step) {}
+
+  /** The reports of a key that stand, and that no branch follows with another that does. */
+  private Set<String> lastWords(String key, List<Said> standing) {
+    Set<String> words = new HashSet<>();
+    standing.stream()
+        .filter(said -> said.key().equals(key))
+        .forEach(said -> words.add("" + said.step()));
+    Set<String> last = new HashSet<>(words);
+    for (List<FieldRecord> branch : site.branchesOf(u0.id)) {
+      branch.reversed().stream()
+          .filter(record -> record.op() == Op.SET && record.key().equals(key))
+          .map(record -> record.valueText().replace("\"", ""))
+          .filter(words::contains)
+          .skip(1)
+          .forEach(last::remove);
+    }
+    return last;
   }
 
   @Test
