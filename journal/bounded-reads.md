@@ -64,6 +64,9 @@ difference of two folds for strands with no marks.
 In a real hub with four cores, 100,000 names at two units took 6.7 s to read at once after they arrived, and 6.4 s at once
 after a restart, on the same busy machine. Both include about 1.4 s for a fresh proof, and later reads took no more than that.
 
+With 700,000 names at two units those reads took 78 and 45 s at a load of 170. Noting at indexing whether two holders of a name differ
+at all saves one of the two passes. They then took 36 and 20 s, but the load had fallen to about 50, so the gain is not known apart.
+
 ## What went wrong
 
 - **A fold's newest report had its last one's traits.** A fold keeps two postings of a `set`. At an older frontier the first passed for
@@ -76,6 +79,7 @@ after a restart, on the same busy machine. Both include about 1.4 s for a fresh 
   between. The judged records now have a range of their own.
 - **Touches were too coarse.** A log had 512 parts, so one correction had a 512th of the history judged again. The latest 128 are now exact.
 - **Verdicts were kept for one roster.** Any enrolment threw them all away. What they need of the roster is now a condition.
+- **Holders moved under a reader.** [A look-up and a cursor saw different moments](bugs/name-lost-its-holders-during-a-read.md).
 - **The twin missed a rule.** A count takes in a record if it covered any copy of it, even an excluded one. No seed had that, and reading
   the two side by side found it. The generator now has short logs too, where one covered record does not hide another, and
   at once [found a fault in the feed](bugs/covered-entry-completed-unseen.md).
@@ -91,4 +95,4 @@ after a restart, on the same busy machine. Both include about 1.4 s for a fresh 
 ## Checks
 
 `SecondVersionTwinTest` asks the same questions again as records arrive, so that a stale verdict shows, and demands that every cause of
-doubt comes up. `BoundedReadsTest` counts what ten kinds of read take from the store and the replica, for 26 histories at two lengths.
+doubt comes up. The suite runs 120 seeds, and 400 others passed once. `BoundedReadsTest` counts what ten kinds of read take from the store and the replica, for 26 histories at two lengths.

@@ -350,6 +350,7 @@ class IndexTest {
       Answer values = ask(index, page, held);
       home.cursorMoves = 0;
       assertThat(doubtsBeside(index, page, values, held)).isEmpty();
+      assertThat(home.cursorMoves).isLessThan(300);
       moves += home.cursorMoves;
     }
     return moves;
