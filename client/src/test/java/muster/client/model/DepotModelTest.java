@@ -15,6 +15,8 @@ import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seeded days at a depot, through the real outbox, importer, counter, dispatcher, carry and merge,
@@ -23,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class DepotModelTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("seeds", 60);
+  private static final int SEEDS = Integer.getInteger("seeds", 400);
   private static final int STEPS = 50;
   private static final long MAX_SLOW_MILLIS = 300_000;
 
@@ -33,7 +35,13 @@ class DepotModelTest {
 
   @Test
   void whateverHappensNoSumIsWrongWithNoDoubtAndNoGoIsForbidden() throws IOException {
-    play(DepotModelTest::anyDay, 20);
+    play(DepotModelTest::anyDay, 19);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {758, 853, 1527, 1569, 1826, 2832, 3436, 3902, 4094, 4519, 4859})
+  void norOnTheDaysThatOnceEndedBadly(int seed) throws IOException {
+    anyDay(new Depot(folder, seed, reached));
   }
 
   @Test
