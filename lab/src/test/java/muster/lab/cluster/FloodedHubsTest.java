@@ -36,6 +36,7 @@ import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -49,7 +50,10 @@ class FloodedHubsTest {
   private static final int ROUNDS = 6;
   private static final Duration EACH_MESSAGE = Duration.ofMillis(400);
 
-  @TempDir Path temp;
+  /** The hubs' logs say why one ended. */
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path temp;
+
   private final ClusterPlan plan =
       ClusterPlan.of(ClusterPlan.loopback(5, FreePorts.consecutive(5)), 3, 1, 1);
   private final Roster roster = Roster.of(plan.signedRoster().records());
