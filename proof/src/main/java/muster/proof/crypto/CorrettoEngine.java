@@ -21,6 +21,9 @@ final class CorrettoEngine implements Ed25519Engine {
       HexFormat.of().parseHex("302e020100300506032b657004220420");
   private static final byte[] IDENTITY = Arrays.copyOf(new byte[] {1}, VerifyingKey.BYTES);
 
+  /** The provider throws on a longer message, so those go to the portable engine. */
+  private static final int MAX_MESSAGE_BYTES = 1 << 20;
+
   static {
     // Without its own key factory the provider converts the key again for every signature.
     System.setProperty("com.amazon.corretto.crypto.provider.registerEdKeyFactory", "true");
@@ -46,7 +49,10 @@ final class CorrettoEngine implements Ed25519Engine {
   public Signer signer(byte[] seed) {
     byte[] encoded = new Encoder().raw(PKCS8_PREFIX).raw(seed).toByteArray();
     PrivateKey key = call(() -> keys().generatePrivate(new PKCS8EncodedKeySpec(encoded)));
-    return message -> call(() -> sign(key, message));
+    return message ->
+        message.length > MAX_MESSAGE_BYTES
+            ? new BouncyCastleEngine().signer(seed).sign(message)
+            : call(() -> sign(key, message));
   }
 
   @Override
@@ -59,8 +65,10 @@ final class CorrettoEngine implements Ed25519Engine {
     // The library compares R by its bytes with [S]B - [k]A, so R is canonical and in the
     // prime-order subgroup. The identity is the one such point that is not of prime order.
     return (message, signature) ->
-        !Arrays.equals(signature, 0, IDENTITY.length, IDENTITY, 0, IDENTITY.length)
-            && call(() -> verify(parsed, message, signature));
+        message.length > MAX_MESSAGE_BYTES
+            ? new BouncyCastleEngine().verifier(key).verifies(message, signature)
+            : !Arrays.equals(signature, 0, IDENTITY.length, IDENTITY, 0, IDENTITY.length)
+                && call(() -> verify(parsed, message, signature));
   }
 
   private static byte[] sign(PrivateKey key, byte[] message) throws GeneralSecurityException {

@@ -61,6 +61,20 @@ class Ed25519Test {
   }
 
   @Test
+  void aMessageOfAnySizeIsSignedAndChecked() {
+    byte[] seed = new byte[SigningKey.SEED_BYTES];
+    Ed25519Engine.Verifier verifier = engine.verifier(BouncyCastleEngine.publicKeyOf(seed));
+    for (int size : new int[] {(1 << 20) - 1, 1 << 20, (1 << 20) + 1, 4 << 20}) {
+      byte[] message = new byte[size];
+      byte[] signature = engine.signer(seed).sign(message);
+
+      assertThat(verifier.verifies(message, signature)).isTrue();
+      message[size - 1] = 1;
+      assertThat(verifier.verifies(message, signature)).isFalse();
+    }
+  }
+
+  @Test
   void acceptsAPlainSignatureAndNoChangeToIt() {
     byte[] signature = NaiveCurve.sign(KEY.encoded(), SECRET, R.encoded(), NONCE, MESSAGE);
     Ed25519Engine.Verifier verifier = engine.verifier(KEY.encoded());
