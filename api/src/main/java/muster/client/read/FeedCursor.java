@@ -5,10 +5,12 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.Sha256;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
@@ -36,7 +38,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
   /** How this cursor names the first {@code size} records of a branch. */
   public Prefix prefix(Hash clusterId, long size, Hash root) {
     long salt = cluster ^ clusterId.w0();
-    Hash salted = salt == 0 ? root : Hash.of(new Encoder().i64(salt).hash(root));
+    Hash salted = salt == 0 ? root : Sha256.begin().i64(salt).add(root).finish();
     return new Prefix(size, (int) (salted.w0() >>> Integer.SIZE));
   }
 
@@ -68,16 +70,22 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
   }
 
   private static FeedCursor at(FeedCursor start, Hash cluster, Frontier frontier) {
-    List<List<Prefix>> logs = new ArrayList<>();
+    List<List<Prefix>> logs = new ArrayList<>(frontier.entries().size());
     for (Entry entry : frontier.entries()) {
       int ordinal = UnitId.ordinal(entry.unit());
       MalformedException.require(
           ordinal >= 0 && ordinal <= Roster.MAX_UNITS, "a unit's id is out of range");
       while (logs.size() <= ordinal) {
-        logs.add(new ArrayList<>(1));
+        logs.add(List.of());
       }
       if (entry.size() > 0) {
-        logs.get(ordinal).add(start.prefix(cluster, entry.size(), entry.root()));
+        Prefix prefix = start.prefix(cluster, entry.size(), entry.root());
+        List<Prefix> others = logs.get(ordinal);
+        logs.set(
+            ordinal,
+            others.isEmpty()
+                ? List.of(prefix)
+                : Stream.concat(others.stream(), Stream.of(prefix)).toList());
       }
     }
     return new FeedCursor(start.cluster, 1, logs);
@@ -97,12 +105,14 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
   }
 
   public String text() {
-    Encoder out = new Encoder().u8(VERSION).i64(cluster).varint(nextOrdinal).varint(logs.size());
+    Encoder out = new Encoder(32 + 8 * logs.size());
+    out.u8(VERSION).i64(cluster).varint(nextOrdinal).varint(logs.size());
+    ByteBuffer tag = ByteBuffer.allocate(Integer.BYTES);
     for (List<Prefix> log : logs) {
       // Twice the size, plus one if another prefix follows; a lone zero for an empty log.
       for (int i = 0; i < log.size(); i++) {
         out.varint(2 * log.get(i).size() + (i + 1 < log.size() ? 1 : 0))
-            .raw(ByteBuffer.allocate(Integer.BYTES).putInt(log.get(i).tag()).array());
+            .raw(tag.putInt(0, log.get(i).tag()).array());
       }
       if (log.isEmpty()) {
         out.varint(0);
