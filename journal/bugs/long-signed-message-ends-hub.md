@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** `FloodedHubsTest`, which failed in three runs of about seven once new message types had shifted its draws. The code is the same in 0.3.
+**Found by** `FloodedHubsTest`, which failed in four runs of about ten once new message types had shifted its draws. The code is the same in 0.3.
 
 **How it showed.** A lying peer sent a greeting whose standing took 3.2 MB, and the hub stopped with "Invalid capacity. Limit: 1048576".
 
