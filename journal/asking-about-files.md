@@ -35,4 +35,4 @@ labelled rows together make the other rows once or twice. The second takes total
 ## Measured
 
 250 dry runs of the four real samples, as people and spreadsheets save them, gave the same exit code as 0.3, and the 209 that were taken gave the same preview, rows and sum.
-Of the 55 or so valid files that the tests had as ordinary, 13 now need an option. All were written to sit on one of these lines.
+Fourteen valid files that the tests had as ordinary now need an option. All were written to sit on one of these lines.
