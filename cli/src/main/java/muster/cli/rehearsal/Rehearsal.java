@@ -5,6 +5,7 @@ import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import muster.cli.Commands;
@@ -24,6 +25,7 @@ import muster.hub.HubFolder;
 public final class Rehearsal {
   private static final int HUBS = 4;
   private static final int UNITS = 120;
+  private static final int LEDGER_ROWS = 30_000;
 
   private static final String RECORDS =
       """
@@ -55,9 +57,21 @@ public final class Rehearsal {
       run("prove", cluster.hub(0), "-o", work.resolve("bare"));
       run("verify", proof, "--trust", cluster.trust(), "--audit", cluster.hub(0), "--full");
       run("status", cluster.hub(0));
+      importLedger(work.resolve("ledger.csv"), cluster.unit(0));
       RehearsedLoad.play(cluster, HUBS, UNITS);
       // On a busy machine the verdict may be at_risk, for which the command would fail.
       HubClient.open(cluster.hub(0)).sample(null, 8);
+    }
+  }
+
+  /** Once, and again when it has grown. */
+  private static void importLedger(Path file, Path unit) throws IOException {
+    StringBuilder ledger = new StringBuilder("number,depot,item,amount,time,note\n");
+    for (int row = 0; row <= LEDGER_ROWS; row++) {
+      ledger.append("W-%d,depot %d,item %d,%d,%s,by road\n".formatted(row, row % 7, row % 101, 1000 + row % 89, Instant.ofEpochSecond(row)));
+      if (row >= LEDGER_ROWS - 1) {
+        run("import", unit, Files.writeString(file, ledger), "--sheet=ledger", "--kind=supply", "--op=add", "--key=depot,item", "--value=amount", "--time=time", "--wait=10m");
+      }
     }
   }
 

@@ -149,10 +149,7 @@ public final class ImportCommand implements Callable<Integer> {
 
       @Override
       public Span append(Iterator<FieldRecord> records) throws IOException {
-        try (Spool spool = submitter.newSpool()) {
-          spool.addAll(() -> records.hasNext() ? records.next() : null, _ -> {});
-          return submitter.append(spool);
-        }
+        return submitter.append(records);
       }
     };
   }

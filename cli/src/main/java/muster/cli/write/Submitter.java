@@ -1,5 +1,8 @@
 package muster.cli.write;
 
+import muster.proof.log.FieldRecord;
+import java.util.Iterator;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -92,6 +95,17 @@ public final class Submitter implements Closeable {
     }
     hasAppended = true;
     return span;
+  }
+
+  /** The same for records that can be read only once, so the caller must make room and try again. */
+  Span append(Iterator<FieldRecord> records) throws IOException {
+    if (handle() instanceof UnitHandle.Local) {
+      return appendAtOwnUnit(unit -> unit.append(null, records, null));
+    }
+    try (Spool spool = newSpool()) {
+      spool.addAll(() -> records.hasNext() ? records.next() : null, _ -> {});
+      return append(spool);
+    }
   }
 
   /** Appends something that needs the unit itself. */

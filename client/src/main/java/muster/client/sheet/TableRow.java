@@ -19,10 +19,12 @@ record TableRow(
     String key, String value, long timeMillis, String name, long number, long cells, int tag) {
   /** Brings a key's rows together, and among those the rows with one name. */
   static final Comparator<TableRow> BY_KEY =
-      Comparator.comparing(TableRow::key)
-          .thenComparing(TableRow::name)
-          .thenComparingLong(TableRow::timeMillis)
-          .thenComparing(TableRow::value);
+      (one, other) -> {
+        int order = one.key.compareTo(other.key);
+        order = order != 0 ? order : one.name.compareTo(other.name);
+        order = order != 0 ? order : Long.compare(one.timeMillis, other.timeMillis);
+        return order != 0 ? order : one.value.compareTo(other.value);
+      };
 
   static TableRow of(FieldRecord record, long timeMillis, int tag) {
     return new TableRow(
