@@ -66,7 +66,7 @@ A test that is not named below has its old name.
 |---|---|
 | `RowMarkTest` | Cells are no longer compared across units, so their spelling cannot matter |
 | `anUndoNoticesRowsThatAreTrimmedWhileItRuns`, `anOppositeIsAsOldAsItsRowAndIsNotMadeFromARottenCopy` | There is no copy, and no opposite. Before the upgrade, `andASumIsCorrectedAndUndoneByOpposites` checks their time, and `whatVersionOneCannotSayWaitsForTheUpgrade` trimmed rows |
-| `theBookAsksForRoomIfACopyOrANoteIsRefused` | `aFullDiskRefusesAnImportWhole` checks the refusal on which the command makes room |
+| `theBookAsksForRoomIfACopyOrANoteIsRefused` | `aFullDiskRefusesAnImportWhole` checks the refusal, and `BacklogOnFullDiskTest.andSoDoesAnImport` that the command makes room |
 | `DoubtRulesTest.andAReadOfItsWholeKindSaysSo`, expected to fail | Those rules are frozen. [It is a limit with a scan](bugs/undo-of-02-revived-a-report.md) |
 | The second carry in `aNewNameChangesNothing…` | That is a rule of `carry`. The undo after a renaming is in `aRenamedHeirStillKnowsItsImport` |
 

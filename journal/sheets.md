@@ -62,7 +62,33 @@ only the very same file is. Closing that would keep 0.3's hashing of cells.
 
 ## Memory and time
 
-Every check is a pass over rows in some order, so one external merge sort serves all of them, with runs of 8 MiB. `TIMES`
+Every check is a pass over rows in some order, so one external merge sort serves all of them, with runs of 8 MiB.
+A million rows are checked with a heap of 48 MB. No bulk append was needed: the outbox takes about a tenth of the time.
+
+**The target was 3 s for 100,000 rows, and it is missed.** These are seconds for the whole command, with three hubs that had just started on one quiet machine of 32 cores.
+The versions took turns, three times each. The ledger has six columns, with times and uneven keys.
+
+| | 0.3 | Sheets, at ed547c20 |
+|---|---|---|
+| The ledger, until saved | 9.2, 8.0, 8.3 | 7.2, 6.5, 5.9 |
+| The ledger, until queued | 7.2, 6.7, 6.5 | 5.1, 4.5, 4.6 |
+| One more row, until saved | 10.5, 11.5, 11.1 | 4.6, 4.6, 4.6 |
+| Two columns and 100,000 keys, until saved | 6.6, 6.9, 6.4 | 5.5, 6.1, 5.3 |
+
+A second round, on another such machine, timed the ledger until queued. `muster status` alone took 0.9 s there.
+
+| Change | Seconds | Kept |
+|---|---|---|
+| None | 5.6, 5.3, 5.1 | |
+| An import in the start-up archive's rehearsal, no spool for a unit in this process, and one plain comparator. They were not timed apart | 4.8, 4.9, 4.9 | Yes |
+| That, with a first heap of 512 MB | 5.0, 4.8, 4.9 | No |
+| That, and runs of 32 MiB, so that nothing is sorted on disk | 4.7, 4.8, 4.9 | No |
+| The kept change, with huge pages | 4.9, 4.7, 4.8 | No |
+| The kept change, with only the quick compiler | 9.5, 7.8, 9.4 | No |
+
+We expected the sort and the collector to matter, and they do not. The profile is flat, and the time is mostly warming up: 5 million short rows took 45 s on a busy machine, which is 9 µs a row,
+against 40 µs for the first 100,000 of the ledger. Not tried: reading, hashing and appending on separate threads, and fewer hashes. A row takes about ten, four of them
+only to match the ids of earlier releases.
 
 ## What did not shrink
 

@@ -68,9 +68,21 @@ public final class Rehearsal {
   private static void importLedger(Path file, Path unit) throws IOException {
     StringBuilder ledger = new StringBuilder("number,depot,item,amount,time,note\n");
     for (int row = 0; row <= LEDGER_ROWS; row++) {
-      ledger.append("W-%d,depot %d,item %d,%d,%s,by road\n".formatted(row, row % 7, row % 101, 1000 + row % 89, Instant.ofEpochSecond(row)));
+      ledger.append(
+          "W-%d,depot %d,item %d,%d,%s,by road\n"
+              .formatted(row, row % 7, row % 101, 1000 + row % 89, Instant.ofEpochSecond(row)));
       if (row >= LEDGER_ROWS - 1) {
-        run("import", unit, Files.writeString(file, ledger), "--sheet=ledger", "--kind=supply", "--op=add", "--key=depot,item", "--value=amount", "--time=time", "--wait=10m");
+        run(
+            "import",
+            unit,
+            Files.writeString(file, ledger),
+            "--sheet=ledger",
+            "--kind=supply",
+            "--op=add",
+            "--key=depot,item",
+            "--value=amount",
+            "--time=time",
+            "--wait=10m");
       }
     }
   }

@@ -122,6 +122,13 @@ public final class ImportCommand implements Callable<Integer> {
         file == null || (flags.namesWhatToUndo() && !Files.exists(file))
             ? null
             : TableFile.of(file);
+    return runMakingRoom(flags, importer, submitter, table);
+  }
+
+  /** A full disk refuses an import whole, so it is safe to run again. */
+  static Imported runMakingRoom(
+      ImportFlags flags, Importer importer, Submitter submitter, @Nullable TableFile table)
+      throws IOException {
     try {
       return flags.runOn(importer, submitter.folder(), table);
     } catch (DiskRefusedException _) {
@@ -130,7 +137,7 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private static ImportingUnit unitOf(Submitter submitter) {
+  static ImportingUnit unitOf(Submitter submitter) {
     return new ImportingUnit() {
       @Override
       public UnitFolder folder() throws IOException {

@@ -1,14 +1,12 @@
 package muster.cli.write;
 
-import muster.proof.log.FieldRecord;
-import java.util.Iterator;
-
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -24,6 +22,7 @@ import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.NodeOwner;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.HubInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +96,9 @@ public final class Submitter implements Closeable {
     return span;
   }
 
-  /** The same for records that can be read only once, so the caller must make room and try again. */
+  /**
+   * The same for records that can be read only once, so the caller must make room and try again.
+   */
   Span append(Iterator<FieldRecord> records) throws IOException {
     if (handle() instanceof UnitHandle.Local) {
       return appendAtOwnUnit(unit -> unit.append(null, records, null));

@@ -6,10 +6,13 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import muster.cli.read.RunningCluster;
+import muster.client.sheet.Importer;
+import muster.client.sheet.TableFile;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.io.disk.Disk;
@@ -19,6 +22,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
 
 class BacklogOnFullDiskTest {
   private static final FieldRecord PHOTO =
@@ -41,6 +45,30 @@ class BacklogOnFullDiskTest {
           Spool spool = submitter.newSpool()) {
         spool.add(PHOTO);
         assertThat(submitter.append(spool).to()).isEqualTo(9);
+      }
+    }
+  }
+
+  @Test
+  void andSoDoesAnImport(@TempDir Path temp) throws IOException {
+    try (RunningCluster cluster = new RunningCluster(temp)) {
+      Path folder = cluster.folder.unit(0);
+      try (Unit offline = Unit.open(folder, UnitOptions.defaults().withHubs(List.of()))) {
+        offline.append(Collections.nCopies(8, PHOTO));
+      }
+      UnitOptions options =
+          UnitOptions.defaults()
+              .withDisk(filled(Disk.class, FolderDisk.at(folder.resolve("data"))));
+      Path file = Files.writeString(temp.resolve("notes.csv"), "k,v\na," + "x".repeat(200_000));
+      ImportFlags flags =
+          CommandLine.populateCommand(new ImportFlags(), "--kind=n", "--op=LOG", "--key=k");
+
+      try (Submitter submitter =
+          new Submitter(folder, options, null, RunningCluster.PATIENCE, _ -> {})) {
+        Importer importer = new Importer(ImportCommand.unitOf(submitter), null);
+        assertThat(ImportCommand.runMakingRoom(flags, importer, submitter, TableFile.of(file)).to())
+            .isEqualTo(10);
+        assertThat(full).isFalse();
       }
     }
   }
