@@ -131,6 +131,11 @@ public final class DecideCommand implements Callable<Integer> {
         done = new Cancellation(log, cancelled).cancel(hub == null ? null : openHub(), fresh);
       }
       done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));
+      for (String other : done.standingAt()) {
+        output.progress(
+            "warning: %s also took stock under this ref. That stands until it is cancelled there."
+                .formatted(other));
+      }
       return delivery.await(submitter, done.from(), done.to()).print(output);
     }
   }

@@ -134,6 +134,7 @@ final class DispatchRoutes {
     Sent sent = saving.await(done.from(), done.to());
     ObjectNode json = json(sent);
     done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
+    done.standingAt().forEach(json.putArray("standing_at")::add);
     return new JsonReply(statusOf(sent), json);
   }
 

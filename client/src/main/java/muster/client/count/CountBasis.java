@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.client.input.RefusedException;
+import muster.client.table.Table;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
@@ -109,7 +111,8 @@ public final class CountBasis {
       try {
         records.add(RecordId.parse(included));
       } catch (MalformedException noRecordId) {
-        names.add(included);
+        // A name is stored tidied, and a request id as it was given.
+        Stream.of(included, Table.tidy(included)).distinct().forEach(names::add);
       }
     }
     try {

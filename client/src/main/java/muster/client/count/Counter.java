@@ -47,7 +47,8 @@ public final class Counter {
     if (request.restLater()) {
       HubReads asked = required(hub, "--rest-later needs --hub, to see what has come.");
       CheckedRead now = readNow(found.keys(), asked, fresh);
-      found = found.including(historyOf(found, now).enteredAgain(seen, timeMillis));
+      found =
+          found.including(historyOf(found, now).enteredAgain(seen, timeMillis, found.includes()));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
     return write(seen.record(found, timeMillis), seen);

@@ -15,12 +15,16 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.decision.CheckedRead;
+import muster.client.input.RefusedException;
+import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
+import muster.client.table.Table;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 
 /** Finds records of a sum that a read has, and that the person who counted cannot have known. */
 record SumHistory(CheckedRead read, Series sum) {
@@ -94,19 +98,24 @@ record SumHistory(CheckedRead read, Series sum) {
    * before its end. Such a second entry does not count, so nobody is asked about it. But it would
    * take the place of the first if that were excluded, and must not then pass for a later delivery.
    */
-  List<String> enteredAgain(CountBasis before, long countedMillis) throws IOException {
+  List<String> enteredAgain(CountBasis before, long countedMillis, List<String> included)
+      throws IOException {
     Predicate<Report> isSurelyOld =
         record ->
             before.reaches(record)
                 && read.proof().frontier().entriesOf(record.id().unit()).size() == 1;
     Set<String> since = new HashSet<>();
+    Set<String> handles = new HashSet<>();
     visit(record -> {
-      if (!record.details().name().isEmpty()
-          && record.timeMillis() <= countedMillis
-          && !isSurelyOld.test(record)) {
-        since.add(record.details().name());
+      String name = record.details().name();
+      if (!isSurelyOld.test(record)) {
+        handles.add(name.isEmpty() ? record.requestId() : name);
+        if (!name.isEmpty() && record.timeMillis() <= countedMillis) {
+          since.add(name);
+        }
       }
     });
+    requireSpeltAlike(included, handles);
     Set<String> again = new TreeSet<>();
     if (!since.isEmpty()) {
       visit(record -> {
@@ -116,6 +125,23 @@ record SumHistory(CheckedRead read, Series sum) {
       });
     }
     return List.copyOf(again);
+  }
+
+  /** With the rest said to be later, a misspelt name would have its goods added with no doubt. */
+  private static void requireSpeltAlike(List<String> included, Set<String> onRecord) {
+    Map<String, String> unmatched = new HashMap<>();
+    included.stream()
+        .filter(given -> !onRecord.contains(given) && !onRecord.contains(Table.tidy(given)))
+        .forEach(given -> unmatched.put(Spelling.fold(given), given));
+    for (String name : onRecord) {
+      String given = name.isEmpty() ? null : unmatched.get(Spelling.fold(name));
+      if (given != null) {
+        throw new RefusedException(
+            "No record has the name %s, but one has %s."
+                .formatted(KeyDoubt.spelt(given), KeyDoubt.spelt(name)),
+            "Nothing was written. Spell it as the record does.");
+      }
+    }
   }
 
   /**

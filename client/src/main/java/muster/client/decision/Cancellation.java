@@ -33,11 +33,15 @@ public final class Cancellation {
   /** The kind that has an entry for each cancellation, keyed by its ref. */
   public static final String KIND = "cancellation";
 
-  /** The records {@code [from, to)} are queued. */
-  public record Cancelled(List<Take> returned, long from, long to) {}
+  /**
+   * The records {@code [from, to)} are queued.
+   *
+   * @param standingAt other units that the hub shows to have taken stock under the same ref
+   */
+  public record Cancelled(List<Take> returned, List<String> standingAt, long from, long to) {}
 
   /** A decision that took stock, and its subtractions. */
-  private record Taken(Report decision, List<Report> takes) {}
+  private record Taken(Report decision, List<Report> takes, List<String> standingAt) {}
 
   private final OwnLog log;
   private final String ref;
@@ -83,7 +87,8 @@ public final class Cancellation {
             takes.stream().map(take -> record(take, nowMillis)),
             Stream.of(notice(taken.decision, nowMillis)));
     Outbox.Span span = log.append(null, records.toList());
-    return new Cancelled(takes.stream().map(Take::of).toList(), span.from(), span.to());
+    return new Cancelled(
+        takes.stream().map(Take::of).toList(), taken.standingAt, span.from(), span.to());
   }
 
   private static FieldRecord record(Report take, long nowMillis) {
@@ -130,7 +135,8 @@ public final class Cancellation {
           });
     }
     return found.size() > 1 && found.getFirst().op() == Op.LOG
-        ? new Taken(found.getFirst(), found.stream().filter(one -> one.op() == Op.ADD).toList())
+        ? new Taken(
+            found.getFirst(), found.stream().filter(one -> one.op() == Op.ADD).toList(), List.of())
         : null;
   }
 
@@ -138,7 +144,8 @@ public final class Cancellation {
     var known = new OwnKnowledge(log, List.of(Keys.one(Decision.KIND, ref)));
     CheckedRead read = CheckedRead.of(hub, List.of(), known, fresh);
     Names names = new Names(read.proof().roster());
-    Report decision = chosen(takingDecisions(read), known.folder().self().id(), names);
+    List<Report> decisions = takingDecisions(read);
+    Report decision = chosen(decisions, known.folder().self().id(), names);
     if (decision == null) {
       return null;
     }
@@ -151,7 +158,12 @@ public final class Cancellation {
               new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
           row -> takes.add((Report) row));
     }
-    return new Taken(decision, takes);
+    List<String> others =
+        decisions.stream()
+            .filter(one -> !one.superseded() && !one.equals(decision))
+            .map(one -> names.unit(one.id().unit()))
+            .toList();
+    return new Taken(decision, takes, others);
   }
 
   private List<Report> takingDecisions(CheckedRead read) throws IOException {

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Details;
@@ -103,7 +104,7 @@ public final class RecordJson {
       case "value" -> value = CanonicalJson.read(parser);
       case "time" -> timeMillis = isInteger() ? millis() : Times.ISO_UTC.millis(text(name));
       case "id" -> requestId = isInteger() ? parser.getText() : text(name);
-      case "name" -> factName = isInteger() ? parser.getText() : text(name);
+      case "name" -> factName = factName();
       case "supersedes" -> supersedes = recordIds();
       case "blob" -> blob = base64();
       default ->
@@ -112,6 +113,13 @@ public final class RecordJson {
                   + " is not a field; the fields are kind, key, op, value, time, supersedes, blob,"
                   + " id and name");
     }
+  }
+
+  /** As an import reads it from a cell, so that both give one fact the same name. */
+  private String factName() throws IOException {
+    String tidy = Table.tidy(isInteger() ? parser.getText() : text("name"));
+    require(!tidy.isEmpty(), "\"name\" cannot be blank");
+    return tidy;
   }
 
   private boolean isInteger() {

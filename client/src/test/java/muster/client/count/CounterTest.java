@@ -157,6 +157,18 @@ class CounterTest {
   }
 
   @Test
+  void aMisspeltNameIsNotLeftAmongThoseThatCameLater() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    depot.save(ADD.formatted("50,'name':'WB-881'"));
+
+    assertThatThrownBy(
+            () -> desk.count(new CountRequest(found(WATER, 550, "wb-881"), before, true, null)))
+        .hasMessageContaining("one has \"WB-881\"");
+    desk.count(new CountRequest(found(WATER, 550, "WB-881 "), before, true, null));
+    requireSum(550);
+  }
+
+  @Test
   void oneMistypedYearHidesNoLaterTakeOfItsUnit() throws IOException {
     depot.save(ADD.formatted("9,'time':'2090-01-01'"));
     cluster.hub.duringNextRead(() -> depot.save(ADD.formatted(-60)));

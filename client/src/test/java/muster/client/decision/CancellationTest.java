@@ -96,7 +96,7 @@ class CancellationTest {
 
     assertThatThrownBy(() -> cluster.enrol("third").cancel("T1"))
         .hasMessageContaining("desk", "depot");
-    depot.cancel("T1");
+    assertThat(depot.cancel("T1").standingAt()).containsExactly("desk");
     requireSums(400, 493);
   }
 

@@ -29,6 +29,10 @@ class JsonLinesTest {
     String line = "{\"kind\":\"s\",\"key\":\"k\",\"op\":\"add\",\"value\":1,\"name\":%s}";
 
     assertThat(RecordJson.parse(line.formatted("\"WB-881\"")).details().name()).isEqualTo("WB-881");
+    assertThat(RecordJson.parse(line.formatted("\"Ne\\u0301 2 \"")).details().name())
+        .isEqualTo("N\u00e9 2");
+    assertThatThrownBy(() -> RecordJson.parse(line.formatted("\" \"")))
+        .hasMessageContaining("blank");
     assertThat(RecordJson.parse(line.formatted(881)).details().name()).isEqualTo("881");
     assertThat(RecordJson.parse(line.formatted("null")).version()).isEqualTo(1);
     assertThatThrownBy(() -> RecordJson.parse(line.formatted("\"" + "x".repeat(257) + "\"")))
