@@ -209,13 +209,15 @@ final class CheckedRows implements Closeable {
     return request.time == null ? untimedMillis : row.timeMillis();
   }
 
-  /** A row's record in version 2. A slow clock cannot date a count before its proof. */
+  /** A row's record in version 2. A count that is dated before its proof takes its file's time. */
   FieldRecord record(TableRow row, Details details) {
     return FieldRecord.of(
         request.kind,
         row.key(),
         op,
-        Math.max(timeOf(row), request.seenMillis),
+        timeOf(row) < request.seenMillis
+            ? Math.max(untimedMillis, request.seenMillis)
+            : timeOf(row),
         "",
         List.of(),
         row.value().getBytes(UTF_8),

@@ -11,6 +11,7 @@ import muster.client.sheet.ImportPlan.Write;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
@@ -90,6 +91,12 @@ final class ImportPlanner {
       if (heads.stream().allMatch(this::hasVersion) && !isNewsBeside(current)) {
         return new Repeat(current, null);
       }
+      if (current.about().op() == Op.COUNT && request.seenMillis > current.about().lastMillis()) {
+        throw new ImportRefusedException(
+            "The sheet %s has an earlier stocktake, whose counts would all be taken back."
+                .formatted(sheet),
+            "Give each stocktake a name of its own, or no --sheet. To replace that one, give --new-version.");
+      }
       boolean earlier =
           heads.stream().noneMatch(this::hasVersion)
               && current.content().follows().contains(version);
@@ -108,6 +115,14 @@ final class ImportPlanner {
   private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) {
     KnownImport replaced = target;
     for (KnownImport twin : request.separate ? List.<KnownImport>of() : standing) {
+      if (twin.kind().equals(request.kind)
+          && !twin.equals(replaced)
+          && Spelling.fold(twin.sheet()).equals(Spelling.fold(sheet))) {
+        throw new ImportRefusedException(
+            "The name %s looks like that of import %s. Both would count."
+                .formatted(sheet, twin.text()),
+            "If it is the same sheet, spell it the same. If not, give --separate.");
+      }
       if (hasContent(twin) && !twin.equals(replaced)) {
         if (replaced == null && !twin.hasGivenName()) {
           replaced = twin;

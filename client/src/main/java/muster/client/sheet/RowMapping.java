@@ -38,6 +38,13 @@ final class RowMapping {
           "MMMM d, yyyy",
           "yyyy/M/d");
 
+  /**
+   * What people write for none, and what a spreadsheet leaves of a long number or a failed formula.
+   */
+  private static final Pattern NO_NAME =
+      Pattern.compile(
+          "(?i)[^\\p{L}\\p{N}]+|0|#?n/?a|none|null|nil|tb[acd]|unknown|#\\w+[!?]|#DIV/0!|[0-9]([.,][0-9]+)?E\\+[0-9]+");
+
   private final ImportRequest request;
   private final long latestMillis;
   private final Times times;
@@ -93,7 +100,12 @@ final class RowMapping {
   }
 
   String name(Row row) {
-    return joined(row, request.nameBy, "the name");
+    String name = joined(row, request.nameBy, "the name");
+    if (!name.isEmpty() && NO_NAME.matcher(name).matches()) {
+      throw new MalformedException(
+          "the name is \"" + name + "\", which other rows may have too; give the row its own");
+    }
+    return name;
   }
 
   String value(Row row) {

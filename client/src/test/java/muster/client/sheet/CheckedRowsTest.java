@@ -90,6 +90,8 @@ class CheckedRowsTest {
           A,1~k,n~B,2                      | add | line 1 looks like a row, but is above the header
           k,n~A,1                          | add --header 7 | --header names line 7
           x,y,n~#sector+x,#sector+y,#item~A,B,1 | add --key #sector | is ambiguous; name one of x, y
+          k,n,w~A,1,n/a | add --name-by w | line 2: the name is "n/a"
+          k,n,w~A,1,1.23457E+12 | add --name-by w | line 2: the name is
           k,n,w~A,1,W1~A,2,W1              | add --name-by w | line 3: the name "W1" is repeated from line 2
           k,n,w,x~A,1,W1,a~A,1,W1,b        | add --name-by w | line 3: the name "W1" is repeated from line 2
           k,n,w~A,1,                       | add --name-by w | line 2: the name (w) is blank

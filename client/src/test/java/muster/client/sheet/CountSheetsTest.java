@@ -38,7 +38,7 @@ class CountSheetsTest extends OnAnImportSite {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", " --sheet shelves"})
+  @ValueSource(strings = {"", " --sheet shelves --new-version"})
   void theSameAmountsAfterAnotherProofAreAnotherCount(String options) throws IOException {
     TableFile found = site.sheet("water,430");
     u1.load(found, COUNT + options);
@@ -55,6 +55,20 @@ class CountSheetsTest extends OnAnImportSite {
     u0.load("water,200", "add --sheet later");
     u1.load("water,430~rice,60", COUNT);
     assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void soIsOneOnTheDayOfACountThatHasOnlyADate() throws IOException {
+    u0.load("water,200", "add --sheet later");
+    u1.load(site.table("k,v,t~water,430,2027-02-01"), COUNT + " --time t --older keep");
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void theNextStocktakeTakesBackNoCountOfTheLast() throws IOException {
+    u1.load("water,430~rice,40", COUNT + " --sheet shelves");
+    site.prove();
+    assertThat(u1.refusal("water,400", COUNT + " --sheet shelves")).contains("a name of its own");
   }
 
   @Test

@@ -168,6 +168,7 @@ class NamedSheetsTest extends OnAnImportSite {
   @Test
   void theSameRowsUnderASecondNameNeedAWord() throws IOException {
     String id = u0.load("water,100", LEDGER).id();
+    assertThat(u0.refusal("water,100~rice,7", "add --sheet Ledger")).contains("looks like");
     assertThat(u0.refusal("water,100", "add --sheet leger")).contains("--separate");
     u0.load("water,100", "add --sheet renamed --replaces " + id);
     assertThat(site.sureValues()).isEqualTo("water=100");
