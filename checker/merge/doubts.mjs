@@ -43,9 +43,13 @@ function enteredTwice({ series, sum }) {
   const entries = groupBy(counted, entry);
   const isTwice = (add) =>
     add.amount !== 0n && entries.get(entry(add))?.some(({ id, name }) => id.unit !== add.id.unit && !(name && add.name));
+  const namedEntry = (add) => add.name && !isOld(add) && `${add.amount}/${add.name}`;
+  const bareEntry = (add) => !add.name && entry(add);
+  const [named, bare] = [groupBy(counted, namedEntry), groupBy(counted, bareEntry)];
+  const isIdAndName = (add) => add.amount !== 0n && (bare.has(namedEntry(add)) || named.has(bareEntry(add)));
   const takes = groupBy(counted, ({ decision, id }) => decision && `${id.unit}/${decision}`);
   const isRetaken = ({ isOldTake, decision, id }) => isOldTake && takes.get(`${id.unit}/${decision}`)?.length > 1;
-  return sum.added.filter((add) => isTwice(add) || isRetaken(add));
+  return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add));
 }
 
 function disagree(some, others) {

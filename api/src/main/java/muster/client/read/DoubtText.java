@@ -35,10 +35,15 @@ final class DoubtText {
           "%s does not count, because a record with another value has its name %s. %s"
               .formatted(it, CanonicalJson.string(details.name()), settle);
       case ENTERED_TWICE ->
-          "%s may count twice, because it was also entered elsewhere under its id%s. %s"
-              .formatted(it, requestId(subject), settle);
+          "%s may count twice, because it was also entered elsewhere under its %s. %s"
+              .formatted(
+                  it,
+                  details.name().isEmpty()
+                      ? "id" + requestId(subject)
+                      : "id or its name " + CanonicalJson.string(details.name()),
+                  settle);
       case RIVAL_VERSIONS ->
-          "%s is a row of the sheet %s, of which rival versions differ on this key. Import the right one with --new-version."
+          "%s is a row of the sheet %s, of which rival versions differ on this key. Import the right one with --hub."
               .formatted(it, sheet(details));
       case IMPORTED_TWICE ->
           "%s may count twice, because another import may have the same rows. Undo one of them, or count the key with `muster count`."

@@ -73,12 +73,33 @@ final class RunIndexer {
         notePossible(item.series(), Cause.ENTERED_TWICE);
       }
     }
+    if (record.op() == Op.ADD) {
+      markIdThatIsAName(record, item.series(), position);
+    }
     if (record.details().origin() != null) {
       joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
     }
     noteOwnDoubts(item, group, position);
     if (!repeat) {
       noteRelations(item, position, posting);
+    }
+  }
+
+  /** One writer may give a waybill as an id, and another as a name. */
+  private void markIdThatIsAName(FieldRecord add, byte[] series, long position) {
+    String name = add.details().name();
+    if (name.isEmpty() && add.requestId().isEmpty()) {
+      return;
+    }
+    FactLabel crossed =
+        name.isEmpty()
+            ? FactLabel.ofName(series, add.requestId())
+            : FactLabel.ofRequestId(series, name);
+    LabelHolders others = LabelHolders.decode(entries.get(IndexKeys.holders(crossed)));
+    if (others.firstMay(_ -> true)) {
+      entries.markAgain(series, others.first().getFirst().link().slot());
+      entries.mark(series, new Slot(strand.unit(), position));
+      notePossible(series, Cause.ENTERED_TWICE);
     }
   }
 

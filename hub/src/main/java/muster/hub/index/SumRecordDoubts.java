@@ -28,12 +28,12 @@ final class SumRecordDoubts {
       boolean twice =
           record.has(Trait.OLD_TAKE)
               ? isRetaken(record, verdicts)
-              : isAtAnotherUnit(record, verdicts);
+              : isEnteredAgain(record, verdicts);
       return twice && onTop.includes(record, verdicts);
     }
 
     private static boolean mayBeEnteredTwice(Group group, Verdicts verdicts) {
-      return (group.has(Trait.HAS_ID) || group.has(Trait.OLD_TAKE))
+      return (group.has(Trait.HAS_ID) || group.has(Trait.NAMED) || group.has(Trait.OLD_TAKE))
           && !group.has(Trait.COUNT)
           && !group.has(Trait.ZERO)
           && !group.has(Trait.OLD_CORRECTION)
@@ -41,19 +41,30 @@ final class SumRecordDoubts {
               && old.role() != null);
     }
 
-    private static boolean isAtAnotherUnit(Posting record, Verdicts verdicts) {
+    private static boolean isEnteredAgain(Posting record, Verdicts verdicts) {
+      if (!verdicts.counts(record)) {
+        return false;
+      }
       Scope scope = verdicts.source().scope();
-      String requestId = verdicts.source().read(record.spot()).requestId();
+      Tracer tracer = verdicts.tracer();
+      byte[] series = record.series();
+      FieldRecord own = verdicts.source().read(record.spot());
       Predicate<Posting> same =
           other ->
-              scope.unitOf(other.strand()) != scope.unitOf(record.strand())
-                  && other.amount().equals(record.amount())
+              other.amount().equals(record.amount())
                   && !(other.has(Trait.NAMED) && record.has(Trait.NAMED))
                   && mayBeEnteredTwice(other.group(), verdicts)
                   && verdicts.counts(other);
-      return verdicts
-          .tracer()
-          .anyWith(record.series(), FactLabel.ofRequestId(record.series(), requestId), false, same);
+      Predicate<Posting> atAnotherUnit =
+          other -> scope.unitOf(other.strand()) != scope.unitOf(record.strand());
+      FactLabel id = FactLabel.ofRequestId(series, own.requestId());
+      FactLabel crossed =
+          record.has(Trait.NAMED)
+              ? FactLabel.ofRequestId(series, own.details().name())
+              : FactLabel.ofName(series, own.requestId());
+      return (record.has(Trait.HAS_ID)
+              && tracer.anyWith(series, id, false, atAnotherUnit.and(same)))
+          || tracer.anyWith(series, crossed, false, same);
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {

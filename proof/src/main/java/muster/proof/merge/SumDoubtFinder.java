@@ -32,6 +32,7 @@ public final class SumDoubtFinder {
   static void find(MergedSum merged, BiConsumer<Cause, PlacedRecord> found) {
     SumDoubtFinder finder = new SumDoubtFinder(merged, found);
     finder.findEnteredTwice();
+    finder.findIdsThatAreNames();
     finder.findOldRecords();
     ImportDoubts.find(merged, found);
     CountCoverage coverage = merged.coverage();
@@ -78,10 +79,43 @@ public final class SumDoubtFinder {
     }
   }
 
+  /** Finds a waybill that one writer gave as an id, as 0.3 advised, and another as a name. */
+  private void findIdsThatAreNames() {
+    if (sum.counted().noneMatch(SumDoubtFinder::hasOnlyAnId)) {
+      return;
+    }
+    ScratchTable ids = records.newTable();
+    ScratchTable names = records.newTable();
+    sum.counted().filter(SumDoubtFinder::hasOnlyAnId).forEach(one -> ids.add(entryOf(one)));
+    sum.counted().filter(SumDoubtFinder::isNamedAdd).forEach(one -> names.add(namedEntryOf(one)));
+    merged
+        .added()
+        .filter(one ->
+            isNamedAdd(one)
+                ? ids.has(namedEntryOf(one))
+                : hasOnlyAnId(one) && names.has(entryOf(one)))
+        .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+  }
+
+  private static boolean hasOnlyAnId(PlacedRecord record) {
+    return mayBeEnteredTwice(record) && record.details().name().isEmpty();
+  }
+
+  private static boolean isNamedAdd(PlacedRecord record) {
+    return !record.details().name().isEmpty() && isOrdinaryAdd(record);
+  }
+
+  private static Hash namedEntryOf(PlacedRecord record) {
+    return LookupKey.of(record.record().valueText() + " " + record.details().name());
+  }
+
   private static boolean mayBeEnteredTwice(PlacedRecord record) {
+    return !record.record().requestId().isEmpty() && isOrdinaryAdd(record);
+  }
+
+  private static boolean isOrdinaryAdd(PlacedRecord record) {
     BatchName batch = record.batch();
     return record.record().op() == Op.ADD
-        && !record.record().requestId().isEmpty()
         && record.amount().signum() != 0
         && (batch == null || batch.role() == BatchName.Role.TAKE);
   }
