@@ -56,3 +56,15 @@ writes it. Runs alternated on one machine with 32 cores of an AMD EPYC, for 12 s
 
 The first run of each build is left out: the host starved it, saves took 14 s with no followers, and it ran out of time. Only the last row had its cores to itself.
 Half of what a follower still cost was its cursor, with a hash for each log, so that now allocates less.
+
+A second series, on a host that again withheld CPU time, finished one run of three for each case:
+
+| Build, tokens | Reports that came | Report p50, worst (ms) | Save p50, p99 without (ms) | With | Hub's cores without, with |
+|---|---|---|---|---|---|
+| 3fd63ed8 before its rebase, 1,000 | All | 665, 1,174 | 22, 46 | 22, 83 | 1.00, 1.89 |
+| 44d51821, 1 | All | 1,009, 1,423 | 22, 86 | 1,222, 2,093 | 1.04, 1.57 |
+
+The leaner cursor gained nothing that these runs show. In the last row the saves themselves took over a second. The run waited 330 CPU seconds for its host, which may be why,
+but I have no clean run with one token to show that. An earlier build with one token, on a busy machine, gave 449 and 954 ms, with saves at a p50 of 24 ms without followers and 27 with.
+
+**The aim is missed narrowly.** With a token each, the last report takes about 1.2 s, and the p99 of saves rises by 8 to 60 ms. What is left is a cursor of 8 kB and a signature for each follower, made in one turn.
