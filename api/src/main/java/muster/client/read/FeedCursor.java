@@ -24,8 +24,11 @@ import muster.proof.roster.Roster;
  *     salt keeps a unit from making two branches with one tag
  * @param nextOrdinal the log to look at first, so that each gets its turn when pages are full
  * @param logs by ordinal, a prefix for each branch that has been followed
+ * @param unchecked whether it has moved at a hub that lacked some of what it had passed, and so
+ *     could not tell how the new records bear on the counts in that
  */
-public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs) {
+public record FeedCursor(
+    long cluster, int nextOrdinal, List<List<Prefix>> logs, boolean unchecked) {
   private static final int VERSION = 1;
   private static final SecureRandom SALTS = new SecureRandom();
 
@@ -44,7 +47,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
 
   /** Before every record. */
   public static FeedCursor start(Hash cluster) {
-    return new FeedCursor(cluster.w0(), 1, List.of());
+    return new FeedCursor(cluster.w0(), 1, List.of(), false);
   }
 
   /** Past exactly the records of a frontier. */
@@ -62,7 +65,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
 
   /** Past exactly the records of a frontier, with a salt from {@link #newSalt}. */
   public static FeedCursor at(Hash cluster, Frontier frontier, long salt) {
-    return at(new FeedCursor(cluster.w0() ^ salt, 1, List.of()), cluster, frontier);
+    return at(new FeedCursor(cluster.w0() ^ salt, 1, List.of(), false), cluster, frontier);
   }
 
   public static long newSalt() {
@@ -88,7 +91,7 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
                 : Stream.concat(others.stream(), Stream.of(prefix)).toList());
       }
     }
-    return new FeedCursor(start.cluster, 1, logs);
+    return new FeedCursor(start.cluster, 1, logs, false);
   }
 
   /** Throws {@link MalformedException} unless {@link #text} wrote it. */
@@ -118,6 +121,9 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
         out.varint(0);
       }
     }
+    if (unchecked) {
+      out.bool(true);
+    }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
   }
 
@@ -126,7 +132,8 @@ public record FeedCursor(long cluster, int nextOrdinal, List<List<Prefix>> logs)
     return new FeedCursor(
         in.i64(),
         in.count(Roster.MAX_UNITS + 1),
-        in.list(Roster.MAX_UNITS + 1, FeedCursor::readLog));
+        in.list(Roster.MAX_UNITS + 1, FeedCursor::readLog),
+        in.remaining() > 0 && in.bool());
   }
 
   private static List<Prefix> readLog(Decoder in) {

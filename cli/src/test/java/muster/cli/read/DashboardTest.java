@@ -347,7 +347,7 @@ class DashboardTest {
     Reading ahead =
         cluster
             .client(0)
-            .changes(ChangeFilter.ALL, new FeedCursor(now.cluster(), 1, logs), FRESH)
+            .changes(ChangeFilter.ALL, new FeedCursor(now.cluster(), 1, logs, false), FRESH)
             .reading();
 
     assertThat(ahead.provisional()).isTrue();

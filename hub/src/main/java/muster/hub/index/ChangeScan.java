@@ -13,6 +13,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import muster.client.read.FeedCursor;
 import muster.client.read.FeedCursor.Prefix;
+import muster.hub.index.CoveredEntries.Growth;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -69,12 +70,14 @@ public final class ChangeScan {
    * @param anyHasRivals whether one of these request ids is also used on another branch
    * @param changesEarlier whether one of these records counts in another's place, or is counted and
    *     adds nothing
+   * @param completesCover whether a count of a wanted sum covers an entry that ends in one of these
    * @param wasNeverSaved whether a unit's log of this size, which the frontier lacks, would have
    *     come by now if it had been saved
    */
   public record Hindsight(
       Predicate<List<UnitsId>> anyHasRivals,
       Predicate<List<HeldRecord>> changesEarlier,
+      Predicate<List<Growth>> completesCover,
       BiPredicate<Long, Long> wasNeverSaved) {}
 
   /** A request id of one unit. */
@@ -95,6 +98,7 @@ public final class ChangeScan {
   /** Those that were read below the end of a branch that the cursor has passed. */
   private final List<UnitsId> lowIds = new ArrayList<>();
 
+  private final List<Growth> growths = new ArrayList<>();
   private final Map<Long, Long> heldBack = new LinkedHashMap<>();
   private long pageBytes;
   private long passedRecords;
@@ -155,7 +159,17 @@ public final class ChangeScan {
     readAgain = readAgain || hindsight.anyHasRivals().test(lowIds) || hasPassedUnsaved(hindsight);
     rivals.addAll(records);
     readAgain = readAgain || hindsight.changesEarlier().test(rivals);
-    FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs);
+    // A count that the follower has, and this hub lacks, can only be looked up once it has come.
+    boolean unchecked =
+        (cursor.unchecked() || !growths.isEmpty())
+            && roster.allows(ReleaseLevel.V0_4)
+            && (!heldBack.isEmpty()
+                || (more && units.stream().anyMatch(unit -> isBehind(frontier, unit.id()))));
+    if (cursor.unchecked() && !unchecked) {
+      growths.add(Growth.ANY);
+    }
+    readAgain = readAgain || hindsight.completesCover().test(growths);
+    FeedCursor next = new FeedCursor(cursor.cluster(), more ? ordinal : 1, logs, unchecked);
     return new Found(
         records,
         more || !heldBack.isEmpty() ? next : next.salted(roster.cluster(), frontier),
@@ -183,6 +197,15 @@ public final class ChangeScan {
           .filter(id -> !wantedUnits.test(id))
           .forEach(id -> advance(UnitId.ordinal(id), frontier.entriesOf(id), false));
     }
+  }
+
+  /** Sizes tell for one branch, since passing a second has the follower read again anyway. */
+  private boolean isBehind(Frontier frontier, long unit) {
+    List<Prefix> passed = logs.get(UnitId.ordinal(unit));
+    List<Entry> entries = frontier.entriesOf(unit);
+    return (passed.size() == 1 && entries.size() == 1)
+        ? passed.getFirst().size() > entries.getFirst().size()
+        : lacksPassed(frontier, unit);
   }
 
   private boolean lacksPassed(Frontier frontier, long unit) {
@@ -241,6 +264,9 @@ public final class ChangeScan {
               branch.sharedSize(other.branch(), Math.min(entry.size(), other.prefix().size())));
     }
     long to = read ? read(branch, from, entry.size(), passedSize(passed)) : entry.size();
+    if (to > from && read) {
+      growths.add(new Growth(entry.unit(), from, to));
+    }
     if (to > from) {
       passed.removeIf(other -> other.prefix().size() <= to && isOn(other.prefix(), branch));
       passed.add(

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * t series              the series is a {@code set}; with these, a scan passes over all others
  * u series level index  a node of its {@link SubtotalTree}
  * v kind import link    a sheet record that replaces an import of version 1
+ * w kind unit size link a count that covers an entry of that size; see {@link CoveredEntries}
  * x spot link           a record of another branch with the same request id and a lower id
  * </pre>
  */
@@ -61,6 +62,7 @@ final class IndexKeys {
   private static final byte SET = 't';
   private static final byte NODE = 'u';
   private static final byte REPLACED = 'v';
+  private static final byte COVERED = 'w';
   private static final byte RIVAL = 'x';
 
   private IndexKeys() {}
@@ -240,6 +242,19 @@ final class IndexKeys {
 
   static byte[] replacers(String kind, OldImport old) {
     return new Encoder().u8(REPLACED).text(kind).i64(old.unit()).text(old.name()).toByteArray();
+  }
+
+  static byte[] allCovered() {
+    return new byte[] {COVERED};
+  }
+
+  /** What those keys start with for the kind that this key starts with. */
+  static byte[] coveredOfKind(byte[] key) {
+    return retagged(Arrays.copyOf(key, kindEnd(key) + 1), COVERED);
+  }
+
+  static byte[] covered(byte[] ofKind, long unit, long size) {
+    return new Encoder(ofKind.length + 16).raw(ofKind).i64(unit).i64(size).toByteArray();
   }
 
   /** What the keys of all spellings of a folded kind and key start with. */

@@ -15,7 +15,11 @@ public record Interest(
     Predicate<String> kinds, @Nullable Predicate<String> keys, LongPredicate units) {
   /** Whether the record has a wanted kind and key, whoever wrote it. */
   boolean matches(FieldRecord record) {
-    return kinds.test(record.kind()) && (keys == null || keys.test(record.key()));
+    return matches(record.kind(), record.key());
+  }
+
+  public boolean matches(String kind, String key) {
+    return kinds.test(kind) && (keys == null || keys.test(key));
   }
 
   /** The same, but a sheet bears on every key of its kind. */

@@ -12,9 +12,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import muster.hub.index.CoveredEntries.Growth;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
@@ -207,6 +209,25 @@ public final class QueryIndex implements AutoCloseable {
             roster,
             Duration.ZERO,
             source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier));
+  }
+
+  /**
+   * Whether a count of the frontier covers an entry that ends within one of these growths.
+   *
+   * @param wanted is asked about the entry's unit and the count's sum, until it says yes
+   */
+  public boolean anyCoverEndsIn(
+      List<Growth> growths,
+      Predicate<String> kinds,
+      BiPredicate<Long, Series> wanted,
+      Frontier frontier,
+      Roster roster) {
+    return !growths.isEmpty()
+        && read(
+            frontier,
+            roster,
+            Duration.ZERO,
+            source -> CoveredEntries.anyEndsIn(source, growths, kinds, wanted));
   }
 
   /** Whether one of these request ids of the frontier is also used on another branch. */

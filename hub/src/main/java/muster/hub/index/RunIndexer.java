@@ -132,6 +132,7 @@ final class RunIndexer {
 
     if (details.count() != null) {
       noteIncludes(details.count(), series, position, posting);
+      entries.pairs().addAll(CoveredEntries.of(details.count(), link(position, series)));
     }
     if (details.sheet() != null) {
       for (OldImport old : details.sheet().replaces()) {

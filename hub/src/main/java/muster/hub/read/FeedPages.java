@@ -149,14 +149,15 @@ final class FeedPages {
     try (FeedTurns.Work work = turns.begin()) {
       ChangeFilter filter = asked.subscription.filter();
       Roster roster = proof.claim().roster();
+      Interest interest = interestOf(asked.subscription, roster);
       ChangeScan.Found found =
           new ChangeScan(
                   held,
                   outlines,
                   from,
-                  interestOf(asked.subscription, roster),
+                  interest,
                   filter.limit() == 0 ? Page.FIRST.limit() : filter.limit())
-              .upTo(upTo, roster, hindsightAt(proof));
+              .upTo(upTo, roster, hindsightAt(proof, interest));
       Made page = render(found, asked, proof, work);
       if (page.heldBack().isEmpty()) {
         made.put(asked, page);
@@ -198,10 +199,17 @@ final class FeedPages {
         unit -> onlyUnit == null || unit == onlyUnit);
   }
 
-  private ChangeScan.Hindsight hindsightAt(SharedProof proof) {
+  private ChangeScan.Hindsight hindsightAt(SharedProof proof, Interest interest) {
     return new ChangeScan.Hindsight(
         ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
         records -> index.changesEarlier(records, proof.frontier(), proof.claim().roster()),
+        growths ->
+            index.anyCoverEndsIn(
+                growths,
+                interest.kinds(),
+                (_, sum) -> interest.matches(sum.kind(), sum.key()),
+                proof.frontier(),
+                proof.claim().roster()),
         (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
   }
 

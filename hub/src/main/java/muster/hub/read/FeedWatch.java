@@ -13,7 +13,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import muster.client.read.ApiException;
+import muster.hub.index.IndexBehindException;
 import muster.hub.index.Outlines;
+import muster.hub.index.QueryIndex;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
@@ -76,6 +78,7 @@ final class FeedWatch implements AutoCloseable {
   }
 
   private final ReadService service;
+  private final QueryIndex index;
   private final Outlines outlines;
   private final Set<Waiter> waiters = new HashSet<>();
   private final Deque<Look> looks = new ArrayDeque<>();
@@ -85,7 +88,8 @@ final class FeedWatch implements AutoCloseable {
   private long awaitedAtLook;
   private boolean closed;
 
-  FeedWatch(ReadService service, Outlines outlines) {
+  FeedWatch(ReadService service, QueryIndex index, Outlines outlines) {
+    this.index = index;
     this.service = service;
     this.outlines = outlines;
   }
@@ -169,12 +173,17 @@ final class FeedWatch implements AutoCloseable {
         || recordsIn(proof) - recordsIn(last) > MAX_LOOK_RECORDS) {
       return null;
     }
-    return News.between(
-        last.frontier(),
-        proof.frontier(),
-        roster.units(),
-        service.state().view().holdings(),
-        outlines);
+    try {
+      return News.between(
+              last.frontier(),
+              proof.frontier(),
+              roster.units(),
+              service.state().view().holdings(),
+              outlines)
+          .withCompletedCovers(index, proof.frontier(), roster);
+    } catch (IndexBehindException _) {
+      return null;
+    }
   }
 
   private static long recordsIn(SharedProof proof) {

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -8,10 +9,13 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import muster.client.read.ChangeFilter;
+import muster.hub.index.CoveredEntries.Growth;
 import muster.hub.index.Outlines;
+import muster.hub.index.QueryIndex;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
@@ -35,6 +39,8 @@ final class News {
   /** The logs whose news may bear on any kind. */
   private final Set<Long> unitsOfAnyKind = new HashSet<>();
 
+  private final List<Growth> growths = new ArrayList<>();
+
   /** Only a log that has simply grown is looked into. Any other change may concern anyone. */
   static News between(
       Frontier before, Frontier now, List<UnitInfo> units, Holdings held, Outlines outlines) {
@@ -57,11 +63,26 @@ final class News {
         news.note(unit.id(), null, null);
       } else {
         long to = entries.getFirst().size();
+        news.growths.add(new Growth(unit.id(), from.size(), to));
         outlines.tell(
             held, branch, from.size(), to, (kind, key) -> news.note(unit.id(), kind, key));
       }
     }
     return news;
+  }
+
+  /** Adds the sums whose counts cover an entry that these records complete. */
+  News withCompletedCovers(QueryIndex index, Frontier now, Roster roster) {
+    index.anyCoverEndsIn(
+        growths,
+        _ -> true,
+        (unit, sum) -> {
+          note(unit, sum.kind(), sum.key());
+          return false;
+        },
+        now,
+        roster);
+    return this;
   }
 
   /** Null stands for any kind, or for any key of the kind. */

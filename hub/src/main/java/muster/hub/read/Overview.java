@@ -85,7 +85,7 @@ public final class Overview implements AutoCloseable {
     this.index = index;
     Outlines outlines = new Outlines();
     this.pages = new FeedPages(index, outlines, turns, clock);
-    this.watch = new FeedWatch(service, outlines);
+    this.watch = new FeedWatch(service, index, outlines);
   }
 
   /** Fresh means as of this call, on any page. */

@@ -365,7 +365,7 @@ class ApiServerTest {
               "token",
               identity.getCertificatePEM());
       List<FeedCursor.Prefix> log = Collections.nCopies(100, new FeedCursor.Prefix(1, 1));
-      var huge = new FeedCursor(0, 1, Collections.nCopies(40_000, log));
+      var huge = new FeedCursor(0, 1, Collections.nCopies(40_000, log), false);
       var upload =
           new FutureTask<>(() ->
               new HubClient(access, Duration.ofSeconds(5))

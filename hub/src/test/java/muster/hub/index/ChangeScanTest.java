@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class ChangeScanTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
   private static final ChangeScan.Hindsight NO_NEWS =
-      new ChangeScan.Hindsight(_ -> false, _ -> false, (_, _) -> false);
+      new ChangeScan.Hindsight(_ -> false, _ -> false, _ -> false, (_, _) -> false);
   private static final Interest ALL = new Interest(_ -> true, null, _ -> true);
 
   private final Outlines outlines = new Outlines();

@@ -11,13 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import muster.client.read.FeedCursor;
 import muster.hub.index.RandomLogs.Cut;
 import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Mention;
 import muster.proof.merge.Page;
@@ -73,7 +71,6 @@ class FollowerModelTest {
     private final Index index;
     private final Keys keys;
     private final Set<Series> toQuery = new HashSet<>();
-    private final Set<Series> unsettled = new HashSet<>();
     private final Outlines outlines = new Outlines();
     private Shown shown = new Shown();
     private FeedCursor cursor;
@@ -90,6 +87,11 @@ class FollowerModelTest {
 
     /** Returns whether the page is complete, with no more to come. */
     boolean readPage(Cut hub) {
+      var interest =
+          new Interest(
+              keys.kind()::equals,
+              key -> keys.contains(new Series(keys.kind(), key, Op.SET)),
+              _ -> true);
       var hindsight =
           new ChangeScan.Hindsight(
               ids -> ask(hub, source -> source.anyHasRivals(ids)),
@@ -97,17 +99,15 @@ class FollowerModelTest {
                   ask(
                       hub,
                       source -> records.stream().anyMatch(new FeedEffects(source)::changesEarlier)),
+              growths ->
+                  ask(
+                      hub,
+                      source ->
+                          CoveredEntries.anyEndsIn(
+                              source, growths, interest.kinds(), (_, sum) -> keys.contains(sum))),
               (_, _) -> false);
       var page =
-          new ChangeScan(
-                  logs.holdings(hub),
-                  outlines,
-                  cursor,
-                  new Interest(
-                      keys.kind()::equals,
-                      key -> keys.contains(new Series(keys.kind(), key, Op.SET)),
-                      _ -> true),
-                  1 + logs.random.nextInt(4))
+          new ChangeScan(logs.holdings(hub), outlines, cursor, interest, 1 + logs.random.nextInt(4))
               .upTo(hub.frontier(), hub.roster(), hindsight);
       if (page.readAgain()) {
         readsAgain++;
@@ -120,10 +120,8 @@ class FollowerModelTest {
       }
       boolean complete = page.heldBack().isEmpty() && !page.more();
       if (complete) {
-        toQuery.addAll(unsettled);
         toQuery.forEach(series -> query(hub, series));
         toQuery.clear();
-        unsettled.retainAll(withUnsettledCounts(hub));
       }
       return complete;
     }
@@ -149,7 +147,6 @@ class FollowerModelTest {
 
     private void query(Cut hub, Series series) {
       shown.reports().values().removeIf(series::equals);
-      shown.sums().remove(series);
       shown.add(
           values(hub, Keys.one(series.kind(), series.key())).stream()
               .filter(row -> row.series().equals(series))
@@ -158,21 +155,8 @@ class FollowerModelTest {
 
     private FeedCursor readAnswer(Cut hub) {
       shown = answerAt(hub);
-      unsettled.clear();
-      unsettled.addAll(withUnsettledCounts(hub));
       toQuery.clear();
       return FeedCursor.at(hub.roster().cluster(), hub.frontier());
-    }
-
-    private Set<Series> withUnsettledCounts(Cut hub) {
-      Query doubts = new Query.Doubts(keys, WHOLE, DoubtRules.THIRD);
-      return ask(hub, source -> new Lookup(doubts, source).answer()).results().stream()
-          .filter(row ->
-              row instanceof Result.Doubt doubt
-                  && doubt.subject() instanceof Report report
-                  && report.op() == Op.COUNT)
-          .map(Result::series)
-          .collect(Collectors.toSet());
     }
 
     private List<Result> values(Cut hub, Keys wanted) {

@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,8 +11,10 @@ import muster.client.read.FeedCursor;
 import muster.hub.index.ChangeScan;
 import muster.hub.index.Interest;
 import muster.hub.index.Outlines;
+import muster.hub.index.QueryIndex;
 import muster.hub.index.RandomLogs;
 import muster.hub.index.RandomLogs.Cut;
+import muster.hub.index.kv.MemoryHome;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
@@ -24,8 +27,6 @@ import org.junit.jupiter.api.Test;
 class NewsModelTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 40);
   private static final int STEPS = 150;
-  private static final ChangeScan.Hindsight ANY_RIVALS =
-      new ChangeScan.Hindsight(ids -> !ids.isEmpty(), _ -> false, (_, _) -> false);
   private static final List<ChangeFilter> FILTERS =
       List.of(
           ChangeFilter.ALL,
@@ -44,41 +45,51 @@ class NewsModelTest {
       Outlines outlines = new Outlines();
       NewsSources sources = new NewsSources();
       Cut before = new Cut(logs.upTo(0).logs(), rosters.getFirst());
-      for (int look = 1; look < STEPS; look++) {
-        Cut now =
-            new Cut(
-                logs.grown(logs.grown(before)).logs(), rosters.get(look * rosters.size() / STEPS));
-        Holdings held = logs.holdings(now);
-        Frontier from = before.frontier();
-        Frontier to = now.frontier();
-        News news = News.between(from, to, now.roster().units(), held, outlines);
-        news.addTo(sources, look);
-        for (ChangeFilter filter : FILTERS) {
-          Subscription follower = new Subscription("t", null, filter);
-          boolean concerned = news.concerns(follower);
-          Set<Long> units =
-              new HashSet<>(concerned ? sources.after(look - 1, follower, 99) : Set.of());
-          units.add(UnitId.ROSTER);
+      try (QueryIndex index = QueryIndex.start(new MemoryHome())) {
+        for (int look = 1; look < STEPS; look++) {
+          Cut now =
+              new Cut(
+                  logs.grown(logs.grown(before)).logs(),
+                  rosters.get(look * rosters.size() / STEPS));
+          Holdings held = logs.holdings(now);
+          Frontier from = before.frontier();
+          Frontier to = now.frontier();
+          index.follow(held);
+          assertThat(index.reaches(to, now.roster(), Duration.ofMinutes(1))).isTrue();
+          News news =
+              News.between(from, to, now.roster().units(), held, outlines)
+                  .withCompletedCovers(index, to, now.roster());
+          news.addTo(sources, look);
+          for (ChangeFilter filter : FILTERS) {
+            Subscription follower = new Subscription("t", null, filter);
+            boolean concerned = news.concerns(follower);
+            Set<Long> units =
+                new HashSet<>(concerned ? sources.after(look - 1, follower, 99) : Set.of());
+            units.add(UnitId.ROSTER);
 
-          var whole = scan(held, new Outlines(), follower, from, to, now.roster());
-          var part =
-              scan(
-                  held,
-                  outlines,
-                  follower,
-                  FeedPages.partOf(from, units),
-                  FeedPages.partOf(to, units),
-                  now.roster());
+            var whole = scan(index, held, new Outlines(), follower, from, to, now.roster());
+            var part =
+                scan(
+                    index,
+                    held,
+                    outlines,
+                    follower,
+                    FeedPages.partOf(from, units),
+                    FeedPages.partOf(to, units),
+                    now.roster());
 
-          assertThat(part.records()).as("seed %d, look %d", seed, look).isEqualTo(whole.records());
-          assertThat(part.readAgain())
-              .as("seed %d, look %d", seed, look)
-              .isEqualTo(whole.readAgain());
-          assertThat(concerned || !whole.readAgain()).isTrue();
-          unconcerned += concerned ? 0 : 1;
-          listed += whole.records().size();
+            assertThat(part.records())
+                .as("seed %d, look %d", seed, look)
+                .isEqualTo(whole.records());
+            assertThat(part.readAgain())
+                .as("seed %d, look %d", seed, look)
+                .isEqualTo(whole.readAgain());
+            assertThat(concerned || !whole.readAgain()).isTrue();
+            unconcerned += concerned ? 0 : 1;
+            listed += whole.records().size();
+          }
+          before = now;
         }
-        before = now;
       }
     }
     assertThat(unconcerned).isGreaterThan(SEEDS);
@@ -86,6 +97,7 @@ class NewsModelTest {
   }
 
   private static ChangeScan.Found scan(
+      QueryIndex index,
       Holdings held,
       Outlines outlines,
       Subscription follower,
@@ -93,7 +105,19 @@ class NewsModelTest {
       Frontier to,
       Roster roster) {
     var interest = new Interest(follower::hasKind, follower.filter()::hasKey, _ -> true);
+    var hindsight =
+        new ChangeScan.Hindsight(
+            ids -> !ids.isEmpty(),
+            _ -> false,
+            growths ->
+                index.anyCoverEndsIn(
+                    growths,
+                    interest.kinds(),
+                    (_, sum) -> interest.matches(sum.kind(), sum.key()),
+                    held.frontier(),
+                    roster),
+            (_, _) -> false);
     return new ChangeScan(held, outlines, FeedCursor.at(roster.cluster(), from), interest, 1_000)
-        .upTo(to, roster, ANY_RIVALS);
+        .upTo(to, roster, hindsight);
   }
 }

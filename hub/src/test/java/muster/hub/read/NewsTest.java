@@ -1,9 +1,18 @@
 package muster.hub.read;
 
+import static muster.hub.index.CoveredNotes.LOGS;
+import static muster.hub.index.CoveredNotes.ROSTER;
+import static muster.hub.index.CoveredNotes.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import muster.client.read.ChangeFilter;
+import muster.hub.index.Outlines;
+import muster.hub.index.QueryIndex;
+import muster.hub.index.kv.MemoryHome;
+import muster.proof.log.Frontier;
+import muster.protocol.view.Holdings;
 import org.junit.jupiter.api.Test;
 
 class NewsTest {
@@ -47,6 +56,27 @@ class NewsTest {
     sources.forgetUpTo(8);
     assertThat(sources.after(7, roads, 10)).as("a look was missed").isNull();
     assertThat(sources.after(8, roads, 10)).isEmpty();
+  }
+
+  @Test
+  void aNoteThatCompletesWhatACountCoversIsNewsOfThatSumAlone() {
+    Holdings held = LOGS.holdings(hub(2, true));
+    Frontier now = hub(2, true).frontier();
+    try (QueryIndex index = QueryIndex.start(new MemoryHome())) {
+      index.follow(held);
+      assertThat(index.reaches(now, ROSTER, Duration.ofMinutes(1))).isTrue();
+      News found =
+          News.between(hub(1, true).frontier(), now, ROSTER.units(), held, new Outlines())
+              .withCompletedCovers(index, now, ROSTER);
+      NewsSources sources = new NewsSources();
+      found.addTo(sources, 1);
+
+      Subscription supplies = new Subscription("t", null, ChangeFilter.ofKind("supply"));
+      assertThat(found.concerns(supplies)).isTrue();
+      assertThat(sources.after(0, supplies, 10)).containsExactly(ROSTER.units().getFirst().id());
+      assertThat(found.concerns(new Subscription("t", null, ChangeFilter.ofKind("road"))))
+          .isFalse();
+    }
   }
 
   private boolean concerns(String kind, String key, String prefix) {
