@@ -33,12 +33,14 @@ differ and nearly always agree about the terms, which is why the hub sends the a
 
 The dispatcher's own later records are worked into the confirmed answers, and go into the decision. That is exact only if nothing else can have counted them: a name that another
 unit used, an id at two units, a count. So for an addition it also reads the key's history, confirmed like the rest. If that is longer than a page, an addition with a name or an id waits.
-One without is taken to be new, and so is a take, whose history would put up to 1 MiB into each decision of a busy depot. What is left to the asked hub's word is one doubt,
-a count that is dated after such a record. `docs/limits.md` says so. Sending the records to the peer would close that, but a log has no holes, so its index cannot take them before the backlog.
+One without is taken to be new if it is dated after the sum's newest report, which [no count can then follow](bugs/liar-hides-crossed-count.md). A take that is so dated needs no history,
+which would put up to 1 MiB into each decision of a busy depot. What is left to the asked hub's word is a count that has such a record and yet is dated before it.
+`docs/limits.md` says so. Sending the records to the peer would close that, but a log has no holes, so its index cannot take them before the backlog.
 
 The search for a ref that has already taken stock is now in the file too. It was a read that a go rested on, and nobody had checked which query the hub had signed.
-Peers confirm whatever query they are given, so a liar's best move is a true answer to an easier question. The dispatcher therefore also checks each page's length: with a limit of one row,
-a take did not see the `log` beside its sum. One list is still the hub's word: the kinds in which a restored unit, whose token may not read decisions, looks for its ref.
+Peers confirm whatever query they are given, so a liar's best move is a true answer to an easier question. The dispatcher therefore also checks [each reply's question](bugs/liar-swaps-questions.md) and its page's length: with a limit of one row,
+a take did not see the `log` beside its sum. One list is still the hub's word: the kinds in which a restored unit, whose token may not read decisions, looks for its ref. It
+[always adds those at hand](bugs/liar-hides-used-ref.md).
 
 ## The messages
 
@@ -51,7 +53,8 @@ a take did not see the `log` beside its sum. One list is still the hub's word: t
 ## Before the roster is at release 0.4
 
 The first upgraded hub has no peer that can confirm, and a new dispatcher may be asking an old hub. Demanding a confirmation then would stop dispatch for the length of an upgrade.
-So until the level it is asked for, for 500 ms at most, and not needed. The level is in the proof's roster, which a liar cannot roll back past `R` fresh witnesses.
+So until the level it is asked for, for 500 ms at most, and not needed. The level is in the proof's roster, which a liar cannot roll back past `R` fresh witnesses,
+nor past the dispatcher's own roster. The same holds for `b`, and for the doubts of 0.3. `EasierAnswersTest` tries an earlier roster and those doubts; both were refused already.
 
 ## Measurements
 

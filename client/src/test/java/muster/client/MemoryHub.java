@@ -136,7 +136,9 @@ public final class MemoryHub implements HubReads {
     int limit = question.limit() == 0 ? Page.FIRST.limit() : question.limit();
     Page page = new Page(limit, question.blobs(), cursor == null ? null : cursor.after);
     Query query = queryOf(question.subject(), page, new Names(at.view.roster()));
-    return reading(at, query, at.view.answer(query));
+    // The merge has only today's rules of doubt, so by former ones it finds none.
+    boolean former = question.subject() instanceof Question.FormerDoubtsOn;
+    return reading(at, query, former ? new Answer(List.of(), null) : at.view.answer(query));
   }
 
   @Override
@@ -168,10 +170,16 @@ public final class MemoryHub implements HubReads {
           new Query.Overruled(Keys.one(kind, key), page);
       case Question.DoubtsOn on ->
           new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.THIRD);
+      case Question.FormerDoubtsOn on ->
+          new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.SECOND);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
           new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
       case Question.RequestedOn(String kind, String key, String unit, String requestId) ->
-          new Query.Requested(Keys.one(kind, key), names.idOf(unit), requestId, page);
+          new Query.Requested(
+              key == null ? Keys.all(kind) : Keys.one(kind, key),
+              names.idOf(unit),
+              requestId,
+              page);
       case Question.UnitFrom(String unit, long from) ->
           new Query.Unit(names.idOf(unit), from, page);
       default -> throw new UnsupportedOperationException(subject.toString());

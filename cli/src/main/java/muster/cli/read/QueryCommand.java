@@ -23,10 +23,13 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.UnitListing;
+import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Page;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -247,11 +250,21 @@ public final class QueryCommand implements Callable<Integer> {
       reply = new ConfirmationReply(List.of(), e.getMessage(), true, false, null);
     }
     ProofFiles.write(path, reply.addTo(proof), output);
-    if (reply.reason() != null) {
-      output.progress(
-          "warning: " + path + " is one hub's word, with no confirmation. " + reply.reason());
+    if (!reply.signatures().isEmpty()) {
+      return true;
     }
-    return reply.reason() == null || !(reply.disputed() || (reply.due() && options.at() == null));
+    // Only the proof's roster can say that none is needed, since the hub may lie about that too.
+    boolean due = reply.due();
+    String reason = reply.reason();
+    if (new Checker(proof.proof().parse().cluster()).check(proof) instanceof Verdict.Valid valid
+        && valid.lacksConfirmation()) {
+      due |= valid.roster().allows(ReleaseLevel.V0_4);
+      reason = Objects.requireNonNullElse(reason, "The hub gave none.");
+    }
+    if (reason != null) {
+      output.progress("warning: " + path + " is one hub's word, with no confirmation. " + reason);
+    }
+    return reason == null || !(reply.disputed() || (due && options.at() == null));
   }
 
   private void keepEvidence(Reading first, Reading page) {

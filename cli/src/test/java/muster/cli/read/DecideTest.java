@@ -121,12 +121,14 @@ class DecideTest {
         cluster,
         (honest, question, options) -> {
           Question easier = Question.ofKey("road", "R1").withLimit(question.limit());
-          return question.subject().equals(easier.subject())
-              ? honest.query(easier, ReadOptions.RECENT.withProof())
-              : honest.query(easier, options);
+          if (question.subject().equals(easier.subject())) {
+            return honest.query(easier, ReadOptions.RECENT.withProof());
+          }
+          return honest.query(
+              question.subject() instanceof Question.Keyed ? easier : question, options);
         });
 
-    assertThat(decide(R12_OPEN).exitedWith(1).out()).contains("no answer for road:R12");
+    assertThat(decide(R12_OPEN).exitedWith(1).out()).contains("it answers another question");
     assertThat(decide("--require=road:R1:state=open").exitedWith(1).out()).contains("challenge");
   }
 

@@ -8,6 +8,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import muster.client.outbox.IdInUseException;
 import muster.client.read.ApiException;
@@ -25,7 +27,6 @@ import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
-import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all that a decision needs at one frontier of one hub, and checks the proof. */
@@ -108,14 +109,20 @@ final class GroundsReader {
     return new Read(readings.getFirst(), grounds, advice);
   }
 
-  /** The file, with the history of each sum that those records add to. */
+  /** The file, with what shows whether those records are new to each sum that they change. */
   ProofFile withHistories(ProofFile file, @Nullable LaterRecords later) throws IOException {
+    if (later == null) {
+      return file;
+    }
     List<Attested> reads = new ArrayList<>(file.reads());
-    for (Keys keys : later == null ? List.<Keys>of() : later.addedTo()) {
-      var history = new Question.Keyed(keys.kind(), keys.text(), true, true);
-      if (terms.judged().stream().anyMatch(item -> item.keys().equals(keys))) {
-        reads.add(
-            signed(Question.of(history).withLimit(Page.MAX_LIMIT), file.proof().hash()).attested());
+    Hash proof = file.proof().hash();
+    for (Keys keys : terms.judged().stream().map(Item::keys).filter(later::changesSum).toList()) {
+      var newest = new Question.NewestOn(keys.kind(), keys.text(), Long.MAX_VALUE, false);
+      Evidence last = signed(Question.of(newest), proof);
+      reads.add(last.attested());
+      if (later.needsHistory(keys, last.decoded())) {
+        Question history = Question.historyOf(keys.kind(), keys.text()).withLimit(Page.MAX_LIMIT);
+        reads.add(signed(history, proof).attested());
       }
     }
     return new ProofFile(file.proof(), reads);
@@ -134,23 +141,20 @@ final class GroundsReader {
       }
     }
     // A token that may not read decisions may still read what they took, from any of its kinds.
+    // The list is the hub's word, so it must not be able to leave out the kinds at hand.
+    Set<String> kinds = new TreeSet<>(hub.allKinds(ReadOptions.RECENT.citing(proof)));
+    terms.items().forEach(item -> kinds.add(item.keys().kind()));
     List<Evidence> searches = new ArrayList<>();
-    for (String kind : hub.allKinds(ReadOptions.RECENT.citing(proof))) {
+    for (String kind : kinds) {
       searches.add(search(proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
     }
     return searches;
   }
 
   private Evidence search(Hash proof, Keys keys, String requestId) throws IOException {
-    UnitInfo self = known.folder().self();
+    String self = known.folder().self().name();
     String key = keys.exact() ? keys.text() : null;
-    Evidence found =
-        signed(
-            Question.of(new Question.RequestedOn(keys.kind(), key, self.name(), requestId)), proof);
-    MalformedException.require(
-        queryOf(found).equals(new Query.Requested(keys, self.id(), requestId, Page.FIRST)),
-        "it answers another question");
-    return found;
+    return signed(Question.of(new Question.RequestedOn(keys.kind(), key, self, requestId)), proof);
   }
 
   private Evidence signed(Question question, Hash proof) throws IOException {
@@ -221,17 +225,42 @@ final class GroundsReader {
     return readings;
   }
 
-  /** Other hubs confirm whatever was signed, so a shorter page could hide a row. */
+  /** Other hubs confirm whatever was signed, so an easier question could hide a row. */
   private Reading ask(Question question, ReadOptions options) throws IOException {
     Reading reading = hub.query(question, options);
     Evidence evidence = reading.evidence();
-    MalformedException.require(
-        evidence == null || queryOf(evidence).page().limit() >= question.limit(),
-        "it answers with a shorter page than was asked for");
+    if (evidence != null) {
+      Query signed = Query.decode(evidence.attested().attestation().query().toArray());
+      MalformedException.require(
+          signed.page().after() == null && asks(question.subject(), signed.with(Page.FIRST)),
+          "it answers another question");
+      MalformedException.require(
+          signed.page().limit() >= (question.limit() == 0 ? Page.FIRST.limit() : question.limit()),
+          "it answers with a shorter page than was asked for");
+    }
     return reading;
   }
 
-  private static Query queryOf(Evidence evidence) {
-    return Query.decode(evidence.attested().attestation().query().toArray());
+  /** Which rules of doubt will do is for {@link Grounds} to say. */
+  private boolean asks(Question.Subject subject, Query query) {
+    return switch (subject) {
+      case Question.Keyed(String kind, String key, _, boolean history) ->
+          query.equals(
+              history
+                  ? new Query.History(Keys.one(kind, key), Page.FIRST)
+                  : new Query.Values(Keys.one(kind, key), Page.FIRST));
+      case Question.OverruledOn(String kind, String key) ->
+          query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
+      case Question.DoubtsOn(String kind, String key) ->
+          query instanceof Query.Doubts doubts && doubts.keys().equals(Keys.one(kind, key));
+      case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
+          query.equals(new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, Page.FIRST));
+      case Question.RequestedOn(String kind, String key, _, String requestId) -> {
+        Keys keys = key == null ? Keys.all(kind) : Keys.one(kind, key);
+        long self = known.folder().self().id();
+        yield query.equals(new Query.Requested(keys, self, requestId, Page.FIRST));
+      }
+      default -> false;
+    };
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.proof.codec.Decoder;
@@ -59,14 +60,14 @@ record LaterRecords(List<Later> records) {
         });
   }
 
-  /** The sums whose history must show that these additions are not in them already. */
-  List<Keys> addedTo() {
-    return records.stream()
-        .map(Later::record)
-        .filter(LaterRecords::isAddition)
-        .map(LaterRecords::keysOf)
-        .distinct()
-        .toList();
+  boolean changesSum(Keys keys) {
+    return on(keys).stream().anyMatch(later -> later.record().op() == Op.ADD);
+  }
+
+  /** Takes that follow the sum's last report need none, which keeps a busy depot's proofs small. */
+  boolean needsHistory(Keys keys, Answer lastReport) {
+    List<Later> own = on(keys);
+    return own.stream().anyMatch(later -> isAddition(later.record())) || !follow(own, lastReport);
   }
 
   /** Whether each record's effect follows from the signed answers, and so can be applied. */
@@ -101,7 +102,7 @@ record LaterRecords(List<Later> records) {
       }
       values = withValue(values, later);
     }
-    return !addedTo().contains(item.keys()) || areNew(own, signed.history(item));
+    return !changesSum(item.keys()) || areNew(own, item, signed);
   }
 
   private static boolean isPlain(FieldRecord record) {
@@ -110,37 +111,63 @@ record LaterRecords(List<Later> records) {
             && !RecordVersions.spellsMeaning(record));
   }
 
-  /**
-   * Whether no other record, and no count, can have these additions in it already. Past one page of
-   * history, only those with no name or id are taken to be new.
-   */
-  private static boolean areNew(List<Later> own, Answer history) {
+  /** Whether no other record, and no count, can have these changes of a sum in it already. */
+  private boolean areNew(List<Later> own, Item item, Grounds signed) {
+    Answer last = signed.lastReport(item);
+    if (!crossNoCount(own, last)) {
+      return false;
+    }
+    if (!needsHistory(item.keys(), last)) {
+      return true;
+    }
+    Answer history = signed.history(item);
+    return (history.next() == null || follow(own, last))
+        && crossNoCount(own, history)
+        && haveUnusedNames(own, history);
+  }
+
+  private static boolean follow(List<Later> own, Answer lastReport) {
+    return reportsIn(lastReport)
+        .anyMatch(
+            last -> own.stream().allMatch(one -> one.record().timeMillis() > last.timeMillis()));
+  }
+
+  /** Whether each is dated after every count among these rows, and no such count has it. */
+  private static boolean crossNoCount(List<Later> own, Answer rows) {
+    RecordId first = own.getFirst().id();
+    Set<RecordId> ids = own.stream().map(Later::id).collect(Collectors.toSet());
+    long earliestMillis =
+        own.stream().mapToLong(one -> one.record().timeMillis()).min().orElseThrow();
+    return reportsIn(rows)
+        .allMatch(report -> {
+          Count count = report.details().count();
+          return count == null
+              || (report.timeMillis() < earliestMillis
+                  && count.records().stream().noneMatch(ids::contains)
+                  && count.covers().stream()
+                      .noneMatch(
+                          log -> log.unit() == first.unit() && log.size() > first.position()));
+        });
+  }
+
+  /** Past one page of history, only an addition with no name or id is taken to be new. */
+  private static boolean haveUnusedNames(List<Later> own, Answer history) {
     Set<String> names = new HashSet<>();
-    Set<RecordId> counted = new HashSet<>();
-    long countedMillis = Long.MIN_VALUE;
-    for (Result row : history.results()) {
-      if (row instanceof Report report) {
-        names.addAll(List.of(report.requestId(), report.details().name()));
-        Count count = report.details().count();
-        if (count != null) {
-          names.addAll(count.names());
-          counted.addAll(count.records());
-          countedMillis = Math.max(countedMillis, report.timeMillis());
-        }
-      }
+    for (Report report : reportsIn(history).toList()) {
+      names.addAll(List.of(report.requestId(), report.details().name()));
+      Count count = report.details().count();
+      names.addAll(count == null ? List.of() : count.names());
     }
-    for (Later later : own.stream().filter(one -> isAddition(one.record())).toList()) {
-      FieldRecord record = later.record();
-      boolean unused =
-          Stream.of(record.requestId(), record.details().name())
-              .filter(name -> !name.isEmpty())
-              .distinct()
-              .allMatch(name -> history.next() == null && names.add(name));
-      if (!unused || counted.contains(later.id()) || record.timeMillis() <= countedMillis) {
-        return false;
-      }
-    }
-    return true;
+    return own.stream()
+        .map(Later::record)
+        .filter(LaterRecords::isAddition)
+        .flatMap(record -> Stream.of(record.requestId(), record.details().name()).distinct())
+        .filter(name -> !name.isEmpty())
+        .allMatch(name -> history.next() == null && names.add(name));
+  }
+
+  private static Stream<Report> reportsIn(Answer answer) {
+    return answer.results().stream().filter(Report.class::isInstance).map(Report.class::cast);
   }
 
   /** A report that is older than the unit's last would put the key in doubt. */

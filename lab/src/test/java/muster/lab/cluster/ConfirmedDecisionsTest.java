@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,7 @@ import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.read.ApiJson;
+import muster.client.read.ConfirmationReply;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -42,6 +47,7 @@ import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
 import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
+import muster.hub.read.Reads;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.NodeFolder;
 import muster.lab.lie.Liar;
@@ -50,6 +56,7 @@ import muster.lab.lie.LyingReads;
 import muster.lab.scenario.LieMode;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.merge.Page;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +82,8 @@ class ConfirmedDecisionsTest {
   private Liar backlog;
 
   private volatile Set<Integer> mute = Set.of();
+  private volatile boolean hidesNewest;
+  private volatile boolean saysNoneIsDue;
 
   @BeforeEach
   void start() throws IOException {
@@ -289,6 +298,87 @@ class ConfirmedDecisionsTest {
     decide(Exit.FAILED, "--take=supply:water=250", "--wait=0", "--fresh=10s");
   }
 
+  @Test
+  void norATakeThatACountMayHaveSeen() throws IOException {
+    holdUp(0, NOTE);
+    decide(Exit.NOT_YET, "--take=supply:water=20", "--wait=0");
+    countAtAnotherHub();
+    hidesNewest = true;
+
+    requireCrossedCount("--take=supply:water=5");
+  }
+
+  @Test
+  void norAnAdditionThatACountPastTheFirstPageMayHaveSeen() throws IOException {
+    save(1, Collections.nCopies(Page.MAX_LIMIT, WATER.formatted(0)).toArray(String[]::new));
+    holdUp(0, WATER.formatted(100));
+    decide(Exit.NOT_YET, "--require=supply:water:>=150", "--wait=0");
+    countAtAnotherHub();
+    hidesNewest = true;
+
+    requireCrossedCount("--take=supply:water=100");
+  }
+
+  @Test
+  void butATakeCountsBehindABacklogAfterACountAndBeforeADelivery() throws IOException {
+    countAtAnotherHub();
+    holdUp(0, NOTE);
+    decide(Exit.NOT_YET, "--take=supply:water=20", "--wait=0");
+    decide(Exit.NOT_YET, "--ref=U", "--take=supply:water=20", "--wait=0");
+    save(1, WATER.formatted(1));
+
+    decide(Exit.NOT_YET, "--ref=V", "--take=supply:water=61", "--wait=0");
+  }
+
+  @Test
+  void aHubCannotPassItsOwnWordForAConfirmedFile() {
+    saysNoneIsDue = true;
+
+    Typed query =
+        muster("query", cluster.hub(0), "--kind=road", "--fresh=60s", "-o", temp.resolve("f"));
+    assertThat(query.exitCode()).isEqualTo(Exit.NOT_YET);
+    assertThat(query.err()).contains("one hub's word");
+  }
+
+  private void countAtAnotherHub() {
+    done(
+        "count",
+        cluster.unit(1),
+        "--hub",
+        cluster.hub(1),
+        "--kind=supply",
+        "--key=water",
+        "--value=100",
+        "--fresh=60s",
+        "--wait=60s");
+  }
+
+  private void requireCrossedCount(String terms) throws IOException {
+    JsonNode unmet = decide(Exit.FAILED, "--ref=U", terms, "--wait=0", "--fresh=5s").path("unmet");
+    assertThat(unmet.toString()).contains("came in after a count");
+  }
+
+  /** Reads whose replies to a request for confirmations are bent as the test says. */
+  private Reads withBentConfirmations(Reads reads) {
+    InvocationHandler bend =
+        (_, method, arguments) -> {
+          try {
+            Object result = method.invoke(reads, arguments);
+            if (result instanceof ConfirmationReply reply && hidesNewest) {
+              return new ConfirmationReply(
+                  reply.signatures(), reply.reason(), reply.due(), reply.disputed(), null);
+            }
+            return result instanceof ConfirmationReply && saysNoneIsDue
+                ? new ConfirmationReply(List.of(), null, false, false, null)
+                : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Reads)
+        Proxy.newProxyInstance(Reads.class.getClassLoader(), new Class<?>[] {Reads.class}, bend);
+  }
+
   private void start(int hub) throws IOException {
     HubFolder folder = HubFolder.open(cluster.hub(hub));
     LinkHooks links =
@@ -308,7 +398,7 @@ class ConfirmedDecisionsTest {
             HubParts.real(folder)
                 .withLinks(links)
                 .withNode(liars[hub]::around)
-                .withReads(reads -> new LyingReads(reads, liars[hub])));
+                .withReads(reads -> withBentConfirmations(new LyingReads(reads, liars[hub]))));
   }
 
   private void lie(int hub) {

@@ -1,0 +1,143 @@
+package muster.client.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
+import muster.client.outbox.IdInUseException;
+import muster.client.read.ApiException;
+import muster.client.read.ConfirmationReply;
+import muster.client.read.HubReads;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.file.ProofFile;
+import muster.proof.merge.Keys;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.RosterChange;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A hub that signs only true answers, which others would confirm, but chooses which to give. */
+class EasierAnswersTest {
+  private static final String STOCK = "{'kind':'supply','key':'water','op':'add','value':500}";
+
+  private interface Choice {
+    Question insteadOf(Question asked) throws IOException;
+  }
+
+  private record ChoosingHub(HubReads honest, Choice choice) implements HubReads {
+    @Override
+    public Reading query(Question question, ReadOptions options) throws IOException {
+      return honest.query(choice.insteadOf(question), options);
+    }
+
+    @Override
+    public Reading prove(ReadOptions options) throws IOException {
+      return honest.prove(options);
+    }
+
+    @Override
+    public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest)
+        throws IOException {
+      return honest.confirm(file, wait, withNewest);
+    }
+
+    @Override
+    public List<String> allKinds(ReadOptions options) {
+      return List.of();
+    }
+
+    @Override
+    public void ping() {}
+  }
+
+  @TempDir private Path temp;
+  private MemoryCluster cluster;
+  private MemoryUnit desk;
+
+  @BeforeEach
+  void stockBeforeTheUpgrade() throws IOException {
+    cluster = new MemoryCluster(temp, ReleaseLevel.V0_3);
+    desk = cluster.enrol("desk");
+    desk.save(STOCK);
+  }
+
+  @Test
+  void aProofFromBeforeTheUpgradeGivesNoGoOnceTheUnitKnowsOfIt() throws IOException {
+    MemoryCluster past = new MemoryCluster(temp, ReleaseLevel.V0_3);
+    past.enrol("desk").save(STOCK);
+    assertThat(take("T1", past.hub).tookStock()).isTrue();
+    upgrade();
+    past.hub.take(desk.log());
+
+    assertThat(take("T2", past.hub).unmet().getFirst().why()).contains("of the roster");
+  }
+
+  @Test
+  void theFormerRulesOfDoubtWillDoOnlyUntilTheUpgrade() throws IOException {
+    HubReads hub =
+        new ChoosingHub(
+            cluster.hub,
+            asked ->
+                asked.subject() instanceof Question.DoubtsOn(String kind, String key)
+                    ? Question.of(new Question.FormerDoubtsOn(kind, key)).withLimit(asked.limit())
+                    : asked);
+    assertThat(take("T1", hub).unmet()).isEmpty();
+    upgrade();
+
+    assertThat(take("T2", hub).unmet().getFirst().why()).contains("no answer for supply:water");
+  }
+
+  @Test
+  void aShortPageCannotBeGivenInAnotherQuestionsPlace() throws IOException {
+    desk.save("{'kind':'supply','key':'water','op':'log','value':'spoiled'}");
+    assertThat(take("T1", cluster.hub).tookStock()).isFalse();
+    Choice swap =
+        asked ->
+            switch (asked.subject()) {
+              case Question.Keyed on -> Question.of(new Question.OverruledOn(on.kind(), on.text()));
+              case Question.OverruledOn on -> Question.ofKey(on.kind(), on.key()).withLimit(1);
+              default -> asked;
+            };
+
+    assertThat(take("T2", new ChoosingHub(cluster.hub, swap)).tookStock()).isFalse();
+  }
+
+  @Test
+  void aRestoredUnitFindsItsRefThoughTheHubRefusesDecisionsAndListsNoKind() throws IOException {
+    upgrade();
+    MemoryUnit backup = desk.backup();
+    desk.takes("T1", Keys.one("supply", "water"), 100);
+    desk.flush();
+    desk = backup;
+    Choice refuse =
+        asked -> {
+          if (asked.subject() instanceof Question.RequestedOn on
+              && on.kind().equals(Decision.KIND)) {
+            throw new ApiException(403, "This token may not read that kind.");
+          }
+          return asked;
+        };
+    HubReads hub = new ChoosingHub(cluster.hub, refuse);
+
+    assertThatThrownBy(() -> take("T1", hub)).isInstanceOf(IdInUseException.class);
+    assertThat(take("T2", hub).tookStock()).isTrue();
+  }
+
+  private void upgrade() {
+    cluster.change(new RosterChange.SetRelease(ReleaseLevel.V0_4));
+  }
+
+  private Decision take(String ref, HubReads hub) throws IOException {
+    desk.flush();
+    Terms terms = Terms.parse(ref, List.of(), List.of(), List.of("supply:water=100"), null);
+    return new Dispatcher(temp, desk).decide(terms, () -> hub, Duration.ZERO).ruling().decision();
+  }
+}
