@@ -1,6 +1,6 @@
 # A lying hub hides that the dispatcher's unsaved record crosses a count
 
-Status: fixed, but for a case with a wrong clock, which is in [the limits](../../docs/limits.md)
+Status: fixed, but for [a case with a wrong clock](liar-hides-count-of-unsaved-record.md)
 
 **Found by** the design of confirmations, as its limit.
 
