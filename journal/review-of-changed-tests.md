@@ -1,6 +1,6 @@
 # A review of the tests that 0.4 changed
 
-The reviewer wrote none of the changes. Each test that was deleted, and each line that was taken out of a test, from 0833b67e to c1c80808 was read beside
+The reviewer wrote none of the changes. Each test that was deleted, and each line that was taken out of a test, from 0833b67e to 3fbd92d9 was read beside
 its successor and the authors' accounts in `changed-tests-*.md`. Most successors are as strict or stricter. This page lists the rest.
 
 ## Scenarios that had been lost, and are back
@@ -14,6 +14,7 @@ its successor and the authors' accounts in `changed-tests-*.md`. Most successors
 | The stock models played 3,000 days | 60, though the bugs were at seeds 758 and up | 400 of each of four kinds, and every seed that has failed |
 | A name that an heir gave up gets no second carry | Called a rule of `carry`, and tested nowhere | `CarryTest` |
 | The API's example of a take takes 100 | The new example of a cancel puts it back, so the test passed if neither did anything | `DispatchApiTest` checks between them |
+| `import` on a full disk makes room and runs again | Only the refusal was tested | `BacklogOnFullDiskTest` |
 | A page of doubts costs few cursor moves | Only a ratio was left | The ratio, and 300 moves, where 0.3 had 200 |
 
 ## Less strict, on purpose
@@ -51,10 +52,10 @@ Each now asserts a limit in [the manual](../docs/limits.md), or only the way aro
 | `SegmentFuzzTest`, version 4 for 3 | It is again the first unknown version |
 | `TokensTest`, with a key file added | Every hub's folder has one. The assertions are the same |
 | `launch/upgrade`, the console, the second checker | Messages, versions and a fifth unit changed. No assertion went, and five upgrade runs were added |
-| `DepotTruth` leaves out rows that a cut-off excludes | The judge changed after seeds failed, but the old model did the same. So part of an import can count with no doubt, if a cut-off is lowered after a carry |
+| `DepotTruth` leaves out rows that a cut-off excludes | The judge changed after seeds failed, but the old model did the same. So part of an import can count with no doubt, if a cut-off is lowered after a carry. The manual now says so |
+| `DecideTest`, another question | Both lies still get a no-go, each for its own reason |
 | `check` and `.ci/run` | Every test class matches a stage, and each old step is one. A stage that fails midway, is killed or is not found fails the run, as was tried. A new module would need a stage of its own |
 
 ## Still with no test
 
-- That `import` on a full disk makes room and runs again. Only the refusal that sets it off is tested.
-- A second carry, beside a count, from an outbox that has been trimmed. `CarryTest` carries twice, from whole outboxes.
+A second carry, beside a count, from an outbox that has been trimmed. `CarryTest` carries twice, from whole outboxes.
