@@ -1,6 +1,7 @@
 // "Checking a proof file" in docs/formats.md, with one function for each step.
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
 import { verifies } from './ed25519.mjs';
+import { QUERY_TYPES } from './merge/answer.mjs';
 import { MAX_NOTICES, proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
 import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs';
@@ -18,6 +19,9 @@ export function check(data, cluster, challenge = null, pin = null, recompute = n
     throw error;
   }
 }
+
+/** The second byte of a query is its type, and that of an answer starts its number of rows. */
+const showsDoubt = ({ query, answer }) => /doubts$/.test(QUERY_TYPES[query[1]]) && answer[1] > 0;
 
 function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompute) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
@@ -41,6 +45,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
     status,
     hub: hub.name,
     confirmed_by: confirmers.map(({ name }) => name),
+    in_doubt: reads.some(showsDoubt),
     signer_retired: retired,
     roster_pinned: pin !== null,
     lacked_cut_offs: lacked.map(([, { name }]) => name),

@@ -31,6 +31,7 @@ function describe(verdict, unanswered) {
     verdict.confirmed_by.length > 0
       ? `Its answers are confirmed by ${verdict.confirmed_by.map((name) => JSON.stringify(name)).join(', ')}.`
       : "Any answer in it is one hub's word.",
+    verdict.in_doubt && 'Its answer is IN DOUBT. `muster verify` says why.',
     unanswered && 'COULD NOT CHECK that it is current: it does not answer your challenge.',
     verdict.signer_retired && 'A hub that signed IS RETIRED, and its key can sign any answer.',
     !verdict.roster_pinned && 'No roster is pinned: if the hubs have changed since, retired keys could have made this proof.',

@@ -62,6 +62,15 @@ test('made-up proofs', IN_PARALLEL, async (t) => {
   })));
 });
 
+test('a file that has doubts says so', () => {
+  const inDoubt = (type, answer) => {
+    const proof = goodProof();
+    proof.reads = [{ label: 2, query: Buffer.from(`01${type}016b0000010000`, 'hex'), answer: Buffer.from(answer) }];
+    return check(forge(proof), GENESIS.leaf).in_doubt;
+  };
+  assert.deepEqual([inDoubt('09', [1, 1, 3]), inDoubt('09', [1, 0, 0]), inDoubt('00', [1, 1, 0])], [true, false, false]);
+});
+
 test('an answer that the records do not give is invalid', () => {
   const proof = goodProof();
   proof.logs = proof.logs.map((each) => (each.records ? each : { name: each.name, log: [] }));
