@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.Charset;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -201,6 +202,10 @@ final class ImportFlags {
   private @Nullable CountBasis basisFor(UnitFolder unit) throws IOException {
     try {
       return seen == null ? null : CountBasis.of(ProofFiles.read(seen), unit);
+    } catch (NoSuchFileException _) {
+      throw CommandFailure.badInput(
+          "Nothing was written: " + seen + " does not exist.",
+          "--seen takes a file that `muster query -o` wrote.");
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
           "Nothing was written: " + e.getMessage() + ".",

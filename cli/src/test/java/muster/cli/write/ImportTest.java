@@ -195,6 +195,8 @@ class ImportTest {
       assertThat(post(http, target + "s", "depot,n\nA,\n"))
           .contains("400 ", "line 2", "--skip-blank");
       assertThat(post(http, target + "s&via=h0", "")).contains("400 ", "via is not a parameter");
+      assertThat(post(http, target + "s&seen=none.proof", "depot,n\nA,1\n"))
+          .contains("400 ", "none.proof does not exist");
       assertThat(post(http, target + "s&totals=maybe", "")).contains("400 ", "maybe");
       assertThat(post(http, target + "t&name_by=w", "depot,n,w\nB,5,W1\n")).contains("200 ");
       assertThat(values("app")).isEqualTo("A=40 B=5");

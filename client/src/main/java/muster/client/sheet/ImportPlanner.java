@@ -97,14 +97,17 @@ final class ImportPlanner {
                 .formatted(sheet),
             "Give each stocktake a name of its own, or no --sheet. To replace that one, give --new-version.");
       }
-      boolean earlier =
-          heads.stream().noneMatch(this::hasVersion)
-              && current.content().follows().contains(version);
-      if (earlier
-          && !(about.reportsAsSaved() && about.savedMillis() > current.about().savedMillis())) {
+      // A stale copy that was imported with no hub is a head too, beside what replaced it.
+      KnownImport newer =
+          heads.reversed().stream()
+              .filter(head -> head.content().follows().contains(version))
+              .findFirst()
+              .orElse(null);
+      if (newer != null
+          && !(about.reportsAsSaved() && about.savedMillis() > newer.about().savedMillis())) {
         throw new ImportRefusedException(
             "These rows are an earlier version of the sheet %s, which import %s replaced."
-                .formatted(sheet, current.id()),
+                .formatted(sheet, newer.id()),
             "If they should count again, give --new-version.");
       }
     }

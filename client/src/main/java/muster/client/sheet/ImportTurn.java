@@ -128,6 +128,9 @@ final class ImportTurn {
     new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
     KnownImport replaced =
         plan.replaced() == null || plan.replaced().undoes() ? null : plan.replaced();
+    if (!request.nameBy.isEmpty() && !request.separate && request.op == Op.ADD) {
+      new RespeltNames(rows, namedRivalsOf(plan)).requireNone(own);
+    }
     try (PendingRows pending = new PendingRows(own.unit().path(), request.op);
         OldImportWriter old = new OldImportWriter(own, nowMillis)) {
       pending.select(request, plan, rows, known, own);
@@ -150,6 +153,16 @@ final class ImportTurn {
       }
       return imported(id, rows, pending.skipped(), replaced, null, true, span.from(), span.to());
     }
+  }
+
+  /** Two lists that both have sheet names were said to be different. */
+  private List<KnownImport> namedRivalsOf(Write plan) {
+    return known.standing().stream()
+        .filter(rival -> rival.kind().equals(request.kind) && rival.about().op() == request.op)
+        .filter(rival -> rival.about().byName() && !rival.equals(plan.replaced()))
+        .filter(
+            rival -> request.sheet == null || (!rival.hasGivenName() && plan.replaced() == null))
+        .toList();
   }
 
   private Imported takeBack(KnownImport target) throws IOException {

@@ -62,6 +62,48 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void aStaleCopyDoesNotEndItsOwnDoubtByBeingImportedAgainWithAHub() throws IOException {
+    u0.load("water,100", LEDGER);
+    u0.load("water,120", LEDGER);
+    u1.load("water,100", LEDGER);
+    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
+    assertThat(site.doubts()).containsExactly("water");
+
+    u1.load("water,100", LEDGER + " --hub --new-version");
+    assertThat(site.sureValues()).isEqualTo("water=100");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"soup,10,W9", "soap,10,w9", "soap,10,W 9"})
+  void aNamedRowWithAnotherKeyOrSpellingNeedsAWord(String first) throws IOException {
+    String id = u0.load(site.table("k,v,w~" + first), "add --name-by w").id();
+    TableFile mended = site.table("k,v,w~rice,3,W8~soap,10,W9");
+    assertThat(u0.refusal(mended, "add --name-by w")).contains("line 3", "--replaces " + id);
+
+    u0.load(mended, "add --name-by w --replaces " + id);
+    assertThat(site.sureValues()).contains("soap=10").doesNotContain("soup=10");
+  }
+
+  @Test
+  void aWaybillThatLostItsZerosNeedsAWord() throws IOException {
+    u0.load(site.table("k,v,w~tent,7,0042"), "add --name-by w");
+    TableFile saved = site.table("k,v,w~tent,7,42");
+    assertThat(u0.refusal(saved, "add --name-by w")).contains("0042", "--separate");
+
+    u0.load(saved, "add --name-by w --separate");
+    assertThat(site.sureValues()).isEqualTo("tent=14");
+  }
+
+  @Test
+  void aWaybillMayGainAnItemWithTheSameAmount() throws IOException {
+    u0.load(site.table("k,v,w~soap,10,W9"), "add --name-by w");
+    u0.load(site.table("k,v,w~soap,10,W9~rice,10,W9"), "add --name-by w");
+    assertThat(site.sureValues()).isEqualTo("rice=10 soap=10");
+  }
+
+  @Test
   void aNameThatIsTooLongIsRefused() throws IOException {
     assertThat(u0.refusal("water,1", "add --sheet " + "s".repeat(2000))).contains("--sheet");
   }
