@@ -124,6 +124,10 @@ final class ImportTurn {
   private Imported write(Write plan, CheckedRows rows) throws IOException {
     if (!saysWhatItIs()) {
       requireAllImportsKnown();
+    } else if (request.sheet != null && !request.newVersion && notes.mayLackImports()) {
+      throw new ImportRefusedException(
+          "This unit was restored or copied, and cannot tell whether its other copy imported a later version of this sheet.",
+          "Give --hub once, so that it reads its log there, or --new-version if this file is the newest.");
     }
     new AlikeRows(rows, plan.rivals(), request.separate).requireNone(own);
     KnownImport replaced =
@@ -250,7 +254,7 @@ final class ImportTurn {
     if (notes.mayLackImports()) {
       throw new ImportRefusedException(
           "This unit was restored or copied, and cannot tell what its other copy imported.",
-          "Give --hub once, so that it reads its log there. An import with --sheet needs no hub.");
+          "Give --hub once, so that it reads its log there. An import with --sheet and --new-version needs no hub.");
     }
   }
 

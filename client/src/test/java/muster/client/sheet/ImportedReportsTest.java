@@ -251,7 +251,7 @@ class ImportedReportsTest extends OnAnImportSite {
     }
     u0.report("R1", "closed");
     u0.write(open);
-    u0.load("R1,typo", "set --sheet s");
+    u0.load("R1,typo", "set --sheet s" + (skipped ? " --new-version" : ""));
     u0.undo("--sheet s");
     assertThat(site.values()).isEqualTo("R1=closed");
   }

@@ -52,6 +52,21 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void aRestoredUnitDoesNotTakeAStaleCopyForTheNewest() throws IOException {
+    SiteUnit.Backup backup = u0.backup();
+    u0.load("water,100", LEDGER);
+    u0.load("water,120", LEDGER);
+    u0.restore(backup);
+
+    assertThat(u0.refusal("water,100", LEDGER)).contains("was restored", "--hub", "--new-version");
+    assertThat(u0.refusal("water,100", LEDGER + " --hub")).contains("--new-version");
+    assertThat(site.sureValues()).isEqualTo("water=120");
+    u0.load("water,130", LEDGER + " --hub");
+    u0.load("water,140", LEDGER);
+    assertThat(site.sureValues()).isEqualTo("water=140");
+  }
+
+  @Test
   void anEarlierVersionComesBackOnlyIfTheUserSaysSo() throws IOException {
     u0.load("water,100", LEDGER);
     u0.load("water,120", LEDGER);
@@ -269,8 +284,14 @@ class NamedSheetsTest extends OnAnImportSite {
         }
         rows.add(random.nextInt(rows.size() + 1), "water," + (100 + step));
         unit.dying = draw == 5;
-        unit.load(
-            String.join("~", rows), "add --totals keep --sheet s" + (withHub ? " --hub" : ""));
+        String options = "add --totals keep --sheet s" + (withHub ? " --hub" : "");
+        try {
+          unit.load(String.join("~", rows), options);
+        } catch (ImportRefusedException unsure) {
+          assertThat(withHub).isFalse();
+          assertThat(unsure).hasMessageContaining("was restored");
+          unit.load(String.join("~", rows), options + " --new-version");
+        }
         sum =
             rows.stream().mapToInt(row -> Integer.parseInt(row.substring("water,".length()))).sum();
       }
