@@ -19,4 +19,5 @@ Status: fixed
 Numbers past 2^53 had been turned into plain texts, so quoting texts would have quoted big sums. They now carry a mark that is random for each page.
 
 **Test.** Nine new cases in `console.test.mjs`. Each fails against 0.3. One old case now expects "not since this hub started" where it had "never", and the
-test cluster has a fifth unit, so the roll call counts five.
+test cluster has a fifth unit, so the roll call counts five. The case that every search is fresh once caught a read that follows a search and names its proof. It now
+waits for the search itself.

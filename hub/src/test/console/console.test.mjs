@@ -65,7 +65,8 @@ describe('with all hubs up', { concurrency: 4 }, () => {
   test('a result follows the road as it closes, and every search is fresh', async (t) => {
     const page = await search(t, { kind: 'road', key: 'R12' });
     await shows(page, '#results', 'open');
-    const asked = page.waitForRequest(/v1\/query/);
+    // The reads that follow a search name its proof, and are as fresh as that.
+    const asked = page.waitForRequest(/v1\/query(?!.*[?&]proof=)/);
     await cluster.save('u0', set('road', 'R12', { state: 'closed' }));
     await shows(page, '#results', 'closed');
     assert.match((await asked).url(), /fresh_ms=/);
