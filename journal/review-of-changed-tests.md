@@ -1,6 +1,6 @@
 # A review of the tests that 0.4 changed
 
-The reviewer wrote none of the changes. Each test that was deleted, and each line that was taken out of a test, from 0833b67e to 3fbd92d9 was read beside
+The reviewer wrote none of the changes. Each test that was deleted, and each line that was taken out of a test, from 0833b67e to 82bd49ae was read beside
 its successor and the authors' accounts in `changed-tests-*.md`. Most successors are as strict or stricter. This page lists the rest.
 
 ## Scenarios that had been lost, and are back
@@ -53,6 +53,7 @@ Each now asserts a limit in [the manual](../docs/limits.md), or only the way aro
 | `TokensTest`, with a key file added | Every hub's folder has one. The assertions are the same |
 | `launch/upgrade`, the console, the second checker | Messages, versions and a fifth unit changed. No assertion went, and five upgrade runs were added |
 | `DepotTruth` leaves out rows that a cut-off excludes | The judge changed after seeds failed, but the old model did the same. So part of an import can count with no doubt, if a cut-off is lowered after a carry. The manual now says so |
+| Two tests of named sheets give `--new-version` at a restored unit | The values are the same. The model gives it only after that refusal, and never with a hub |
 | `DecideTest`, another question | Both lies still get a no-go, each for its own reason |
 | `check` and `.ci/run` | Every test class matches a stage, and each old step is one. A stage that fails midway, is killed or is not found fails the run, as was tried. A new module would need a stage of its own |
 
