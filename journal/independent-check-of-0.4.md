@@ -105,3 +105,8 @@ D is as the rules say, but it is worth knowing: any unit's record, of any kind, 
 - `carry` under faults, or past a gap. Stores of 0.1 and 0.2.
 - Needless doubts once a clock has jumped or a unit is revoked. With wrong clocks, a sheet was held only to its last saved version.
 - Speed, memory, 1,000 followers, thin links, `/health`, certificates and the console.
+
+## On the last code
+
+Five more runs passed at b264c8c5: seeds 51 and 52 with all kinds of fault, 53 an upgrade with faults, 54 with 12 of 20 hubs destroyed, and 14 with 15 power
+cuts. They saved 128,010 records of the background load. The three finds were tried again, and are gone.

@@ -17,6 +17,9 @@ What each step gave, on a machine with other work on it:
 - The launcher's build got its own folder, `target/bundle`, so it runs beside the lint. Each takes 70 to 140 s.
 - Imports, counts and carries are now tested in memory, in `client`, and that class is gone.
 
+All of CI then took 578 s from a clean clone of b264c8c5, with other work on the machine. The upgrades took 565 s of that, and the Java tests at most 364 s after
+214 s of compiling. At a load of over 200 it took 1,023 s, and the console's test of sampling timed out twice, for a reason that was not found.
+
 Three things went wrong.
 
 - **Ports.** Each JVM claimed one of twelve ranges, so a thirteenth could not start a cluster. There are now 48.

@@ -65,6 +65,19 @@ On machines they took p50 from 316 to 340, for 5% more CPU. There the acknowledg
 - Wire bytes are 1.31, against 1.28. Allocation is 14 kB, as a profile had found.
 - A query's p99 is 8 to 23 ms, against 57. A pause, a sync and a lone thread all look four times too short.
 
+## A comparison that gave no answer
+
+04dee67a, with record version 2, confirmations and the sharing of room, was run against 0.3 by the frozen command, alternately. The host took 9 to 47% of the
+cores in all six runs, so each says `TOO LOADED`, and what those changes cost at peak is still unknown.
+
+| Pair | 0.3: p50/p99 ms; CPU a record; the host took | 04dee67a |
+|---|---|---|
+| 1 | Never; 60 µs; 47% | 16,934/never; 77 µs; 25% |
+| 2 | 1,573/never; 75 µs; 26% | 507/2,082; 82 µs; 15% |
+| 3 | 313/750; 84 µs; 9% | 347/628; 85 µs; 10% |
+
+Only the end of each report was kept, so the verdicts were lost. Keep its first lines too.
+
 ## Wrong guesses
 
 - That 60 µs a record meant a factor near 2.5. Cold hubs use 1.9 cores each from the first second, at a tenth of the rate. A cluster that falls behind then stays behind.
