@@ -61,6 +61,15 @@ final class UnitRig {
     /** The least time between two sets of receipts. */
     long dripMillis;
 
+    /** Whether it welcomes a unit and then ignores its batches. */
+    boolean discards;
+
+    /** The patience that it asks for at each batch. */
+    long patienceMillis;
+
+    /** Whether it tells a newcomer so too. */
+    boolean candid;
+
     /** What it sends before its welcome, unless the unit's roster is as long. */
     List<Run> roster = List.of();
   }
@@ -280,7 +289,8 @@ final class UnitRig {
       long freeAtMillis =
           sendRoster(
               id, script.roster.stream().filter(run -> run.end() > hello.roster().size()).toList());
-      reply(id, freeAtMillis, script.crowded ? CROWDED : new Credit(Credit.MIN_BYTES, 0, 0, 60));
+      long patienceMillis = script.candid ? script.patienceMillis : 0;
+      reply(id, freeAtMillis, script.crowded ? CROWDED : new Credit(0, 0, patienceMillis, 60));
       reply(
           id,
           freeAtMillis,
@@ -295,6 +305,12 @@ final class UnitRig {
         reply(id, nowMillis, new HubMessage.Finding(number, hubs.welcome(log).ahead()));
       }
     } else if (message instanceof Append(Run run, boolean wantsReceipts, long _)) {
+      if (script.patienceMillis > 0) {
+        reply(id, nowMillis, new Credit(0, 0, script.patienceMillis, 60));
+      }
+      if (script.discards) {
+        return;
+      }
       Peaks before = run.before() == null ? link.peaks : run.before();
       hubs.store(run, before);
       link.peaks = run.sealedAfter(before);

@@ -54,6 +54,7 @@ final class Failover {
   private final QuoteRound quotes;
   private final List<HubSession> dialling = new ArrayList<>();
   private final HubBackoff backoff = new HubBackoff();
+  private final Patience patience = new Patience();
 
   /** The hubs that were left for being overdue since anything was last saved. */
   private final Set<HubInfo> fruitless = new HashSet<>();
@@ -162,7 +163,8 @@ final class Failover {
         (now.millis() - session.dialledAtMillis) / ROUND_TRIPS_TO_DIAL, now.millis());
     dialEveryMillis =
         Math.clamp(now.millis() - session.dialledAtMillis, DIAL_NEXT_MILLIS, MAX_DIAL_NEXT_MILLIS);
-    boolean overdue = now.millis() >= dueMillis();
+    weighOffer(session, behind, now.millis());
+    boolean overdue = now.millis() >= dueMillis(session.hub);
     if (!overdue && (behind || !isBetter(session, now.millis()))) {
       if (behind) {
         quotes.askAgainBy(now.millis() + HubBackoff.MIN_MILLIS);
@@ -175,6 +177,7 @@ final class Failover {
     }
     dialling.remove(session);
     active = session;
+    patience.using(session.hub);
     if (!fruitless.contains(session.hub)) {
       // These were dialled only because this hub was slow to answer.
       List.copyOf(dialling).stream()
@@ -206,6 +209,8 @@ final class Failover {
   void failed(HubSession session, long nowMillis) {
     if (session == active) {
       noteFailure(session, nowMillis);
+    } else if (isKeptWaiting(nowMillis) && session != parting) {
+      patience.cannotUse(session.hub, waitingSinceMillis(), nowMillis);
     }
     quotes.askAgainBy(nowMillis + HubBackoff.MIN_MILLIS);
     if (session != parting && !isAtFormerAddress(session)) {
@@ -246,10 +251,52 @@ final class Failover {
         || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);
   }
 
+  /** A hub that would be no quicker is not gone to, and the next is asked at once. */
+  private void weighOffer(HubSession other, boolean behind, long nowMillis) {
+    if (active == null || !isKeptWaiting(nowMillis)) {
+      return;
+    }
+    long sinceMillis = waitingSinceMillis();
+    if (behind && active.window.hasFilledSince(other.dialledAtMillis)) {
+      patience.cannotUse(other.hub, sinceMillis, nowMillis);
+    } else if (sinceMillis + other.window.offerMillis() > nowMillis) {
+      patience.offered(other.hub, other.window.offerMillis(), sinceMillis, nowMillis);
+    }
+    dialAtMillis = nowMillis;
+  }
+
+  private boolean isKeptWaiting(long nowMillis) {
+    return active != null && nowMillis >= waitingSinceMillis() + active.window.leastWaitMillis();
+  }
+
+  private long waitingSinceMillis() {
+    return active == null ? NEVER : active.window.waitingSinceMillis();
+  }
+
+  /** When to dial some other hub. */
   private long dueMillis() {
-    return active == null
-        ? -NEVER
-        : excused(active, Math.min(active.window.answerDueMillis(), active.window.saveDueMillis()));
+    if (active == null) {
+      return -NEVER;
+    }
+    long dueMillis = active.window.answerDueMillis();
+    long sinceMillis = waitingSinceMillis();
+    long leastMillis = active.window.leastWaitMillis();
+    for (int i = 0; i < hubs.size() && dueMillis > sinceMillis + leastMillis; i++) {
+      if (hubs.get(i).id() != active.hub.id()) {
+        dueMillis = Math.min(dueMillis, patience.dueMillis(hubs.get(i), sinceMillis, leastMillis));
+      }
+    }
+    return excused(active, dueMillis);
+  }
+
+  /** When to give up the hub in use for that one. */
+  private long dueMillis(HubInfo other) {
+    if (active == null) {
+      return -NEVER;
+    }
+    long borneMillis =
+        patience.dueMillis(other, waitingSinceMillis(), active.window.leastWaitMillis());
+    return excused(active, Math.min(active.window.answerDueMillis(), borneMillis));
   }
 
   private static long excused(HubSession session, long dueMillis) {
@@ -310,7 +357,8 @@ final class Failover {
       dial(former.getLast(), now);
     }
     for (int tried = 0; tried < hubs.size(); tried++) {
-      if (dial(nextHub(), now)) {
+      HubInfo hub = nextHub();
+      if (now.millis() >= dueMillis(hub) && dial(hub, now)) {
         fruitlessDials++;
         return;
       }
@@ -357,6 +405,7 @@ final class Failover {
     boolean mute = nowMillis >= left.window.answerDueMillis();
     if (overdue) {
       left.window.abandon(nowMillis);
+      patience.gaveUp(left.hub, Math.min(waitingSinceMillis(), nowMillis), nowMillis);
       fruitless.add(left.hub);
       noteFailure(left, nowMillis);
     }

@@ -1,29 +1,25 @@
 package muster.protocol.unit;
 
 /**
- * How long to wait for one kind of reply before trying another hub. It follows the usual time and
- * its spread, and grows while waiting elsewhere proves no better, as it does in a partition.
+ * How long to wait for a batch to be accepted before trying another hub. It follows the usual time
+ * and its spread, and grows while waiting elsewhere proves no better.
  */
 final class ReplyTimeout {
+  private static final long MIN_MILLIS = 350;
   private static final long MAX_LEARNED_MILLIS = 10_000;
   private static final long MAX_MILLIS = 30_000;
   private static final int MAX_MISSES = 10;
 
-  private final long minMillis;
   private double usualMillis;
   private double spreadMillis;
   private boolean measured;
   private int misses;
 
   /** Until the first reply, it waits three times its minimum. */
-  ReplyTimeout(long minMillis) {
-    this.minMillis = minMillis;
-  }
-
   long millis() {
-    double learned = measured ? 2 * usualMillis + 4 * spreadMillis : 3 * minMillis;
+    double learned = measured ? 2 * usualMillis + 4 * spreadMillis : 3 * MIN_MILLIS;
     // One bad hub says nothing about the next, so the first miss costs no patience.
-    long waited = Math.clamp((long) learned, minMillis, MAX_LEARNED_MILLIS);
+    long waited = Math.clamp((long) learned, MIN_MILLIS, MAX_LEARNED_MILLIS);
     return Math.min(waited << Math.max(0, misses - 1), MAX_MILLIS);
   }
 

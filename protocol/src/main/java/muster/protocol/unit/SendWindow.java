@@ -24,10 +24,13 @@ final class SendWindow {
   /** After a batch has crawled, the first packet of the next may take this long. */
   private static final long SLOW_PACKET_MILLIS = 3_000;
 
-  /** A hub that lets out just enough receipts to seem alive is left after this long. */
-  private static final long MAX_SLUGGISH_MILLIS = 60_000;
+  /** Progress on the batches before it excuses a batch's wait for no longer than this. */
+  private static final long MAX_BEHIND_OTHERS_MILLIS = 2_000;
 
-  private static final long SLUGGISH_SAVE_MILLIS = 3_000;
+  /** No shorter wait for a save is worth a handshake. */
+  private static final long MIN_WAIT_MILLIS = 750;
+
+  private static final long MAX_CRAWLED_MILLIS = 60_000;
 
   /** A hub that asks for patience could be lying, so that has a limit. */
   private static final long MAX_EXCUSE_MILLIS = 15_000;
@@ -54,11 +57,13 @@ final class SendWindow {
     }
   }
 
-  /** {@code crawledMillis} is how long it took to send, if that was slow. */
-  private record Answered(long end, boolean large, long crawledMillis, long answeredAtMillis) {}
+  /**
+   * @param crawledMillis how long it took to send, if that was slow
+   * @param arrivedAtMillis from when its wait is the hub's doing, and not the link's
+   */
+  private record Answered(long end, boolean large, long crawledMillis, long arrivedAtMillis) {}
 
   private final ReplyTimeout forAnswer;
-  private final ReplyTimeout forSave;
   private final ArrayDeque<Batch> unanswered = new ArrayDeque<>();
   private final ArrayDeque<Answered> unsaved = new ArrayDeque<>();
   private Credit credit = Credit.FIRST;
@@ -75,11 +80,10 @@ final class SendWindow {
   private long excusedUntilMillis = -NEVER;
   private long answeredAtMillis = -NEVER;
   private long savedAtMillis = -NEVER;
-  private long sluggishSinceMillis = NEVER;
+  private long quickestSaveMillis = NEVER;
 
-  SendWindow(ReplyTimeout forAnswer, ReplyTimeout forSave) {
+  SendWindow(ReplyTimeout forAnswer) {
     this.forAnswer = forAnswer;
-    this.forSave = forSave;
   }
 
   void credit(Credit given, long nowMillis) {
@@ -191,15 +195,9 @@ final class SendWindow {
   void saved(long size, long nowMillis) {
     answered(size, nowMillis);
     while (!unsaved.isEmpty() && unsaved.getFirst().end <= size) {
-      Answered batch = unsaved.removeFirst();
-      long tookMillis = nowMillis - batch.answeredAtMillis;
-      forSave.replied(tookMillis);
+      long tookMillis = nowMillis - unsaved.removeFirst().arrivedAtMillis;
+      quickestSaveMillis = Math.min(quickestSaveMillis, tookMillis);
       savedAtMillis = nowMillis;
-      boolean sluggish = tookMillis > SLUGGISH_SAVE_MILLIS;
-      sluggishSinceMillis = sluggish ? Math.min(sluggishSinceMillis, nowMillis) : NEVER;
-    }
-    if (unsaved.isEmpty() && unanswered.isEmpty()) {
-      sluggishSinceMillis = NEVER;
     }
   }
 
@@ -240,25 +238,61 @@ final class SendWindow {
   }
 
   /**
-   * When the oldest answered batch should have been saved. It gets as long as sending it again
-   * would take.
+   * Since when the hub has kept records waiting, whatever it has said. Time on the unit's own link
+   * is left out, and a batch gets as long again as sending it elsewhere would take.
    */
-  long saveDueMillis() {
-    if (isWorthStaying()) {
-      return NEVER;
-    }
-    Answered oldest = unsaved.peekFirst();
-    long dueMillis =
-        oldest == null
-            ? NEVER
-            : Math.max(oldest.answeredAtMillis, Math.max(savedAtMillis, filledAtMillis))
-                + Math.max(forSave.millis(), oldest.crawledMillis);
-    return excused(Math.min(dueMillis, sluggishSinceMillis + MAX_SLUGGISH_MILLIS));
+  long waitingSinceMillis() {
+    return Math.min(unansweredSinceMillis(), unsavedSinceMillis());
+  }
+
+  /** How long records may wait at any hub, over a link like this one. */
+  long leastWaitMillis() {
+    long bySaves = quickestSaveMillis == NEVER ? 0 : quickestSaveMillis * 5 / 2;
+    long byDistance = roundTripMillis == NEVER ? 0 : 3 * roundTripMillis;
+    return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, 3 * byDistance));
+  }
+
+  /** The longest that records should wait here, by the hub's own word. */
+  long offerMillis() {
+    return Math.min(Patience.MAX_MILLIS, 2 * saveMillis() + credit.patienceMillis());
+  }
+
+  /** Whether the hub has been taking earlier records that it lacks since then. */
+  boolean hasFilledSince(long millis) {
+    return filledAtMillis >= millis
+        || unanswered.stream().anyMatch(batch -> batch.kind == Kind.FILL);
   }
 
   /** The unit gives this hub up for being overdue. */
   void abandon(long nowMillis) {
-    (nowMillis >= answerDueMillis() ? forAnswer : forSave).missed();
+    if (nowMillis >= answerDueMillis()) {
+      forAnswer.missed();
+    }
+  }
+
+  private long unansweredSinceMillis() {
+    Batch oldest = unanswered.peekFirst();
+    if (oldest == null) {
+      return Math.max(reserveAskedAtMillis, answeredAtMillis);
+    }
+    long stalledAtMillis = oldestMoving.stalledAtMillis();
+    if (crawled || oldestMoving.isCrawling()) {
+      return stalledAtMillis + (crawled ? SLOW_PACKET_MILLIS : 0);
+    }
+    boolean held = excusedUntilMillis > stalledAtMillis;
+    return held
+        ? Math.min(stalledAtMillis, oldest.sentAtMillis + MAX_BEHIND_OTHERS_MILLIS)
+        : stalledAtMillis;
+  }
+
+  private long unsavedSinceMillis() {
+    Answered oldest = unsaved.peekFirst();
+    if (oldest == null || (isWorthStaying() && (isCrowded() || unanswered.getFirst().isLarge()))) {
+      return NEVER;
+    }
+    long arrivedAtMillis = Math.max(oldest.arrivedAtMillis, crawled ? filledAtMillis : -NEVER);
+    return oldest.crawledMillis
+        + Math.clamp(savedAtMillis, arrivedAtMillis, arrivedAtMillis + MAX_BEHIND_OTHERS_MILLIS);
   }
 
   private void add(Kind kind, long end, int bytes, long nowMillis) {
@@ -295,9 +329,14 @@ final class SendWindow {
       }
       long crawledMillis =
           batch.isLarge() && oldestMoving.isCrawling() ? nowMillis - oldestMoving.startMillis() : 0;
+      long arrivedAtMillis =
+          batch.timed && !oldestMoving.isCrawling() ? batch.sentAtMillis : nowMillis;
       unsaved.add(
           new Answered(
-              batch.end, batch.isLarge(), Math.min(crawledMillis, MAX_SLUGGISH_MILLIS), nowMillis));
+              batch.end,
+              batch.isLarge(),
+              Math.min(crawledMillis, MAX_CRAWLED_MILLIS),
+              arrivedAtMillis));
     }
   }
 

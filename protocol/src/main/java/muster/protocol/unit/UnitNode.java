@@ -33,9 +33,6 @@ public final class UnitNode {
   /** A batch of this many costs little more than its records, so it waits for no others. */
   public static final int AMPLE_RECORDS = 128;
 
-  private static final long MIN_ANSWER_WAIT_MILLIS = 350;
-  private static final long MIN_SAVE_WAIT_MILLIS = 650;
-
   private final UnitLog log;
   private final Signer signer;
   private final ShownTips shown;
@@ -44,8 +41,7 @@ public final class UnitNode {
   private final ReceiptBook book;
   private final Failover failover;
   private final WriteRate writing;
-  private final ReplyTimeout forAnswer = new ReplyTimeout(MIN_ANSWER_WAIT_MILLIS);
-  private final ReplyTimeout forSave = new ReplyTimeout(MIN_SAVE_WAIT_MILLIS);
+  private final ReplyTimeout forAnswer = new ReplyTimeout();
 
   private final List<UnitEffect> effects = new ArrayList<>();
 
@@ -225,7 +221,7 @@ public final class UnitNode {
   }
 
   private HubSession dial(HubInfo hub, Moment now) {
-    SendWindow window = new SendWindow(forAnswer, forSave);
+    SendWindow window = new SendWindow(forAnswer);
     HubSession session =
         new HubSession(++links, hub, now.millis(), window, log, signer, this::emit);
     long bytesPerSecond = writing.bytesPerSecond(now.millis());

@@ -6,7 +6,7 @@ import muster.protocol.wire.HubMessage.Credit;
 import org.junit.jupiter.api.Test;
 
 class SendWindowTest {
-  private final SendWindow window = new SendWindow(new ReplyTimeout(350), new ReplyTimeout(650));
+  private final SendWindow window = new SendWindow(new ReplyTimeout());
 
   @Test
   void aUnitSendsNoMoreThanItsCreditUntilItIsAnswered() {
