@@ -58,6 +58,11 @@ final class MadeUpLogs {
     this.counts = counts;
   }
 
+  /** The kind whose share of the records holds {@code point}, which is in [0, 1). */
+  static Kind kindAt(double point) {
+    return point < 0.5 ? SUPPLY : point < 0.8 ? CASUALTY : ROAD;
+  }
+
   /** Makes the next records up, so that reading those costs the index nothing. */
   Holdings grow(int records) {
     fresh.clear();
@@ -84,8 +89,7 @@ final class MadeUpLogs {
       return count(position);
     }
     SplittableRandom dice = new SplittableRandom(unit * 31 + position);
-    double share = dice.nextDouble();
-    Kind kind = share < 0.5 ? SUPPLY : share < 0.8 ? CASUALTY : ROAD;
+    Kind kind = kindAt(dice.nextDouble());
     String key = "k" + kind.keys().itemAt(dice.nextDouble());
     byte[] value = Integer.toString(dice.nextInt(-500, 500)).getBytes(UTF_8);
     String requestId = requestIds ? Long.toHexString(dice.nextLong()) : "";

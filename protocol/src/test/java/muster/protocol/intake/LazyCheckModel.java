@@ -34,7 +34,10 @@ final class LazyCheckModel {
     BELIEVES_SEALS_AT_A_START,
     SEARCHES_ONLY_SINCE_THE_CHECKPOINT,
     BUILDS_ON_A_SEAL_THAT_NO_APPEND_HOLDS,
-    SHOWS_READERS_THE_TAIL
+    SHOWS_READERS_THE_TAIL,
+    TAKES_A_LATE_VERDICT_FOR_THE_NEWEST_HEAD,
+    SHOWS_A_LOG_AS_SOON_AS_IT_IS_CUT_BACK,
+    SIGNS_FOR_A_KEPT_HEAD_BEFORE_ITS_SYNC
   }
 
   /** {@code violation} is null if there is none, and else ends the steps that lead to it. */
@@ -187,7 +190,9 @@ final class LazyCheckModel {
     for (int runs = hub.checked.size() + 1; runs <= hub.stored.size(); runs++) {
       // A check takes time, so its head may no longer be the newest.
       List<Run> log = hub.stored.subList(0, runs);
-      step.accept("check " + log.getLast(), verifies(log) ? it -> pass(it, log) : this::settle);
+      List<Run> passed =
+          flaws.contains(Flaw.TAKES_A_LATE_VERDICT_FOR_THE_NEWEST_HEAD) ? hub.stored : log;
+      step.accept("check " + log.getLast(), verifies(log) ? it -> pass(it, passed) : this::settle);
     }
     if (!hub.unsynced.isEmpty()) {
       step.accept("sync", LazyCheckModel::sync);
@@ -215,6 +220,8 @@ final class LazyCheckModel {
         && (run.end() <= size(hub.shown)
             || (hub.listed.contains(run) && run.end() > size(hub.checked))
             || (stored && flaws.contains(Flaw.SIGNS_FOR_ANY_HEAD_OF_STORED_RECORDS))
+            || (hub.stored.contains(run)
+                && flaws.contains(Flaw.SIGNS_FOR_A_KEPT_HEAD_BEFORE_ITS_SYNC))
             || (joined && flaws.contains(Flaw.JOINS_UNCHECKED_RUNS)));
   }
 
@@ -268,6 +275,7 @@ final class LazyCheckModel {
     }
     hub.write(good, Audience.NOBODY);
     hub.listed = size(hub.listed) > size(good) ? good : hub.listed;
+    hub.shown = flaws.contains(Flaw.SHOWS_A_LOG_AS_SOON_AS_IT_IS_CUT_BACK) ? good : hub.shown;
     hub.mayDefer = false;
   }
 

@@ -30,7 +30,10 @@ class LazyCheckModelTest {
     "BELIEVES_SEALS_AT_A_START, readers see a bad head",
     "SEARCHES_ONLY_SINCE_THE_CHECKPOINT, an inventory lacks a saved record",
     "BUILDS_ON_A_SEAL_THAT_NO_APPEND_HOLDS, an inventory lacks a saved record",
-    "SHOWS_READERS_THE_TAIL, readers see a bad head"
+    "SHOWS_READERS_THE_TAIL, readers see a bad head",
+    "TAKES_A_LATE_VERDICT_FOR_THE_NEWEST_HEAD, readers see a bad head",
+    "SHOWS_A_LOG_AS_SOON_AS_IT_IS_CUT_BACK, readers see what is not synced",
+    "SIGNS_FOR_A_KEPT_HEAD_BEFORE_ITS_SYNC, has no valid head on the disk"
   })
   void eachRuleIsNeeded(Flaw flaw, String violation) {
     assertThat(new LazyCheckModel(4, 3, Set.of(flaw)).explore().violation()).endsWith(violation);

@@ -1,0 +1,209 @@
+package muster.hub.intake;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import muster.hub.store.Store;
+import muster.hub.store.StoreLimits;
+import muster.io.disk.DiskFile;
+import muster.io.folder.ClusterPlan;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
+import muster.proof.log.Op;
+import muster.proof.log.Run;
+import muster.proof.log.Seal;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import muster.proof.tree.Peaks;
+import muster.protocol.Moment;
+import muster.protocol.intake.HeadChecks;
+import muster.protocol.intake.Intake;
+import muster.protocol.intake.Ledger;
+import muster.protocol.node.Turn;
+import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.Wire;
+import muster.testkit.MemoryDisk;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+
+/** Pushed runs, from a bundle's bytes to the store's files, against two other ways there. */
+class LivePathTest {
+  private static final ClusterPlan PLAN =
+      ClusterPlan.of(ClusterPlan.loopback(1, 1), 70, 0, 0)
+          .withSecret(Hash.ZERO, 0)
+          .withRelease(ReleaseLevel.V0_3);
+  private static final Roster ROSTER = Roster.of(PLAN.signedRoster().records());
+
+  @Test
+  void pushedRunsLeaveTheSameFilesAsRunsThatAreCheckedAndSplicedOneByOne() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    Authors authors = new Authors(random);
+    OneHub pushed = new OneHub();
+    OneHub spliced = new OneHub();
+    for (int step = 0; step < 3_000; step++) {
+      Run run = authors.next();
+      pushed.push(run);
+      spliced.intake.take(run);
+      switch (random.nextInt(40)) {
+        case 0, 1, 2, 3 -> List.of(pushed, spliced).forEach(OneHub::sync);
+        case 4 -> pushed.checks.begin();
+        case 5 -> pushed.checks.finish();
+        default -> {}
+      }
+      assertThat(pushed.ledger.stored().frontier()).isEqualTo(spliced.ledger.stored().frontier());
+    }
+    assertThat(pushed.closeAndHashFiles()).isEqualTo(spliced.closeAndHashFiles());
+    assertThat(pushed.ledger.holdings().frontier()).isEqualTo(spliced.ledger.holdings().frontier());
+  }
+
+  /** The digest is what the intake and the store of 41d5450c gave for these same steps. */
+  @Test
+  void amongBadHeadsGapsRepeatsAndForksItStoresListsAndShowsWhatTheEarlierPathDid()
+      throws IOException {
+    Encoder seen = new Encoder();
+    for (int seed = 0; seed < 12; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Authors authors = new Authors(random);
+      OneHub hub = new OneHub();
+      for (int step = 0; step < 600; step++) {
+        disturb(hub, authors, random);
+        hub.describe(authors.recent().head(), seen);
+      }
+      seen.hash(hub.closeAndHashFiles());
+    }
+    assertThat(Hash.of(seen).hex())
+        .isEqualTo("588f9fb4060126f84f0a1bfaf84abeeef9a3017c438054efe038eddef8322379");
+  }
+
+  private static void disturb(OneHub hub, Authors authors, SplittableRandom random) {
+    Run run = authors.next();
+    switch (random.nextInt(30)) {
+      case 0 -> hub.push(spoiled(run));
+      case 1 -> hub.push(authors.next());
+      case 2 -> hub.push(authors.recent());
+      case 3 -> hub.intake.take(authors.recent());
+      case 4 -> hub.push(random.nextInt(8) == 0 ? authors.rivalOf(run) : run);
+      case 5, 6, 7, 8 -> hub.sync();
+      case 9 -> hub.checks.begin();
+      case 10 -> hub.checks.finish();
+      case 11 -> hub.waitOutWariness();
+      default -> {}
+    }
+    hub.push(run);
+  }
+
+  private static Run spoiled(Run run) {
+    Head head = run.head();
+    Head bad = new Head(head.unit(), head.size(), head.root(), 1, head.signature());
+    return new Run(run.start(), null, run.records(), Seal.of(bad));
+  }
+
+  /** The units, of which the first write far more than the last. */
+  private static final class Authors {
+    private final SplittableRandom random;
+    private final Map<Long, Peaks> logs = new HashMap<>();
+    private final List<Run> made = new ArrayList<>();
+
+    Authors(SplittableRandom random) {
+      this.random = random;
+    }
+
+    Run next() {
+      List<UnitInfo> units = ROSTER.units();
+      long unit = units.get((int) (units.size() * StrictMath.pow(random.nextDouble(), 4))).id();
+      Run run = after(unit, logs.getOrDefault(unit, Peaks.EMPTY));
+      logs.put(unit, run.subtrees().after(logs.getOrDefault(unit, Peaks.EMPTY)));
+      made.add(run);
+      return run;
+    }
+
+    Run recent() {
+      return made.get(random.nextInt(Math.max(0, made.size() - 20), made.size()));
+    }
+
+    Run rivalOf(Run run) {
+      return after(run.unit(), Objects.requireNonNull(run.before()));
+    }
+
+    private Run after(long unit, Peaks before) {
+      List<FieldRecord> records = new ArrayList<>();
+      for (int left = random.nextInt(20) == 0 ? 40 : random.nextInt(1, 3); left > 0; left--) {
+        byte[] blob = new byte[random.nextInt(300)];
+        random.nextBytes(blob);
+        records.add(
+            FieldRecord.of("kind", "key", Op.LOG, 0, "", List.of(), new byte[] {'1'}, blob));
+      }
+      Entry entry = Entry.of(unit, before.appendAll(FieldRecord.leafHashes(records)));
+      String name = Objects.requireNonNull(ROSTER.unit(unit)).name();
+      Head head = Head.sign(ROSTER.cluster(), PLAN.keyOf(name), entry, 0);
+      return new Run(before.size(), before, records, Seal.of(head));
+    }
+  }
+
+  private static final class OneHub {
+    final MemoryDisk disk = new MemoryDisk(1);
+    final Store store = Store.open(disk, StoreLimits.SMALL);
+    final Turn turn = new Turn(new Moment(0, 0));
+    final Ledger ledger;
+    final Intake intake;
+    final HeadChecks checks;
+
+    OneHub() throws IOException {
+      Run roster = PLAN.signedRoster();
+      store.append(null, 0, roster.records(), roster.seal(), roster.head().root());
+      store.commit();
+      ledger = new Ledger(store, store.mark(), null, Assertions::fail);
+      intake = new Intake(store, ledger, turn);
+      checks = new HeadChecks(ledger, intake, () -> 0, (_, _) -> {}, turn);
+    }
+
+    void push(Run run) {
+      byte[] frame = Wire.encode(new Bundle(0, 1, List.of(run), List.of(), List.of()));
+      ((Bundle) Wire.decode(frame)).runs().forEach(intake::push);
+    }
+
+    void sync() {
+      while (store.commit()) {
+        ledger.synced(store.status().syncedMark());
+      }
+    }
+
+    void waitOutWariness() {
+      if (checks.pollCutBack()) {
+        turn.begin(new Moment(turn.now().monotonicNanos() + 601_000_000_000L, 0));
+      }
+    }
+
+    /** What readers, inventories, donors and a receipt for this head would now be given. */
+    void describe(Head head, Encoder out) {
+      out.hash(ledger.holdings().frontier().root());
+      out.hash(intake.listing().listed().frontier().root());
+      out.list(ledger.written(head.unit()), (branch, to) -> branch.seal().write(to));
+      out.varint(ledger.writtenSize(head.unit())).varint(intake.logBytes().takenBy(head.unit()));
+      out.bool(ledger.hasSyncedUnchecked(head) || ledger.holdings().holds(head.entry()));
+    }
+
+    Hash closeAndHashFiles() throws IOException {
+      checks.settleAll();
+      sync();
+      store.close();
+      Encoder files = new Encoder();
+      for (String name : disk.list()) {
+        try (DiskFile file = disk.openToRead(name)) {
+          files.text(name).bytes(file.read(0, (int) file.size()));
+        }
+      }
+      return Hash.of(files);
+    }
+  }
+}
