@@ -95,7 +95,4 @@ git switch --detach 0833b67e && git cherry-pick "$slow"
 
 Each machine's memory was touched once before its first run.
 
-## Not built: one hub at real speed among stand-ins
-
-It would show the pauses and cold starts that slow motion shrinks. One process would play 59 peers on the real transport, with bundles made in advance, and
-time each from its arrival to its receipt. Until then, `paused` and `report.json`'s first seconds in a run of a few hubs at real speed are the nearest thing.
+Pauses and cold starts, which slow motion shrinks, are shown by [one hub at real speed](one-hub-among-stand-ins.md).

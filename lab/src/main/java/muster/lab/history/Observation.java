@@ -113,13 +113,16 @@ public sealed interface Observation
 
     public static final String ALLOCATED = "allocated_bytes";
 
+    /** How often a thread was given a core. */
+    public static final String WAKE_UPS = "wake_ups";
+
     /** The kind of thread whose CPU time has this name. */
     public static String threadOf(String name) {
       return name.substring(THREAD.length(), name.length() - MICROS.length());
     }
 
     public static boolean isOfLinks(String name) {
-      return !name.endsWith(MICROS) && !name.equals(ALLOCATED);
+      return !name.endsWith(MICROS) && !name.equals(ALLOCATED) && !name.equals(WAKE_UPS);
     }
 
     public static boolean isLevel(String name) {

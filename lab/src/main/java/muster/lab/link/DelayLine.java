@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * Runs tasks when they are due, on a thread of its own. That works in ticks, since waking for each
  * packet would cost more than the hub spends on it. Tasks that are due together keep their order.
  */
-final class DelayLine {
+public final class DelayLine {
   private static final long TICK_NANOS = 500_000;
 
   private record Delayed(long dueNanos, long number, Runnable task) {}
@@ -20,7 +20,7 @@ final class DelayLine {
           Comparator.comparingLong(Delayed::dueNanos).thenComparingLong(Delayed::number));
   private long added;
 
-  synchronized void add(long dueNanos, Runnable task) {
+  public synchronized void add(long dueNanos, Runnable task) {
     if (added == 0) {
       Thread.ofPlatform().name("lab-datagrams").daemon().start(this::work);
     }

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Measurements of one thing. */
-final class Samples {
+public final class Samples {
   /** Stands for work that never finished. */
   static final double NEVER = 1e12;
 
@@ -12,7 +12,7 @@ final class Samples {
   private int count;
   private boolean sorted;
 
-  void add(double value) {
+  public void add(double value) {
     if (count == values.length) {
       values = Arrays.copyOf(values, 2 * count);
     }
@@ -20,14 +20,14 @@ final class Samples {
     sorted = false;
   }
 
-  void addAll(Samples others) {
+  public void addAll(Samples others) {
     for (int i = 0; i < others.count; i++) {
       add(others.values[i]);
     }
   }
 
   /** The smallest value that at least this percentage do not exceed; null if there are none. */
-  @Nullable Double percentile(int percent) {
+  public @Nullable Double percentile(int percent) {
     if (count == 0) {
       return null;
     }
@@ -36,6 +36,10 @@ final class Samples {
       sorted = true;
     }
     return values[(int) Math.ceilDiv((long) count * percent, 100) - 1];
+  }
+
+  public int count() {
+    return count;
   }
 
   @Nullable Double mean() {

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import muster.io.disk.BoundedFile;
 import muster.io.folder.BadFolderException;
 import muster.lab.scenario.BadScenarioException;
+import muster.lab.scenario.Scenario;
 
 /**
  * Which machine carries which node. Hubs are dealt in turn to the machines that carry hubs, and
@@ -20,6 +22,9 @@ import muster.lab.scenario.BadScenarioException;
 record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer> unitMachines) {
   static final NodePlacement ONE_MACHINE =
       new NodePlacement(List.of("127.0.0.1"), List.of(0), List.of(0));
+
+  /** In place of a machine, for a node that a stand-in plays on the first. */
+  private static final int STAND_IN = -1;
 
   private static final Pattern LINE = Pattern.compile("([\\w.:-]{1,253})(?:\\s+(hubs|units))?");
 
@@ -38,6 +43,15 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
     } catch (BadScenarioException e) {
       throw new BadScenarioException(file + ": " + e.getMessage());
     }
+  }
+
+  /** One machine, on which only this hub and its units are real. */
+  static NodePlacement ofOneHub(Scenario scenario, int real) {
+    Function<Integer, Integer> machineOf = hub -> hub == real ? 0 : STAND_IN;
+    return new NodePlacement(
+        ONE_MACHINE.hosts(),
+        IntStream.range(0, scenario.hubs()).boxed().map(machineOf).toList(),
+        scenario.firstHomes().stream().map(machineOf).toList());
   }
 
   static NodePlacement parse(List<String> lines) {
@@ -69,7 +83,8 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
   }
 
   String hostOfHub(int hub) {
-    return hosts.get(hubMachines.get(hub % hubMachines.size()));
+    int machine = hubMachines.get(hub % hubMachines.size());
+    return hosts.get(machine == STAND_IN ? 0 : machine);
   }
 
   List<Integer> hubsOn(int machine, int hubs) {

@@ -174,7 +174,7 @@ public final class RunCommand implements Callable<Integer> {
         Workspace workspace = Workspace.open(plan, text, startAt, out, data, output)) {
       // A part of a run on many machines can be taken up again if it is cut short.
       workspace.keepData(keep || startAt != null);
-      crashes = new Runner(plan, workspace.folder(), out, output).run(startAt);
+      crashes = new Runner(plan, workspace.folder(), out, output).run(startAt, _ -> {});
       workspace.keepData(keep);
     }
     int exitCode =
@@ -185,10 +185,7 @@ public final class RunCommand implements Callable<Integer> {
           "This machine's part is in %s. Check all %d parts with: muster scenario check DIR..."
               .formatted(out, plan.machines()));
     }
-    if (!crashes.isEmpty()) {
-      throw CommandFailure.failed(
-          String.join("; ", crashes) + ".", "The hubs' logs are in " + out.resolve("logs") + ".");
-    }
+    Runner.requireNone(crashes, out);
     return exitCode;
   }
 

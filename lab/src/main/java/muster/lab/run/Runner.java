@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
 import muster.lab.load.Load;
@@ -52,8 +53,11 @@ final class Runner {
   /**
    * With no start time, the run starts once the hubs are connected. Returns what went wrong with
    * hub processes, apart from what the scenario did to them.
+   *
+   * @param timed is given the clock, shortly before time zero
    */
-  List<String> run(@Nullable Instant startAt) throws IOException, InterruptedException {
+  List<String> run(@Nullable Instant startAt, Consumer<RunClock> timed)
+      throws IOException, InterruptedException {
     cores.confineLoad();
     try {
       RunClock clock = startAt == null ? null : new RunClock(startAt);
@@ -69,6 +73,7 @@ final class Runner {
           follow(clock);
         }
         announce(clock);
+        timed.accept(clock);
         load.run(clock.start(), out);
       }
       if (plan.machines() > 1 && !keepers.isEmpty()) {
@@ -82,6 +87,14 @@ final class Runner {
       for (Thread follower : followers) {
         follower.join();
       }
+    }
+  }
+
+  /** Fails the command if {@link #run} has returned any. */
+  static void requireNone(List<String> crashes, Path out) {
+    if (!crashes.isEmpty()) {
+      throw CommandFailure.failed(
+          String.join("; ", crashes) + ".", "The hubs' logs are in " + out.resolve("logs") + ".");
     }
   }
 

@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       DrawCommand.class,
       RunCommand.class,
+      OneHubCommand.class,
       SendCommand.class,
       GatherCommand.class,
       CheckCommand.class

@@ -16,7 +16,7 @@ final class ThreadTimes {
   private static final Pattern NUMBERING = Pattern.compile("[^a-z]+$");
   private static final Pattern PUNCTUATION = Pattern.compile("[^a-z0-9]+");
 
-  private record Sample(String figure, long ranMicros, long waitedMicros) {}
+  private record Sample(String figure, long ranMicros, long waitedMicros, long turns) {}
 
   private final Map<String, Long> totals = new LinkedHashMap<>();
   private Map<Path, Sample> last = Map.of();
@@ -40,14 +40,18 @@ final class ThreadTimes {
   private Sample follow(Path thread) throws IOException {
     Sample before = last.get(thread);
     if (before == null) {
-      before = new Sample(figureOf(Files.readString(thread.resolve("comm"))), 0, 0);
+      before = new Sample(figureOf(Files.readString(thread.resolve("comm"))), 0, 0, 0);
     }
     String[] nanos = Files.readString(thread.resolve("schedstat")).split(" ", -1);
     Sample now =
         new Sample(
-            before.figure(), Long.parseLong(nanos[0]) / 1_000, Long.parseLong(nanos[1]) / 1_000);
+            before.figure(),
+            Long.parseLong(nanos[0]) / 1_000,
+            Long.parseLong(nanos[1]) / 1_000,
+            Long.parseLong(nanos[2].strip()));
     totals.merge(now.figure(), now.ranMicros() - before.ranMicros(), Long::sum);
     totals.merge(Metered.CORE_WAIT, now.waitedMicros() - before.waitedMicros(), Long::sum);
+    totals.merge(Metered.WAKE_UPS, now.turns() - before.turns(), Long::sum);
     return now;
   }
 

@@ -19,6 +19,7 @@ import muster.lab.scenario.Scenario.Preload;
 import muster.lab.scenario.Scenario.RatePoint;
 import muster.lab.scenario.Scenario.Read;
 import muster.lab.scenario.Scenario.ReadType;
+import org.jspecify.annotations.Nullable;
 
 /** Reads version 1 of the scenario format, and refuses anything that it does not define. */
 public final class ScenarioFile {
@@ -63,6 +64,26 @@ public final class ScenarioFile {
   /** A valid scenario's text, with another seed. */
   public static String withSeed(String json, long seed) throws IOException {
     return JSON.readValue(json, ObjectNode.class).put("seed", seed).toString();
+  }
+
+  /**
+   * A valid scenario's text, with one rate after a ramp, no preloads, and no events after time 0.
+   *
+   * @param perSecond null for the highest that it has
+   */
+  public static String steady(
+      String json, @Nullable Integer perSecond, int rampSeconds, int seconds) throws IOException {
+    double highest =
+        parse(json).rate().stream().mapToDouble(Scenario.RatePoint::perSecond).max().orElse(0);
+    ObjectNode top = JSON.readValue(json, ObjectNode.class).put("duration_s", seconds);
+    ArrayNode rate = top.putArray("rate");
+    if (rampSeconds > 0) {
+      rate.addArray().add(0).add(0);
+    }
+    rate.addArray().add(rampSeconds).add(perSecond == null ? highest : perSecond);
+    top.withArrayProperty("events").removeIf(event -> event.get("at_s").asDouble() > 0);
+    top.remove("preload");
+    return top.toString();
   }
 
   /**

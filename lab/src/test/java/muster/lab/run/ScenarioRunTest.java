@@ -39,9 +39,13 @@ class ScenarioRunTest {
   private final StringWriter printed = new StringWriter();
 
   private int run(String scenario, String... options) throws IOException {
+    return play("run", scenario, options);
+  }
+
+  private int play(String how, String scenario, String... options) throws IOException {
     Path file = Files.writeString(folder.resolve("scenario.json"), scenario);
     Stream<String> command =
-        Stream.of("scenario", "run", file.toString(), "--out", folder.resolve("out").toString());
+        Stream.of("scenario", how, file.toString(), "--out", folder.resolve("out").toString());
     PrintWriter writer = new PrintWriter(printed);
     return muster.cli.Main.run(
         LabMain.commands(),
@@ -69,6 +73,19 @@ class ScenarioRunTest {
 
     assertThat(run(FAULTS, "--crashes", "1")).isEqualTo(Exit.BAD_INPUT);
     assertThat(printed.toString()).contains("holds an earlier run");
+  }
+
+  @Test
+  void oneHubAmongStandInsTakesEveryRecordAndProvesIt() throws IOException {
+    int exit = play("one-hub", FAULTS, "--crashes=1", "--seconds=4", "--rate=200", "--json");
+
+    assertThat(exit).as("%s", printed).isEqualTo(Exit.DONE);
+    JsonNode outcome = new ObjectMapper().readTree(printed.toString().lines().toList().getLast());
+    assertThat(outcome.get("seconds"))
+        .hasSize(4)
+        .anyMatch(each -> each.get("receipts").asInt() > 0);
+    assertThat(outcome.at("/second_half/thread_us/node").asDouble()).isPositive();
+    assertThat(folder.resolve("out/data-0")).doesNotExist();
   }
 
   @Test
