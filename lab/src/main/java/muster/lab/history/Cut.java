@@ -47,7 +47,7 @@ final class Cut {
   }
 
   /** Whether the ledger's own log roots give the state root that the hub signed. */
-  boolean matchesRoot(ClusterFacts cluster) {
+  boolean matchesRoot(ClusterFacts cluster, LedgerRoots roots) {
     List<Entry> entries = new ArrayList<>(proof.roster());
     for (int unit = 0; unit < proof.sizes().length; unit++) {
       long id = cluster.unitIds().get(unit);
@@ -58,7 +58,7 @@ final class Cut {
       branches.forEach(branch -> entries.add(new Entry(id, branch.size(), branch.root())));
     }
     return entries.stream().mapToLong(Entry::size).sum() == records()
-        && Mark.of(Frontier.of(entries).root()) == proof.rootMark();
+        && Mark.of(roots.of(Frontier.of(entries))) == proof.rootMark();
   }
 
   private long records() {

@@ -1,17 +1,21 @@
 package muster.lab.history;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import muster.lab.history.Observation.Proved;
 import muster.lab.history.Read.Answered;
 import muster.lab.history.Violation.Kind;
 
 /** Judges each frontier and each read: the promises that no fault excuses. */
 final class ReadChecks {
+  private static final int PROOFS_FOR_EACH_TREE = 64;
+
   /** A saved record that a frontier lacks, and from when a reader may demand it. */
   private record Lacking(int unit, int position, long savedMillis, long demandedMillis) {}
 
@@ -45,13 +49,22 @@ final class ReadChecks {
 
   void check(History history) {
     Map<Integer, Judged> proofs =
-        history.all(Proved.class).parallelStream()
-            .collect(
-                Collectors.toMap(Proved::id, proof -> judge(proof, history.origin().machine())));
+        history.all(Proved.class).stream()
+            .sorted(Comparator.comparingLong(Proved::atMillis))
+            .gather(Gatherers.windowFixed(PROOFS_FOR_EACH_TREE))
+            .toList()
+            .parallelStream()
+            .flatMap(some -> judge(some, history.origin().machine()).stream())
+            .collect(Collectors.toMap(judged -> judged.proof().id(), judged -> judged));
     history.all(Read.class).parallelStream().forEach(read -> check(read, proofs));
   }
 
-  private Judged judge(Proved proof, int machine) {
+  private List<Judged> judge(List<Proved> inOrder, int machine) {
+    LedgerRoots roots = new LedgerRoots();
+    return inOrder.stream().map(proof -> judge(proof, machine, roots)).toList();
+  }
+
+  private Judged judge(Proved proof, int machine, LedgerRoots roots) {
     Cut cut = new Cut(ledger, proof);
     Lacking first = null;
     for (int unit = 0; unit < ledger.units(); unit++) {
@@ -65,7 +78,7 @@ final class ReadChecks {
         }
       }
     }
-    return new Judged(proof, cut, cut.matchesRoot(cluster), Optional.ofNullable(first));
+    return new Judged(proof, cut, cut.matchesRoot(cluster, roots), Optional.ofNullable(first));
   }
 
   private void check(Read read, Map<Integer, Judged> proofs) {

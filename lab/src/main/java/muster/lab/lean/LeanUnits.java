@@ -15,6 +15,7 @@ import muster.lab.load.ObservationSink;
 import muster.lab.load.Script;
 import muster.lab.load.UnitDevice;
 import muster.lab.load.UnitDevices;
+import muster.proof.crypto.NativeTls;
 import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.unit.SharedChecks;
@@ -44,6 +45,7 @@ public final class LeanUnits implements UnitDevices {
     this.script = script;
     this.notebook = notebook;
     checks.remember(roster);
+    NativeTls.install();
     int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
     this.dials = new Dials((int) Math.min(Integer.MAX_VALUE, SHARE_OF_FILES * maxFiles()), count);
     this.threads =

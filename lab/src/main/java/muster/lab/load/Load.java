@@ -26,6 +26,9 @@ public final class Load implements AutoCloseable {
    */
   private static final long FULL_AUDIT_RECORDS = 5_000_000;
 
+  /** An audit asks for each log apart, which costs as much as reading this many records. */
+  private static final int RECORDS_FOR_EACH_REQUEST = 150;
+
   /** Lets the units on other machines stop, so that nothing is saved after the last proofs. */
   private static final long OTHERS_STOP_MILLIS = 1_000;
 
@@ -59,7 +62,7 @@ public final class Load implements AutoCloseable {
     Load load = new Load(Script.of(scenario, timeline, ClusterFacts.of(rig.roster())), rig);
     try (TaskGroup opening = new TaskGroup()) {
       Queue<UnitDriver> unopened = new ConcurrentLinkedQueue<>(load.units);
-      for (int i = 0; i < MAX_UNITS_OPENING; i++) {
+      for (int i = 0; i < MAX_UNITS_OPENING * rig.slow(); i++) {
         opening.start(() -> {
           for (UnitDriver unit = unopened.poll(); unit != null; unit = unopened.poll()) {
             unit.open();
@@ -164,7 +167,9 @@ public final class Load implements AutoCloseable {
             .toList();
     long byMillis = Math.max(endMillis, clock.nowMillis() + HubWatch.PROOF_WAIT.toMillis());
     long records =
-        IntStream.range(0, script.scenario().units()).mapToLong(script.workload()::planned).sum();
+        IntStream.range(0, script.scenario().units())
+            .mapToLong(unit -> Math.max(RECORDS_FOR_EACH_REQUEST, script.workload().planned(unit)))
+            .sum();
     try (TaskGroup crew = new TaskGroup()) {
       survivors.forEach(watch -> crew.start(() -> watch.takeLastProof(byMillis)));
       crew.await();

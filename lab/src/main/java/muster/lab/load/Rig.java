@@ -17,6 +17,9 @@ public interface Rig {
 
   int machines();
 
+  /** How many times slower than real time the clocks run. */
+  double slow();
+
   List<Integer> localUnits();
 
   List<Integer> localHubs();

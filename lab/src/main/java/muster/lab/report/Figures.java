@@ -25,6 +25,7 @@ final class Figures {
   private final Scenario scenario;
   private final SetAside setAside;
   private final Phases phases;
+  private final Circumstances circumstances;
   private final WriteFigures writes;
   private final ReadFigures reads;
   private final HubFigures hubs;
@@ -39,8 +40,9 @@ final class Figures {
     this.scenario = run.scenario();
     this.setAside = new SetAside(run);
     this.phases = new Phases(scenario, run.timeline());
-    this.writes = new WriteFigures(run, setAside, phases);
-    this.reads = new ReadFigures(run, setAside, phases);
+    this.circumstances = new Circumstances(run);
+    this.writes = new WriteFigures(run, setAside, phases, circumstances);
+    this.reads = new ReadFigures(run, setAside, phases, circumstances);
     this.hubs = new HubFigures(run);
     this.traces = new Traces(run.histories());
     this.steadyTo = (int) Math.ceilDiv(scenario.durationMillis(), 1_000);
@@ -76,6 +78,8 @@ final class Figures {
         writes.ackMillisByTenth.stream().map(Samples::quantiles).toList(),
         reads.reportToProofMillis.all().quantiles(),
         steady(),
+        circumstances.figures(),
+        circumstances.backlogSavedMillis(),
         reads.queryMillis.all().quantiles(),
         reads.pastQueryMillis.quantiles(),
         reads.authorMillis.quantiles(),

@@ -35,11 +35,13 @@ final class ReadFigures {
   private final FinishedRun run;
   private final SetAside setAside;
   private final Phases phases;
+  private final Circumstances circumstances;
   private long due;
   private long aside;
   private long failed;
 
-  ReadFigures(FinishedRun run, SetAside setAside, Phases phases) {
+  ReadFigures(FinishedRun run, SetAside setAside, Phases phases, Circumstances circumstances) {
+    this.circumstances = circumstances;
     this.run = run;
     this.setAside = setAside;
     this.phases = phases;
@@ -79,6 +81,7 @@ final class ReadFigures {
       case Read.Covering record -> {
         tail.add(read.dueMillis(), NodeId.hub(read.hub()), savedMillis(read, record), wholeMillis);
         reportToProofMillis.add(read.dueMillis(), wholeMillis);
+        circumstances.proved(record.unit(), read.dueMillis(), wholeMillis);
         reportToProofByHub.computeIfAbsent(read.hub(), _ -> new Samples()).add(wholeMillis);
         provedMillis.add(read.dueMillis(), read.complete() ? tookMillis : Samples.NEVER);
       }

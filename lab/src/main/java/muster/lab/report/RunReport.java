@@ -35,6 +35,8 @@ public record RunReport(
     List<Quantiles> ackMsByTenthOfUnits,
     Quantiles reportToProofMs,
     Steady steady,
+    List<During> during,
+    Quantiles backlogSavedMs,
     Quantiles queryMs,
     Quantiles pastQueryMs,
     Quantiles authorMs,
@@ -144,6 +146,9 @@ public record RunReport(
       long spotAudits,
       long historyBytes,
       List<Integer> unfinishedMachines) {}
+
+  /** The latencies of the records that were due in one of the {@link Circumstances}. */
+  public record During(String circumstance, Quantiles ackMs, Quantiles reportToProofMs) {}
 
   /** From one event to the next. Its shares set nothing aside. */
   public record Window(

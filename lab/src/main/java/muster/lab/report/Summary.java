@@ -46,7 +46,7 @@ public final class Summary {
           "  VIOLATION %s (%d), first %s\n"
               .formatted(broken.kind(), broken.count(), broken.examples().getFirst()));
     }
-    rows(report).forEach(row -> text.append("  %-17s%s\n".formatted(row.name(), row.text())));
+    rows(report).forEach(row -> text.append("  %-19s%s\n".formatted(row.name(), row.text())));
     return text.toString();
   }
 
@@ -101,6 +101,7 @@ public final class Summary {
             number(report.worstHubP99Ms()),
             number(report.worstTenSecondsP99Ms())));
     rows.add(new Row("acknowledgment", millis(report.ackMs())));
+    addCircumstances(report, rows);
     addSlowest("slowest proofs", report.slowestProofs(), rows);
     addSlowest("slowest acks", report.slowestAcks(), rows);
     if (report.queryMs().count() > 0) {
@@ -163,6 +164,20 @@ public final class Summary {
         .limit(MAX_WARNINGS_SHOWN)
         .forEach(warning -> rows.add(new Row("TOO LOADED", warning)));
     return rows;
+  }
+
+  private static void addCircumstances(RunReport report, List<Row> rows) {
+    for (RunReport.During during : report.during()) {
+      rows.add(
+          row(
+              "  " + during.circumstance().replace('_', ' '),
+              "report to proof %s, acknowledgment %s (p50/p99, ms)",
+              pair(during.reportToProofMs()),
+              pair(during.ackMs())));
+    }
+    if (report.backlogSavedMs().count() > 0) {
+      rows.add(new Row("backlogs saved", millis(report.backlogSavedMs())));
+    }
   }
 
   private static void addSteady(RunReport.Steady steady, List<Row> rows) {

@@ -30,12 +30,14 @@ final class WriteFigures {
   private final FinishedRun run;
   private final SetAside setAside;
   private final Phases phases;
+  private final Circumstances circumstances;
   private long made;
   private long saved;
   private long aside;
   private long preloaded;
 
-  WriteFigures(FinishedRun run, SetAside setAside, Phases phases) {
+  WriteFigures(FinishedRun run, SetAside setAside, Phases phases, Circumstances circumstances) {
+    this.circumstances = circumstances;
     this.run = run;
     this.setAside = setAside;
     this.phases = phases;
@@ -67,6 +69,7 @@ final class WriteFigures {
       return;
     }
     ackMillis.add(dueMillis, between(dueMillis, savedMillis));
+    circumstances.acknowledged(unit, dueMillis, between(dueMillis, savedMillis));
     ackMillisByTenth.get(unit * 10 / run.scenario().units()).add(between(dueMillis, savedMillis));
     if (stretch != null && StageSampling.isTimed(stretch.positionOf(serial))) {
       split(stretch, stretch.positionOf(serial), dueMillis);

@@ -38,6 +38,11 @@ final class LocalRig implements Rig {
   }
 
   @Override
+  public double slow() {
+    return plan.staging().slow();
+  }
+
+  @Override
   public int machines() {
     return plan.machines();
   }

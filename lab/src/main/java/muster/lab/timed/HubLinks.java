@@ -197,6 +197,8 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     if (session != null) {
       List<Run> runs = message instanceof UnitMessage.Append it ? List.of(it.run()) : List.of();
       site.trace.received(runs);
+      site.trace.count("unit_hellos", message instanceof UnitMessage.Hello ? 1 : 0);
+      runs.forEach(run -> site.trace.count("unit_records", run.records().size()));
       checked(unitThread, runs, () -> program.handle(new Event.FromUnit(session, message)));
     } else if (message instanceof PeerMessage.Pulled pulled) {
       site.trace.received(pulled.runs());
