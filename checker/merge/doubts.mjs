@@ -10,12 +10,20 @@ import { sumBy, sumOf } from './sums.mjs';
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
 
-const NO_SUM = { isCovered: () => false, takesIn: () => false, added: [], rivals: [], parts: [] };
+const NO_SUM = { isCovered: () => false, takesIn: () => false, names: [], added: [], rivals: [], parts: [] };
 const MAX_RIVAL_COUNTS = 8;
 
 const isAdd = ({ op }) => op === 'add';
+const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
 const meet = (some, others) => [...some].some((each) => [...others].includes(each));
 export const looksLike = (a, b) => fold(a.kind) === fold(b.kind) && fold(a.key) === fold(b.key);
+
+function inTheValue({ series, sum, set }) {
+  return { add: sum.added, set: set.candidates }[series.op] ?? series.counted.filter(({ superseded }) => !superseded);
+}
+
+const firstRowOf = (at, isSuchASheet) => inTheValue(at).filter(({ row }) => row && isSuchASheet(row.sheet)).slice(0, 1);
+const either = (...finders) => (at) => finders.flatMap((find) => find(at));
 
 function reusedId({ series, sum }) {
   const digest = ({ seriesName: name, supersedes, value, blob, oldSample, op, name: fact }) =>
@@ -38,18 +46,28 @@ const nameConflict = ({ series, sum }) =>
 
 function enteredTwice({ series, sum }) {
   const counted = series.counted.filter(isAdd);
-  const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
-  const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${add.requestId}`;
+  const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${fold(add.requestId)}`;
   const entries = groupBy(counted, entry);
   const isTwice = (add) =>
-    add.amount !== 0n && entries.get(entry(add))?.some(({ id, name }) => id.unit !== add.id.unit && !(name && add.name));
-  const namedEntry = (add) => add.name && !isOld(add) && `${add.amount}/${add.name}`;
+    add.amount !== 0n && entries.get(entry(add))?.some((other) => other !== add && !(other.name && add.name));
+  const namedEntry = (add) => add.name && !isOld(add) && `${add.amount}/${fold(add.name)}`;
   const bareEntry = (add) => !add.name && entry(add);
   const [named, bare] = [groupBy(counted, namedEntry), groupBy(counted, bareEntry)];
   const isIdAndName = (add) => add.amount !== 0n && (bare.has(namedEntry(add)) || named.has(bareEntry(add)));
   const takes = groupBy(counted, ({ decision, id }) => decision && `${id.unit}/${decision}`);
   const isRetaken = ({ isOldTake, decision, id }) => isOldTake && takes.get(`${id.unit}/${decision}`)?.length > 1;
   return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add));
+}
+
+function speltOtherwise(at) {
+  const { series, sum } = at;
+  const matters = (record) => record.op === 'log' || (isAdd(record) && record.amount !== 0n && !isOld(record));
+  const shown = inTheValue(at).filter(matters);
+  const nameOf = ({ name }) => name && `name ${fold(name)}`;
+  const spellings = groupBy([...shown, ...series.standing.filter(matters).filter(sum.takesIn)], nameOf);
+  const included = new Set([...sum.names].map(fold));
+  const isIncluded = (text) => text && included.has(fold(text));
+  return shown.filter((one) => spellings.get(nameOf(one))?.some(({ name }) => name !== one.name) || isIncluded(one.name || one.requestId));
 }
 
 function disagree(some, others) {
@@ -99,6 +117,8 @@ function importedTwice({ records, series, sum }) {
     .filter((one) => one.firstAdded && imports.some((other) => other !== one && mayOverlap(one, other)))
     .map(({ firstAdded }) => firstAdded);
 }
+
+const sheetSpeltOtherwise = (at) => firstRowOf(at, (name) => at.records.sheets.hasLookAlike(at.series.kind, name));
 
 function oldCorrection({ sum }) {
   const imports = [...groupBy(sum.added, ({ oldImport }) => oldImport).values()].filter((adds) => !cancelOut(adds));
@@ -170,13 +190,36 @@ function hiddenReport({ records, series, set, isTheKey }) {
   });
 }
 
+function addStillCounted({ series, sum }) {
+  const moves = (by) => isAdd(by) && by.series !== series && !isOld(by);
+  const isWithdrawn = (add) => add.superseders.some((by) => add.name || add.row || moves(by));
+  const isOffset = (add) => add.superseders.some((by) => isAdd(by) && by.series === series && by.amount === -add.amount);
+  return series.standing
+    .filter((add) => isAdd(add) && add.amount !== 0n && (add.status === 'counted' || add.namesake) && !sum.takesIn(add))
+    .filter((add) => isWithdrawn(add) && !isOffset(add));
+}
+
+const sheetStillCounted = (at) =>
+  firstRowOf(at, (name) => {
+    const { candidates, rivals } = at.records.sheets.of(at.series.kind, name);
+    return candidates.some((one) => one.superseded && !rivals.includes(one));
+  });
+
+function excludedRow({ records, series, sum }) {
+  const standing = new Set(series.standing.map(({ identity }) => identity));
+  return series.records
+    .filter((record) => record.status === 'excluded' && record.row && !records.sheets.leavesOut(record) && !standing.has(record.identity))
+    .filter(({ id, row }) => records.sheets.of(series.kind, row.sheet).current.id.unit !== id.unit)
+    .filter((record) => !(series.op === 'add' ? sum.isCovered(record) : record.superseded));
+}
+
 /** By the number of each. */
 export const CAUSES = [
   ['reused_id', reusedId],
   ['name_conflict', nameConflict],
-  ['entered_twice', enteredTwice],
+  ['entered_twice', either(enteredTwice, speltOtherwise)],
   ['rival_versions', rivalVersions],
-  ['imported_twice', importedTwice],
+  ['imported_twice', either(importedTwice, sheetSpeltOtherwise)],
   ['old_correction', oldCorrection],
   ['rival_counts', rivalCounts],
   ['crossed_count', crossedCount],
@@ -186,6 +229,8 @@ export const CAUSES = [
   ['lacked_cut_off', lackedCutOff],
   ['hidden_report', hiddenReport],
   ['look_alike'],
+  ['still_counted', either(addStillCounted, sheetStillCounted)],
+  ['excluded_row', excludedRow],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

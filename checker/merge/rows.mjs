@@ -34,7 +34,7 @@ function sheetRows(records, series) {
   if (series.op !== 'sheet') return [];
   const { candidates, current, rivals } = records.sheets.of(series.kind, series.key);
   const statusOf = (one) => (one === current ? 'counted' : rivals.includes(one) ? 'void' : 'duplicate');
-  return candidates.map((one) => listed({ ...one, status: statusOf(one) }));
+  return candidates.map((one) => listed({ ...one, status: statusOf(one), superseded: false }));
 }
 
 function requestedRows(_, series, { unit, requestId }) {

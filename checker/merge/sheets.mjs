@@ -1,4 +1,5 @@
 // "Sheets" in docs/queries.md.
+import { fold } from './fold.mjs';
 import { byRank, groupBy, highest } from './order.mjs';
 
 const follows = ({ sheet }, other) => sheet.version !== other.sheet.version && sheet.follows.includes(other.sheet.version);
@@ -8,17 +9,21 @@ const sheetName = (kind, name) => JSON.stringify([kind, name]);
 export class Sheets {
   #chosen = new Map();
   #replacers;
+  #withRows;
 
   constructor(records, sees) {
-    const standing = records.all.filter((record) => record.op === 'sheet' && record.stands && sees(record));
+    const isHeeded = (record) => record.op === 'sheet' && record.stands && sees(record);
+    const standing = records.all.filter(isHeeded);
     for (const [name, all] of groupBy(standing, ({ kind, key }) => sheetName(kind, key))) {
-      const last = records.lastOfEachBranch(all.filter(({ isSpare }) => !isSpare)).filter(({ superseders }) => !superseders.some(sees));
+      const last = records.lastOfEachBranch(all.filter(({ isSpare }) => !isSpare)).filter(({ superseders }) => !superseders.some(isHeeded));
       const candidates = last.filter((one) => !last.some((other) => byRank(other, one) > 0 && follows(other, one)));
       const unfollowed = candidates.filter((one) => !candidates.some((other) => follows(other, one)));
       const version = highest(unfollowed.length > 0 ? unfollowed : candidates)?.sheet.version;
       const [current] = candidates.filter(({ sheet }) => sheet.version === version).sort(byRank);
       this.#chosen.set(name, { all, candidates, current, rivals: candidates.filter(({ sheet }) => sheet.version !== version) });
     }
+    const currents = [...this.#chosen.values()].flatMap(({ current }) => current ?? []);
+    this.#withRows = groupBy(currents, ({ kind, key, sheet }) => sheet.parts.length > 0 && sheetName(kind, fold(key)));
     const pairs = standing.flatMap((by) => by.sheet.replaces.map((oldImport) => ({ by, oldImport })));
     this.#replacers = groupBy(pairs, ({ by, oldImport }) => sheetName(by.kind, oldImport));
   }
@@ -26,6 +31,10 @@ export class Sheets {
   /** Its standing `sheet` records, its candidates, the current one if there is any, and the rivals. */
   of(kind, name) {
     return this.#chosen.get(sheetName(kind, name)) ?? { all: [], candidates: [], rivals: [] };
+  }
+
+  hasLookAlike(kind, name) {
+    return this.#withRows.get(sheetName(kind, fold(name)))?.some(({ key }) => key !== name);
   }
 
   /** The `sheet` records that replace a record's old import. */

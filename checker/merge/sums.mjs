@@ -31,7 +31,7 @@ export function sumBy(records, series, winner) {
   const facts = new Set(adds(series.standing).filter(isTakenIn).map(factOf));
   const takesIn = (add) => facts.has(factOf(add));
   const added = adds(series.counted).filter((add) => !takesIn(add));
-  return { winner, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
+  return { winner, names, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
 /** The winner and its rivals. */

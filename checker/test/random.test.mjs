@@ -16,6 +16,7 @@ const SEEDS = Number(process.env.SEEDS ?? 600);
 const JAVA = process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : 'java';
 const here = (path) => fileURLToPath(new URL(path, import.meta.url));
 const KEYS = ['water', 'Water', 'rice', 'w\u0430\u00adt\uff45r', 'wa\u0301ter', 'wáter', '\u{1f4a7}', '\uff57'];
+const SHEETS = ['s', 's', 's', 's', 't', 't', 'S'];
 const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
 const TAKE = `take:${OLD[0]}`;
 
@@ -41,9 +42,9 @@ function history(seed) {
   const log = () => any([...story.logs.keys()]);
   const value = () => any(['"open"', '"closed"', '5']);
   const amount = () => any([0, 5, 5, 7, -5, -300]);
-  const id = () => maybe(3, () => `id=${any(['1', '2', 'WB1'])}`);
-  const name = () => maybe(2, () => `name=${any(['WB1', 'WB2'])}`);
-  const row = () => `row=${any(['s', 's', 't'])}/${any(['p', 'q'])}`;
+  const id = () => maybe(3, () => `id=${any(['1', '2', 'WB1', 'wb1'])}`);
+  const name = () => maybe(2, () => `name=${any(['WB1', 'WB2', 'WB1', 'WB2', '\uff57b1'])}`);
+  const row = () => `row=${any(SHEETS)}/${any(['p', 'q'])}`;
   const supersedes = () => maybe(3, () => `supersedes=${labels()}`);
   const records = [
     () => `add ${key()} ${amount()} ${id()} ${name()} ${supersedes()}`,
@@ -51,7 +52,7 @@ function history(seed) {
     () => `set ${key()} ${value()} ${supersedes()} ${maybe(2, () => 'time=77')}`,
     () => `add ${key()} ${amount()} ${row()} ${name()}`,
     () => `${any(['set', 'log'])} ${key()} ${value()} ${row()}`,
-    () => `sheet ${any(['s', 's', 't'])} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +
+    () => `sheet ${any(SHEETS)} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +
       `${maybe(2, () => 'unnamed')} sample=${some([1, 2])} ${maybe(4, () => `replaces=${log()}/${any(OLD)}`)} ${maybe(2, supersedes)}`,
     () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +
       `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,

@@ -1,6 +1,6 @@
 # A waybill that two units spell differently counts twice
 
-Status: open
+Status: fixed
 
 **Found by** following the manual on real processes, before 0.4 was released.
 
@@ -9,5 +9,7 @@ with a file whose earlier rows the outbox no longer has.
 
 **Cause.** Names are compared as bytes. Keys that fold alike raise a doubt, and names do not.
 
-**A fix to try.** Let `entered_twice` list two counted adds with one amount whose names differ but fold alike. The index would need a label for the fold. Names that
-the importer makes are random and must not pay for it.
+**Fix.** Names, request ids and the names that a count includes raise `entered_twice` if they fold alike, and the names of sheets raise
+`imported_twice`. See [Look-alike names and vain withdrawals](../look-alike-names.md).
+
+**Test.** The cases with "spelling" in their titles, in the transcripts `names.txt` and `sheets.txt`.

@@ -35,18 +35,18 @@ final class DoubtText {
           "%s does not count, because a record with another value has its name %s. %s"
               .formatted(it, CanonicalJson.string(details.name()), settle);
       case ENTERED_TWICE ->
-          "%s may count twice, because it was also entered elsewhere under its %s. %s"
+          "%s may count twice, because it was also entered under its %s, perhaps spelt otherwise. %s"
               .formatted(
                   it,
                   details.name().isEmpty()
                       ? "id" + requestId(subject)
                       : "id or its name " + CanonicalJson.string(details.name()),
-                  settle);
+                  series.op() == Op.LOG ? "Supersede one of the two entries." : settle);
       case RIVAL_VERSIONS ->
           "%s is a row of the sheet %s, of which rival versions differ on this key. Import the right one with --hub."
               .formatted(it, sheet(details));
       case IMPORTED_TWICE ->
-          "%s may count twice, because another import may have the same rows. Undo one of them, or count the key with `muster count`."
+          "%s may count twice, because another import may have the same rows, or be its sheet spelt otherwise. Undo one of them, or count the key with `muster count`."
               .formatted(it);
       case OLD_CORRECTION ->
           "%s is a correction or an undo from before release 0.4, which may be out of date. %s"
@@ -68,6 +68,15 @@ final class DoubtText {
               .formatted(it);
       case HIDDEN_REPORT ->
           "%s is hidden by a different report that is not dated later. %s".formatted(it, settle);
+      case STILL_COUNTED ->
+          details.row() == null
+              ? "%s is superseded and still counts, since only a named amount under the same key can take its place. %s"
+                  .formatted(it, settle)
+              : "%s still counts, though it or its sheet %s is superseded by a record that cannot take its place. Import the right file with --hub, or undo the import."
+                  .formatted(it, sheet(details));
+      case EXCLUDED_ROW ->
+          "%s is a row of the sheet %s, and a cut-off excludes it while the rest counts. Import the file again with --hub."
+              .formatted(it, sheet(details));
       case LOOK_ALIKE -> lookAlike(subject, keys) + " " + settle;
     };
   }

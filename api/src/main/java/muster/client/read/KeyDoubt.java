@@ -59,6 +59,10 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     IMPORTED_TWICE,
     @JsonProperty("lacked_cut_off")
     LACKED_CUT_OFF,
+    @JsonProperty("still_counted")
+    STILL_COUNTED,
+    @JsonProperty("excluded_row")
+    EXCLUDED_ROW,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,

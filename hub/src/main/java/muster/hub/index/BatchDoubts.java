@@ -9,6 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
@@ -78,12 +82,7 @@ final class BatchDoubts {
   /** Finds where another candidate of a sheet would give the series other rows. */
   void findRivalVersions() {
     List<Series> contested =
-        series.selector().groups().keySet().stream()
-            .map(this::sheetOf)
-            .filter(Objects::nonNull)
-            .distinct()
-            .filter(sheet -> !source.sheets().choice(sheet).rivals().isEmpty())
-            .toList();
+        sheets().filter(sheet -> !source.sheets().choice(sheet).rivals().isEmpty()).toList();
     if (contested.isEmpty()) {
       return;
     }
@@ -133,6 +132,46 @@ final class BatchDoubts {
         found.accept(Cause.IMPORTED_TWICE, one.firstOnTop);
       }
     }
+  }
+
+  /** Finds the first record in the value that is a row of such a sheet. */
+  void findFirstRow(Cause cause, Function<Series, Dependencies.Condition> such) {
+    Set<Series> doubted =
+        sheets()
+            .filter(sheet -> source.holds(such.apply(sheet)))
+            .collect(Collectors.toCollection(HashSet::new));
+    if (!doubted.isEmpty()) {
+      firstsInTheValue(group -> doubted.contains(sheetOf(group)))
+          .min(source.idOrder())
+          .ifPresent(row -> found.accept(cause, row));
+    }
+  }
+
+  /** At least the first of each of these groups. */
+  private Stream<Spot> firstsInTheValue(Predicate<Group> groups) {
+    Op op = series.series().op();
+    if (op == Op.SET) {
+      return new SetReader(series)
+          .candidates().stream()
+              .map(SetReader.Tip::posting)
+              .filter(tip -> groups.test(tip.group()))
+              .map(Posting::spot);
+    }
+    return series
+        .selector()
+        .totalsByGroup(op == Op.ADD ? onTop : ByStatus.COUNTED_AND_NOT_SUPERSEDED)
+        .values()
+        .stream()
+        .filter(some -> groups.test(some.group()))
+        .map(some -> new Spot(some.strand(), some.first()));
+  }
+
+  /** Those of which the series has rows that are not excluded. */
+  private Stream<Series> sheets() {
+    return series.selector().groups().keySet().stream()
+        .map(this::sheetOf)
+        .filter(Objects::nonNull)
+        .distinct();
   }
 
   private @Nullable Series sheetOf(Group group) {

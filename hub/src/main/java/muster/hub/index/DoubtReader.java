@@ -75,6 +75,9 @@ final class DoubtReader {
       findFirst(Cause.LOOK_ALIKE, ByStatus.COUNTED_AND_NOT_SUPERSEDED);
     } else if (mayHaveDoubts(source, series.key())) {
       findInAnyOp(new OnTop(null));
+      if (isPossible(Cause.ENTERED_TWICE)) {
+        findFirst(Cause.ENTERED_TWICE, new RecordDoubts.LoggedTwice());
+      }
     }
   }
 
@@ -129,17 +132,22 @@ final class DoubtReader {
 
   private void findInSum() {
     boolean doubtful = mayHaveDoubts(source, series.key());
-    if (own && !doubtful) {
+    boolean maybeSuperseded = source.relations().hasMarksOfUnknownSeries();
+    if (own && !doubtful && !maybeSuperseded) {
       return;
     }
     SumReader sum = new SumReader(series);
     if (!own || series.hasAny(Trait.TAKE)) {
       findInTotal(sum.value());
     }
+    OnTop onTop = sum.onTop();
+    if (maybeSuperseded || series.hasMarks()) {
+      findFirst(
+          Cause.STILL_COUNTED, new SumRecordDoubts.StillCounted(onTop, series.hasAny(Trait.COPY)));
+    }
     if (!doubtful) {
       return;
     }
-    OnTop onTop = sum.onTop();
     findInAnyOp(onTop);
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
       findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
@@ -202,8 +210,15 @@ final class DoubtReader {
       findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop));
     }
     if (series.series().op() != Op.ADD || series.hasBatches()) {
-      new BatchDoubts(series, onTop, this::note).findRivalVersions();
+      BatchDoubts batches = new BatchDoubts(series, onTop, this::note);
+      batches.findRivalVersions();
+      batches.findFirstRow(Cause.IMPORTED_TWICE, SheetReader.HasLookAlike::new);
+      batches.findFirstRow(Cause.STILL_COUNTED, SheetReader.IsSuperseded::new);
     }
+    selector
+        .firstExcluded(new RecordDoubts.MissedRows(onTop.covers()), pageStart(), slotsWanted())
+        .spots()
+        .forEach(row -> note(Cause.EXCLUDED_ROW, row));
   }
 
   private void findOnSuspects(boolean set) {
@@ -232,14 +247,20 @@ final class DoubtReader {
   }
 
   private void findFirst(Cause cause, Selection selection) {
-    Place after = query.page().after();
-    Slot from =
-        Slot.of(after != null && series.series().equals(after.series()) ? after.record() : null);
-    // Enough to close the page, even if the first was on the page before.
     selector
-        .first(selection, from, page.rowsWanted() + 1)
+        .first(selection, pageStart(), slotsWanted())
         .spots()
         .forEach(spot -> note(cause, spot));
+  }
+
+  private Slot pageStart() {
+    Place after = query.page().after();
+    return Slot.of(after != null && series.series().equals(after.series()) ? after.record() : null);
+  }
+
+  /** Enough to close the page, even if the first was on the page before. */
+  private int slotsWanted() {
+    return page.rowsWanted() + 1;
   }
 
   private void note(Cause cause, Spot spot) {

@@ -56,6 +56,11 @@ final class Entries {
     touched.add(slot);
   }
 
+  /** Lets readers find it without judging the sum's other marked records. */
+  void markSupersededAdd(byte[] sum, Slot slot) {
+    pairs.add(new Pair(IndexKeys.mark(IndexKeys.supersededIn(sum), slot), new byte[0]));
+  }
+
   /** The value under a key that is only looked up. */
   byte @Nullable [] get(byte[] key) {
     return values.computeIfAbsent(Bytes.of(key), _ -> store.uses(key));

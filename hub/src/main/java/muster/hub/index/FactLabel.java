@@ -3,12 +3,13 @@ package muster.hub.index;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
 
 /** Something that records of one series may have in common, by which each finds the others. */
 record FactLabel(Bytes bytes) {
   private static final int NAME = 0;
-  private static final int REQUEST_ID = 1;
+  private static final int FOLD = 1;
   private static final int IDENTITY = 2;
   private static final int REF = 3;
 
@@ -16,9 +17,9 @@ record FactLabel(Bytes bytes) {
     return of(start(series, NAME).text(name));
   }
 
-  /** At any unit. */
-  static FactLabel ofRequestId(byte[] series, String requestId) {
-    return of(start(series, REQUEST_ID).text(requestId));
+  /** That of the names, and in a sum of the request ids, that look like this text. */
+  static FactLabel ofFold(byte[] series, String text) {
+    return of(start(series, FOLD).text(Spelling.fold(text)));
   }
 
   /** That of the copies of a record. The record itself does not have it. */

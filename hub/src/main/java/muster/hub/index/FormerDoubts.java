@@ -28,7 +28,7 @@ final class FormerDoubts {
     }
     Query.Doubts today = new Query.Doubts(keys, Page.first(1).abridging(), DoubtRules.THIRD);
     boolean clear = new Lookup(today, source).answer().results().isEmpty();
-    try (SpellingScan spellings = new SpellingScan(source.store(), keys)) {
+    try (SpellingScan spellings = new SpellingScan(source.store(), keys, Op.OF_VALUES)) {
       for (Series series; clear && (series = spellings.next()) != null; ) {
         clear = source.withSeries(series, open -> isPlain(open, keys));
       }

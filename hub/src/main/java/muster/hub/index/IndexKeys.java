@@ -224,6 +224,13 @@ final class IndexKeys {
     return new Encoder().raw(retagged(series, POSSIBLE)).text(cause.text()).toByteArray();
   }
 
+  /** In place of a sum, for a second mark on each record of it that is superseded. */
+  static byte[] supersededIn(byte[] sum) {
+    Series series = parse(sum);
+    // No series has this op, since a count is in its key's sum.
+    return series(new Series(series.kind(), series.key(), Op.COUNT));
+  }
+
   static byte[] doubtful(byte[] series) {
     return retagged(series, DOUBTFUL);
   }

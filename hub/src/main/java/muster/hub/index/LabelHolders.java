@@ -19,6 +19,10 @@ record LabelHolders(List<Holder> first, boolean overflowed) {
   /** One of them. */
   record Holder(boolean includer, RecordLink link) {}
 
+  boolean isEmpty() {
+    return first.isEmpty();
+  }
+
   /** Whether the first that is no includer passes a test, or is not known. */
   boolean firstMay(Predicate<RecordLink> test) {
     return first.stream()

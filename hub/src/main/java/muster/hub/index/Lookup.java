@@ -118,7 +118,7 @@ final class Lookup {
   }
 
   private void visitSpellings(Query.Doubts asked) {
-    try (SpellingScan scan = new SpellingScan(source.store(), asked.keys());
+    try (SpellingScan scan = new SpellingScan(source.store(), asked.keys(), Op.OF_VALUES);
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
         visit(view, series);
@@ -136,7 +136,9 @@ final class Lookup {
         }
         next = scan.next();
         boolean twoOps = series.op() == Op.SET && Arrays.equals(next, IndexKeys.pastSeries(key));
-        if (twoOps || DoubtReader.mayHaveDoubts(source, key)) {
+        boolean maybeSuperseded =
+            series.op() == Op.ADD && source.relations().hasMarksOfUnknownSeries();
+        if (twoOps || maybeSuperseded || DoubtReader.mayHaveDoubts(source, key)) {
           visit(scan.view(), series);
         }
       }

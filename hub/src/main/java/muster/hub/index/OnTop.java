@@ -2,6 +2,7 @@ package muster.hub.index;
 
 import java.util.Optional;
 import java.util.function.Predicate;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,20 @@ record OnTop(@Nullable Spot count) implements Selection {
         .isPresent();
   }
 
+  /** Whether the count includes a name that looks like the one by which it would include this. */
+  boolean includesLookAlike(Posting add, Verdicts verdicts) {
+    ListedLogs covers = covers();
+    String name = verdicts.source().read(add.spot()).nameOrRequestId();
+    return covers != null
+        && verdicts
+            .tracer()
+            .anyWith(
+                add.series(),
+                FactLabel.ofFold(add.series(), name),
+                true,
+                other -> isHeeded(other, covers, verdicts));
+  }
+
   /** Whether it lies within what the count covers, and its sheet had it then. */
   static boolean wasThere(Posting add, ListedLogs covers, Verdicts verdicts) {
     return covers.has(add, verdicts)
@@ -88,24 +103,29 @@ record OnTop(@Nullable Spot count) implements Selection {
         || isListed(add, covers, verdicts);
   }
 
+  /** Whether the winner includes whatever this count does. */
+  private static boolean isHeeded(Posting count, ListedLogs covers, Verdicts verdicts) {
+    return (count.spot().equals(covers.count()) || covers.has(count, verdicts))
+        && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(count, verdicts);
+  }
+
   /** Whether a count includes it, or a repeat of it is covered. */
   private static boolean isListed(Posting add, ListedLogs covers, Verdicts verdicts) {
     QuerySource source = verdicts.source();
     Tracer tracer = verdicts.tracer();
     byte[] series = add.series();
-    Predicate<Posting> heeded =
-        other ->
-            (other.spot().equals(covers.count()) || covers.has(other, verdicts))
-                && ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(other, verdicts);
+    FieldRecord own = source.read(add.spot());
+    String requestId = own.requestId();
+    Predicate<Posting> heeded = other -> isHeeded(other, covers, verdicts);
     Predicate<Posting> coveredRepeat =
         other ->
             source.scope().unitOf(other.strand()) == source.scope().unitOf(add.strand())
                 && !verdicts.stands(other)
-                && covers.has(other, verdicts);
+                && covers.has(other, verdicts)
+                && source.read(other.spot()).requestId().equals(requestId);
     RecordId origin = verdicts.originOf(add);
-    String requestId = source.read(add.spot()).requestId();
-    FactLabel byId = FactLabel.ofRequestId(series, requestId);
-    FactLabel byName = add.has(Trait.NAMED) ? FactLabel.ofName(series, verdicts.nameOf(add)) : byId;
+    FactLabel byId = FactLabel.ofFold(series, requestId);
+    FactLabel byName = FactLabel.ofName(series, own.nameOrRequestId());
     return tracer.anyWith(series, byName, true, heeded)
         || tracer.anyWithOrigin(series, source.idAt(add.spot()), true, heeded)
         || (origin != null && tracer.anyWithOrigin(series, origin, true, heeded))

@@ -4,15 +4,24 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import muster.proof.log.OldImport;
+import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Content;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */
 final class RecordDoubts {
   private RecordDoubts() {}
+
+  /** Whether two records have names that differ, and look the same. */
+  static boolean spellOneName(Posting one, Posting other, Verdicts verdicts) {
+    String name = verdicts.nameOf(one);
+    String otherName = verdicts.nameOf(other);
+    return !name.equals(otherName) && Spelling.areAlike(name, otherName);
+  }
 
   /** For {@link Cause#REUSED_ID}. {@code covers} is null unless the series has a count. */
   record ReusedId(@Nullable ListedLogs covers) implements Selection {
@@ -78,6 +87,65 @@ final class RecordDoubts {
           && !Content.of(source.read(holder), false)
               .equals(Content.of(source.read(record.spot()), false))
           && !onTop.takesIn(record, verdicts);
+    }
+  }
+
+  /** For {@link Cause#ENTERED_TWICE} in a log. */
+  record LoggedTwice() implements Selection {
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.NAMED)
+          ? ByStatus.COUNTED.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED)
+          : Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      Selection shown = ByStatus.COUNTED_AND_NOT_SUPERSEDED;
+      return shown.includes(record, verdicts)
+          && verdicts
+              .tracer()
+              .anyWith(
+                  record.series(),
+                  FactLabel.ofFold(record.series(), verdicts.nameOf(record)),
+                  false,
+                  other ->
+                      spellOneName(record, other, verdicts) && shown.includes(other, verdicts));
+    }
+  }
+
+  /**
+   * For {@link Cause#EXCLUDED_ROW}, among excluded records. {@code covers} is null unless the
+   * series has a count.
+   */
+  record MissedRows(@Nullable ListedLogs covers) implements Selection {
+    private record Inherited(String kind, SheetRow row, long writer)
+        implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return source.sheets().choice(SheetReader.seriesOf(kind, row)).inherits(row, writer);
+      }
+    }
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      long writer = source.scope().unitOf(all.strand());
+      if (source.batchOf(all.group()) instanceof ImportBatch.Part(SheetRow row)
+          && verdicts.tracer().holds(new Inherited(IndexKeys.kindOf(series), row, writer))) {
+        return covers == null ? Rule.UNLESS_MARKED : covers.extentOf(all, verdicts).beyond();
+      }
+      return Rule.NEVER;
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      boolean settled =
+          IndexKeys.opOf(record.series()) == Op.ADD
+              ? covers != null && covers.has(record, verdicts)
+              : verdicts.isSuperseded(record);
+      return !settled
+          && !verdicts.anyWithIdentity(record.series(), verdicts.identityOf(record), _ -> true);
     }
   }
 

@@ -66,40 +66,19 @@ final class RunIndexer {
     byte[] posting =
         Postings.write(new Encoder(24 + body.length), group, position, body).toByteArray();
     entries.postings().add(new Pair(item.series(), posting));
+    FactLabel ofId = null;
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {
-      FactLabel id = FactLabel.ofRequestId(item.series(), record.requestId());
-      if (join(id, false, item.series(), link(position, posting))
-          .firstMay(first -> first.unit() != strand.unit())) {
+      ofId = FactLabel.ofFold(item.series(), record.requestId());
+      if (!join(ofId, false, item.series(), link(position, posting)).isEmpty() && !repeat) {
         notePossible(item.series(), Cause.ENTERED_TWICE);
       }
-    }
-    if (record.op() == Op.ADD) {
-      markIdThatIsAName(record, item.series(), position);
     }
     if (record.details().origin() != null) {
       joinOrigin(record.details().origin(), false, item.series(), link(position, posting));
     }
     noteOwnDoubts(item, group, position);
     if (!repeat) {
-      noteRelations(item, position, posting);
-    }
-  }
-
-  /** One writer may give a waybill as an id, and another as a name. */
-  private void markIdThatIsAName(FieldRecord add, byte[] series, long position) {
-    String name = add.details().name();
-    if (name.isEmpty() && add.requestId().isEmpty()) {
-      return;
-    }
-    FactLabel crossed =
-        name.isEmpty()
-            ? FactLabel.ofName(series, add.requestId())
-            : FactLabel.ofRequestId(series, name);
-    LabelHolders others = LabelHolders.decode(entries.get(IndexKeys.holders(crossed)));
-    if (others.firstMay(_ -> true)) {
-      entries.markAgain(series, others.first().getFirst().link().slot());
-      entries.mark(series, new Slot(strand.unit(), position));
-      notePossible(series, Cause.ENTERED_TWICE);
+      noteRelations(item, position, posting, ofId);
     }
   }
 
@@ -113,7 +92,8 @@ final class RunIndexer {
     }
   }
 
-  private void noteRelations(ReadRun.Item item, long position, byte[] posting) {
+  private void noteRelations(
+      ReadRun.Item item, long position, byte[] posting, @Nullable FactLabel ofId) {
     FieldRecord record = item.record();
     byte[] series = item.series();
     Details details = record.details();
@@ -124,7 +104,7 @@ final class RunIndexer {
     }
     if (!details.name().isEmpty() && (record.op() == Op.ADD || record.op() == Op.LOG)) {
       RecordLink own = link(position, posting);
-      if (join(FactLabel.ofName(series, details.name()), false, series, own)
+      if (joinName(details.name(), false, series, own, ofId)
           .firstMay(first -> mayDiffer(Posting.of(series, first), Posting.of(series, own)))) {
         notePossible(series, Cause.NAME_CONFLICT);
       }
@@ -162,8 +142,7 @@ final class RunIndexer {
 
   private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
     for (String name : count.names()) {
-      join(FactLabel.ofName(series, name), true, series, link(position, posting));
-      join(FactLabel.ofRequestId(series, name), true, series, link(position, posting));
+      joinName(name, true, series, link(position, posting), null);
     }
     count.records().forEach(id -> joinOrigin(id, true, series, link(position, posting)));
   }
@@ -207,6 +186,23 @@ final class RunIndexer {
     return before;
   }
 
+  /**
+   * Joins those with a name, which it returns, and those with its fold.
+   *
+   * @param joined a label that the record has already
+   */
+  private LabelHolders joinName(
+      String name, boolean includes, byte[] series, RecordLink own, @Nullable FactLabel joined) {
+    LabelHolders namesakes = join(FactLabel.ofName(series, name), includes, series, own);
+    FactLabel fold = FactLabel.ofFold(series, name);
+    if (!fold.equals(joined)
+        && !join(fold, includes, series, own).isEmpty()
+        && namesakes.isEmpty()) {
+      notePossible(series, Cause.ENTERED_TWICE);
+    }
+    return namesakes;
+  }
+
   /** The record with that id stands in for the first with the label, whether or not it has come. */
   private void joinOrigin(RecordId id, boolean includes, byte[] series, RecordLink own) {
     entries.pairs().add(own.under(IndexKeys.labelled(FactLabel.ofOrigin(series, id), includes)));
@@ -217,6 +213,8 @@ final class RunIndexer {
     byte[] series = seriesOf(target);
     if (series == null) {
       entries.markUnknown(Slot.of(target));
+    } else if (IndexKeys.opOf(series) == Op.ADD) {
+      entries.markSupersededAdd(series, Slot.of(target));
     }
     entries.markAgain(series == null ? ownSeries : series, Slot.of(target));
   }

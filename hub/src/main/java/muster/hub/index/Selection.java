@@ -3,8 +3,9 @@ package muster.hub.index;
 import java.util.Set;
 
 /**
- * Some of the records of a series that are not excluded. Equal selections share their {@link
- * Judgements}, so one is a small value, and learns of the frontier only from the verdicts given.
+ * Some of the records of a series, which are not excluded unless it says so. Equal selections share
+ * their {@link Judgements}, so one is a small value, and learns of the frontier only from the
+ * verdicts given.
  */
 interface Selection {
   /** What a selection makes of all the records of a subtotal. */
@@ -33,6 +34,11 @@ interface Selection {
 
   /** Asked only of a record of which the rule was not {@code NEVER}. */
   boolean includes(Posting record, Verdicts verdicts);
+
+  /** The series whose marks its rules go by. */
+  default byte[] marksOf(byte[] series) {
+    return series;
+  }
 
   /** Those of its records that have a trait. */
   default Selection with(Trait trait) {

@@ -155,9 +155,19 @@ final class Selector {
 
   /** The first selected records in id order from a slot on, at no more than so many slots. */
   FirstSlots first(Selection selection, Slot from, int wanted) {
+    return firstIn(selection, standing(), from, wanted);
+  }
+
+  /** The same among the excluded records, for a selection that is made for those. */
+  FirstSlots firstExcluded(Selection selection, Slot from, int wanted) {
+    return firstIn(selection, new Range(scope::standingEnd, scope::end), from, wanted);
+  }
+
+  private FirstSlots firstIn(Selection selection, Range range, Slot from, int wanted) {
     FirstSlots found = new FirstSlots(from, wanted);
     walk(
         selection,
+        range,
         some -> {
           long unit = scope.unitOf(some.strand());
           boolean promising = found.mayTake(unit, some.first(), some.last());
@@ -204,6 +214,7 @@ final class Selector {
 
   private final class Walk {
     private final Selection selection;
+    private final byte[] marks;
     private final Range range;
     private final Predicate<Subtotal> visitor;
     private final Judgements judgements = source.store().judgements();
@@ -211,6 +222,7 @@ final class Selector {
 
     Walk(Selection selection, Range range, Predicate<Subtotal> visitor) {
       this.selection = selection;
+      this.marks = selection.marksOf(series);
       this.range = range;
       this.visitor = visitor;
       this.question = new Judgements.Question(Bytes.of(series), selection);
@@ -299,7 +311,7 @@ final class Selector {
 
     private boolean isMarked(Subtotal all) {
       long unit = scope.unitOf(all.strand());
-      return source.relations().mayBeMarked(series, unit, all.first(), all.last());
+      return source.relations().mayBeMarked(marks, unit, all.first(), all.last());
     }
   }
 }

@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.cache.BoundedCache;
@@ -7,6 +9,7 @@ import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
@@ -31,6 +34,30 @@ final class SheetReader {
         case ImportBatch.Old(OldImport old, _) ->
             anyReplacing(source, kind, unit, old, by -> isKnown(source, by, within));
       };
+    }
+  }
+
+  /** Another sheet of its kind has rows that count, and a name that looks the same. */
+  record HasLookAlike(Series sheet) implements Dependencies.Condition {
+    @Override
+    public boolean holdsIn(QuerySource source) {
+      Keys name = Keys.one(sheet.kind(), sheet.key());
+      try (SpellingScan scan = new SpellingScan(source.store(), name, List.of(Op.SHEET))) {
+        return Stream.generate(scan::next)
+            .takeWhile(Objects::nonNull)
+            .filter(other -> other.kind().equals(sheet.kind()) && !other.equals(sheet))
+            .anyMatch(other -> !source.sheets().choice(other).parts().isEmpty());
+      }
+    }
+  }
+
+  /** The version that counts is superseded, by a record that cannot end it. */
+  record IsSuperseded(Series sheet) implements Dependencies.Condition {
+    @Override
+    public boolean holdsIn(QuerySource source) {
+      return source.sheets().choice(sheet).agreeing().stream()
+          .map(one -> source.postingAt(Objects.requireNonNull(source.spotOf(one.id()))))
+          .anyMatch(source.verdicts()::isSuperseded);
     }
   }
 
@@ -110,7 +137,10 @@ final class SheetReader {
                 !source
                     .verdicts()
                     .anySuperseding(
-                        source.postingAt(last), by -> isKnown(source, by.spot(), within)))
+                        source.postingAt(last),
+                        by ->
+                            IndexKeys.opOf(by.series()) == Op.SHEET
+                                && isKnown(source, by.spot(), within)))
             .map(last ->
                 Report.of(source.idAt(last), source.read(last), false, Status.COUNTED, false))
             .toList());

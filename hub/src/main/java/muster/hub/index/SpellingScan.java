@@ -1,6 +1,7 @@
 package muster.hub.index;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import muster.proof.log.Op;
@@ -9,20 +10,22 @@ import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
-/** Names, in order, the series that one key and those that look like it may have values in. */
+/** Names, in order, the series with some ops that one key and those that look like it may have. */
 final class SpellingScan implements AutoCloseable {
   private final Keys key;
+  private final List<Op> ops;
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private final byte[] prefix;
   private final Seeker stored;
   private byte[] from = {};
 
-  SpellingScan(BufferedStore store, Keys key) {
+  SpellingScan(BufferedStore store, Keys key, List<Op> ops) {
     this.key = key;
+    this.ops = ops;
     String kind = Spelling.fold(key.kind());
     String text = Spelling.fold(key.text());
     prefix = IndexKeys.spellings(kind, text);
-    for (Op op : Op.OF_VALUES) {
+    for (Op op : ops) {
       ahead.add(IndexKeys.series(new Series(kind, text, op)));
     }
     ahead.addAll(store.unstoredSpellings(prefix));
@@ -42,7 +45,7 @@ final class SpellingScan implements AutoCloseable {
       }
       from = IndexKeys.pastSeries(next);
       Series series = IndexKeys.parse(next);
-      if (series.op() != Op.SHEET && (key.contains(series) || key.resembles(series))) {
+      if (ops.contains(series.op()) && (key.contains(series) || key.resembles(series))) {
         return series;
       }
     }

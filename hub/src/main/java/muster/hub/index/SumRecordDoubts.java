@@ -7,7 +7,10 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.OldTakes;
+import muster.proof.merge.Report.Status;
+import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
+import muster.proof.merge.Withdrawals;
 import muster.protocol.replica.Branch;
 
 /** The selections behind the causes of doubt that only a sum can have. */
@@ -41,30 +44,39 @@ final class SumRecordDoubts {
               && old.role() != null);
     }
 
-    private static boolean isEnteredAgain(Posting record, Verdicts verdicts) {
+    private boolean isEnteredAgain(Posting record, Verdicts verdicts) {
       if (!verdicts.counts(record)) {
         return false;
       }
-      Scope scope = verdicts.source().scope();
-      Tracer tracer = verdicts.tracer();
       byte[] series = record.series();
       FieldRecord own = verdicts.source().read(record.spot());
-      Predicate<Posting> same =
-          other ->
-              other.amount().equals(record.amount())
-                  && !(other.has(Trait.NAMED) && record.has(Trait.NAMED))
-                  && mayBeEnteredTwice(other.group(), verdicts)
-                  && verdicts.counts(other);
-      Predicate<Posting> atAnotherUnit =
-          other -> scope.unitOf(other.strand()) != scope.unitOf(record.strand());
-      FactLabel id = FactLabel.ofRequestId(series, own.requestId());
-      FactLabel crossed =
-          record.has(Trait.NAMED)
-              ? FactLabel.ofRequestId(series, own.details().name())
-              : FactLabel.ofName(series, own.requestId());
-      return (record.has(Trait.HAS_ID)
-              && tracer.anyWith(series, id, false, atAnotherUnit.and(same)))
-          || tracer.anyWith(series, crossed, false, same);
+      return Stream.of(own.requestId(), own.details().name())
+              .filter(text -> !text.isEmpty())
+              .map(text -> FactLabel.ofFold(series, text))
+              .anyMatch(fold ->
+                  verdicts
+                      .tracer()
+                      .anyWith(series, fold, false, other -> mayBeOneFact(record, other, verdicts)))
+          || onTop.includesLookAlike(record, verdicts);
+    }
+
+    private boolean mayBeOneFact(Posting record, Posting other, Verdicts verdicts) {
+      if (other.spot().equals(record.spot())
+          || !mayBeEnteredTwice(other.group(), verdicts)
+          || !verdicts.stands(other)) {
+        return false;
+      }
+      if (record.has(Trait.NAMED) && other.has(Trait.NAMED)) {
+        return RecordDoubts.spellOneName(record, other, verdicts)
+            && (verdicts.counts(other) || onTop.takesIn(other, verdicts));
+      }
+      if (!other.amount().equals(record.amount()) || !verdicts.counts(other)) {
+        return false;
+      }
+      FieldRecord one = verdicts.source().read(record.spot());
+      FieldRecord two = verdicts.source().read(other.spot());
+      return Spelling.areAlike(one.requestId(), two.requestId())
+          || Spelling.areAlike(one.nameOrRequestId(), two.nameOrRequestId());
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {
@@ -84,6 +96,33 @@ final class SumRecordDoubts {
                   FactLabel.ofRef(take.series(), taken),
                   false,
                   other -> !other.spot().equals(take.spot()) && verdicts.counts(other));
+    }
+  }
+
+  /** For {@link Cause#STILL_COUNTED}. With copies, a record may be superseded through another. */
+  record StillCounted(OnTop onTop, boolean hasCopies) implements Selection {
+    @Override
+    public byte[] marksOf(byte[] series) {
+      return hasCopies ? series : IndexKeys.supersededIn(series);
+    }
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO)
+          ? Rule.NEVER
+          : onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_MARKED);
+    }
+
+    @Override
+    public boolean includes(Posting record, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      Spot add = record.spot();
+      return verdicts.anySuperseding(
+              record, by -> Withdrawals.isMeant(source.read(add), source.read(by.spot())))
+          && !verdicts.anySuperseding(
+              record, by -> Withdrawals.isOpposite(source.read(add), source.read(by.spot())))
+          && verdicts.statusByItself(record) == Status.COUNTED
+          && !onTop.takesIn(record, verdicts);
     }
   }
 

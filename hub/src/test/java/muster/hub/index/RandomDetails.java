@@ -50,6 +50,7 @@ final class RandomDetails {
     RESTATEMENT,
     OTHER_OP,
     OTHER_KEY,
+    OTHER_SPELLING,
     WRONG_CLOCK,
     BLOB
   }
@@ -92,7 +93,7 @@ final class RandomDetails {
       return written.get(original).copyOf(origin);
     }
     if (has(Feature.SHEET)) {
-      return second(pick(SHEETS), Op.SHEET, Details.NONE.withSheet(sheet()));
+      return second(sheetName(), Op.SHEET, Details.NONE.withSheet(sheet()));
     }
     String key = has(Feature.OTHER_KEY) ? pick(KEYS) : "a";
     Op op = has(Feature.OTHER_OP) ? pick(Op.OF_VALUES) : usualOp;
@@ -104,7 +105,7 @@ final class RandomDetails {
     }
     Details details = has(Feature.NAME) ? Details.NONE.withName(label()) : Details.NONE;
     if (has(Feature.ROW)) {
-      details = details.withRow(new SheetRow(pick(SHEETS), hash(4)));
+      details = details.withRow(new SheetRow(sheetName(), hash(4)));
     }
     if (op == Op.ADD && has(Feature.COUNT)) {
       return second(key, Op.COUNT, details.withCount(count()));
@@ -118,7 +119,12 @@ final class RandomDetails {
 
   /** What a request id or a name may be. */
   String label() {
-    return "WB-" + random.nextInt(labels);
+    return (has(Feature.OTHER_SPELLING) ? pick(List.of("wb-", "Ｗb -")) : "WB-")
+        + random.nextInt(labels);
+  }
+
+  private String sheetName() {
+    return has(Feature.OTHER_SPELLING) ? "S" : pick(SHEETS);
   }
 
   private FieldRecord second(String key, Op op, Details details) {

@@ -214,6 +214,11 @@ public final class FieldRecord {
     return from(requestIdStart).text(MAX_REQUEST_ID_BYTES);
   }
 
+  /** The text by which a count includes it. Empty if it has neither. */
+  public String nameOrRequestId() {
+    return details().name().isEmpty() ? requestId() : details().name();
+  }
+
   public List<RecordId> supersedes() {
     return RecordId.withoutMarks(listedIds);
   }

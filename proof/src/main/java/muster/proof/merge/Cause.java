@@ -19,7 +19,9 @@ public enum Cause {
   TWO_OPS(10),
   LACKED_CUT_OFF(11),
   HIDDEN_REPORT(12),
-  LOOK_ALIKE(13);
+  LOOK_ALIKE(13),
+  STILL_COUNTED(14),
+  EXCLUDED_ROW(15);
 
   private final int code;
 

@@ -14,6 +14,7 @@ final class CountCoverage {
   private final PlacedRecord count;
   private final ListedEntries covers;
   private final CurrentSheets sheetsThen;
+  private final ScratchTable listed;
   private final ScratchTable facts;
 
   CountCoverage(SeriesRecords sum, PlacedRecord count) {
@@ -22,12 +23,11 @@ final class CountCoverage {
     FrontierRecords records = sum.frontier();
     covers = new ListedEntries(records, countOf(count).covers());
     sheetsThen = new CurrentSheets(records, covers::has);
-    ScratchTable listed = records.newTable();
-    Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(one -> noteListed(one, listed));
+    listed = records.newTable();
+    Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
     facts = records.newTable();
     sum.standing()
-        .filter(
-            one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || isListed(one, listed)))
+        .filter(one -> one.record().op() == Op.ADD && (wasThereOrACopy(one) || isListed(one)))
         .forEach(one -> facts.add(LookupKey.ofFact(one)));
   }
 
@@ -45,6 +45,12 @@ final class CountCoverage {
 
   boolean takesIn(PlacedRecord add) {
     return facts.has(LookupKey.ofFact(add));
+  }
+
+  /** Whether the count includes a name that looks like the one by which it would include this. */
+  boolean includesLookAlike(PlacedRecord add) {
+    String name = add.record().nameOrRequestId();
+    return !listed.isEmpty() && !name.isEmpty() && listed.has(LookupKey.ofFold(name));
   }
 
   /** Whether it lies within what the count covers, and its sheet had it then. */
@@ -67,7 +73,7 @@ final class CountCoverage {
   }
 
   /** Notes what counts include, and the request ids of the repeats that are covered. */
-  private void noteListed(PlacedRecord record, ScratchTable listed) {
+  private void noteListed(PlacedRecord record) {
     if (!record.id().equals(count.id()) && !covers.has(record)) {
       return;
     }
@@ -77,16 +83,16 @@ final class CountCoverage {
     }
     if (status == Status.COUNTED && record.record().op() == Op.COUNT && !sum.isSuperseded(record)) {
       countOf(record).names().forEach(name -> listed.add(LookupKey.of(name)));
+      countOf(record).names().forEach(name -> listed.add(LookupKey.ofFold(name)));
       countOf(record).records().forEach(id -> listed.add(LookupKey.of(id)));
     }
   }
 
-  private static boolean isListed(PlacedRecord add, ScratchTable listed) {
+  private boolean isListed(PlacedRecord add) {
     String requestId = add.record().requestId();
-    String name = add.details().name().isEmpty() ? requestId : add.details().name();
     return !listed.isEmpty()
         && Stream.of(
-                LookupKey.of(name),
+                LookupKey.of(add.record().nameOrRequestId()),
                 LookupKey.of(add.id()),
                 LookupKey.of(add.identity()),
                 LookupKey.of(add.unit(), requestId))

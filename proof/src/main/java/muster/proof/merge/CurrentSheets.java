@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
@@ -38,6 +39,21 @@ final class CurrentSheets {
         : !of(seriesOf(record.record().kind(), row)).counts(row);
   }
 
+  /** Whether another sheet of its kind has rows that count, and a name that looks the same. */
+  boolean hasLookAlike(Series sheet) {
+    return records
+        .sheetsLike(sheet)
+        .anyMatch(other -> !other.equals(sheet) && !of(other).parts().isEmpty());
+  }
+
+  /** Whether the version that counts is superseded, by a record that cannot end it. */
+  boolean isSuperseded(Series sheet) {
+    return of(sheet).agreeing().stream()
+        .flatMap(one -> records.superseding(Objects.requireNonNull(records.find(one.id()))))
+        .findAny()
+        .isPresent();
+  }
+
   private SheetChoice choose(Series sheet) {
     return SheetChoice.among(
         records
@@ -47,7 +63,11 @@ final class CurrentSheets {
                     .filter(
                         one -> known.test(one) && records.stands(one) && !records.isSpareCopy(one)))
             .stream()
-            .filter(last -> records.superseding(last).noneMatch(known))
+            .filter(last ->
+                records
+                    .superseding(last)
+                    .filter(by -> by.record().op() == Op.SHEET)
+                    .noneMatch(known))
             .map(PlacedRecord::report)
             .toList());
   }

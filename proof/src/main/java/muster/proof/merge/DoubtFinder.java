@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -84,12 +85,60 @@ public final class DoubtFinder {
         .filter(one -> series.conflictsByName(one) && (coverage == null || !coverage.takesIn(one)))
         .forEach(one -> found.accept(Cause.NAME_CONFLICT, one));
     RivalVersions.find(series, this::isCovered, one -> found.accept(Cause.RIVAL_VERSIONS, one));
+    firstRowOf(series.sheets()::hasLookAlike)
+        .ifPresent(one -> found.accept(Cause.IMPORTED_TWICE, one));
+    firstRowOf(series.sheets()::isSuperseded)
+        .ifPresent(one -> found.accept(Cause.STILL_COUNTED, one));
+    series
+        .with(Status.EXCLUDED)
+        .filter(this::isMissed)
+        .forEach(one -> found.accept(Cause.EXCLUDED_ROW, one));
     if (sum != null) {
       SumDoubtFinder.find(sum, found);
+    }
+    if (op == Op.LOG) {
+      inTheValue()
+          .filter(new NameSpellings(records, inTheValue())::hasAnother)
+          .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
     if (op == Op.SET && query.keys().exact()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
+  }
+
+  private Stream<PlacedRecord> inTheValue() {
+    if (sum != null) {
+      return sum.added();
+    }
+    return series.series().op() == Op.SET
+        ? series.candidates().stream()
+        : series.counted().filter(one -> !series.isSuperseded(one));
+  }
+
+  /** The first record in the value that is a row of such a sheet. */
+  private Optional<PlacedRecord> firstRowOf(Predicate<Series> such) {
+    Map<Series, Boolean> tested = new HashMap<>();
+    return inTheValue()
+        .filter(one ->
+            one.details().row() instanceof SheetRow row
+                && tested.computeIfAbsent(
+                    CurrentSheets.seriesOf(series.series().kind(), row), such::test))
+        .min(Comparator.comparing(PlacedRecord::id));
+  }
+
+  /**
+   * Whether an excluded record is a row that its sheet still needs. A unit writes its rows before
+   * its sheet record, so one that it wrote after that was never part of the file.
+   */
+  private boolean isMissed(PlacedRecord excluded) {
+    SheetRow row = excluded.details().row();
+    return row != null
+        && series
+            .sheets()
+            .of(CurrentSheets.seriesOf(series.series().kind(), row))
+            .inherits(row, excluded.unit())
+        && records.copiesOf(excluded).findAny().isEmpty()
+        && !(sum == null ? series.isSuperseded(excluded) : isCovered(excluded));
   }
 
   private boolean hasSum() {

@@ -91,6 +91,11 @@ public final class FrontierRecords {
             .map(op -> new Series(keys.kind(), keys.text(), op));
   }
 
+  /** The held sheets of its kind whose names have its fold, in the frontier or not. */
+  Stream<Series> sheetsLike(Series sheet) {
+    return held.sheetsLike(sheet);
+  }
+
   boolean hasSuspects() {
     return hasSuspects;
   }

@@ -39,7 +39,7 @@ public final class HeldRecords {
   private final ScratchTable firstUses;
   private final ScratchLists bySeries;
 
-  /** One record of each series. */
+  /** One record of each series. That of a sheet is also under the fold of its name. */
   private final ScratchLists byKind;
 
   private final ScratchLists bySuperseded;
@@ -86,6 +86,9 @@ public final class HeldRecords {
     log.keepLastAt(address);
     if (inSeries && bySeries.add(LookupKey.of(series), address)) {
       byKind.add(LookupKey.of(series.kind()), address);
+      if (sheet != null) {
+        byKind.add(LookupKey.ofSheetsLike(series), address);
+      }
     }
     if (inSeries && record.op() == Op.COUNT) {
       bySeries.add(keyOfCounts(series), address);
@@ -148,6 +151,10 @@ public final class HeldRecords {
 
   Stream<Series> seriesOf(String kind) {
     return found(byKind, LookupKey.of(kind)).map(PlacedRecord::series);
+  }
+
+  Stream<Series> sheetsLike(Series sheet) {
+    return found(byKind, LookupKey.ofSheetsLike(sheet)).map(PlacedRecord::series);
   }
 
   /** Those that supersede or restate any record. */

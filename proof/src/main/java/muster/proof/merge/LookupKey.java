@@ -30,6 +30,15 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(4).text(kind).i64(old.unit()).text(old.name()));
   }
 
+  /** The same for texts that look alike. */
+  static Hash ofFold(String text) {
+    return Hash.of(new Encoder().u8(5).text(Spelling.fold(text)));
+  }
+
+  static Hash ofSheetsLike(Series sheet) {
+    return Hash.of(new Encoder().u8(6).text(sheet.kind()).text(Spelling.fold(sheet.key())));
+  }
+
   /** The same for the records of one fact in a series. */
   static Hash ofFact(PlacedRecord held) {
     return held.details().name().isEmpty() ? of(held.identity()) : of(held.details().name());

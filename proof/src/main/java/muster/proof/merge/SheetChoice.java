@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param current the candidate that gives the parts; null if there is none
  */
 public record SheetChoice(List<Report> candidates, @Nullable Report current, Set<Hash> parts) {
-  /** From each branch's last sheet record, leaving out those that are superseded. */
+  /** From each branch's last sheet record, leaving out those that a sheet record supersedes. */
   public static SheetChoice among(List<Report> lasts) {
     List<Report> candidates =
         lasts.stream()
@@ -44,6 +44,16 @@ public record SheetChoice(List<Report> candidates, @Nullable Report current, Set
 
   public boolean counts(SheetRow row) {
     return parts.contains(row.part());
+  }
+
+  /** Whether the current record lists a part that another unit has rows of, as after a carry. */
+  public boolean inherits(SheetRow row, long writer) {
+    return counts(row) && Objects.requireNonNull(current).id().unit() != writer;
+  }
+
+  /** The candidates with the version that counts. */
+  public List<Report> agreeing() {
+    return candidates.stream().filter(one -> statusOf(one) != Report.Status.VOID).toList();
   }
 
   /** The candidates with another version. */

@@ -27,6 +27,11 @@ public final class Spelling {
     return text.chars().allMatch(c -> c < 0x80) ? foldAscii(text) : foldByTables(text);
   }
 
+  /** Whether two names or ids have one fold. An empty text stands for none. */
+  public static boolean areAlike(String one, String other) {
+    return !one.isEmpty() && !other.isEmpty() && fold(one).equals(fold(other));
+  }
+
   /** What the tables give, without loading them. */
   private static String foldAscii(String text) {
     StringBuilder folded = new StringBuilder(text.length());

@@ -1,9 +1,7 @@
 package muster.proof.merge;
 
 import java.math.BigInteger;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -33,6 +31,8 @@ public final class SumDoubtFinder {
     SumDoubtFinder finder = new SumDoubtFinder(merged, found);
     finder.findEnteredTwice();
     finder.findIdsThatAreNames();
+    finder.findOtherSpellings();
+    finder.findStillCounted();
     finder.findOldRecords();
     ImportDoubts.find(merged, found);
     CountCoverage coverage = merged.coverage();
@@ -53,30 +53,54 @@ public final class SumDoubtFinder {
   private void findEnteredTwice() {
     ScratchTable byAny = records.newTable();
     ScratchTable byUnnamed = records.newTable();
-    // Each table has the one unit that wrote an entry, or this if several did.
-    long several = -1;
-    Map<Long, Long> numbers = new HashMap<>();
     sum.counted()
         .filter(SumDoubtFinder::mayBeEnteredTwice)
         .forEach(one -> {
-          long unit = numbers.computeIfAbsent(one.unit(), _ -> numbers.size() + 1L);
           Hash entry = entryOf(one);
-          for (ScratchTable table :
-              one.details().name().isEmpty() ? List.of(byAny, byUnnamed) : List.of(byAny)) {
-            long before = table.get(entry);
-            table.put(entry, before == 0 || before == unit ? unit : several);
+          byAny.put(entry, byAny.get(entry) + 1);
+          if (hasOnlyAnId(one)) {
+            byUnnamed.add(entry);
           }
         });
-    if (numbers.size() > 1) {
+    if (!byUnnamed.isEmpty()) {
       merged
           .added()
           .filter(SumDoubtFinder::mayBeEnteredTwice)
-          .filter(one -> {
-            long unit = (one.details().name().isEmpty() ? byAny : byUnnamed).get(entryOf(one));
-            return unit != 0 && unit != numbers.getOrDefault(one.unit(), 0L);
-          })
+          .filter(one -> byAny.get(entryOf(one)) > 1 && byUnnamed.has(entryOf(one)))
           .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     }
+  }
+
+  private void findOtherSpellings() {
+    CountCoverage coverage = merged.coverage();
+    Stream<PlacedRecord> inTheSum =
+        coverage == null
+            ? merged.added()
+            : Stream.concat(merged.added(), sum.standing().filter(coverage::takesIn));
+    NameSpellings names = new NameSpellings(records, inTheSum.filter(SumDoubtFinder::isNamedAdd));
+    merged
+        .added()
+        .filter(
+            one -> names.hasAnother(one) || (coverage != null && coverage.includesLookAlike(one)))
+        .filter(SumDoubtFinder::isOrdinaryAdd)
+        .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+  }
+
+  private void findStillCounted() {
+    CountCoverage coverage = merged.coverage();
+    Stream.concat(
+            sum.counted(),
+            sum.with(Report.Status.DUPLICATE).filter(one -> !records.isSpareCopy(one)))
+        .filter(one -> one.record().op() == Op.ADD && isWithdrawnInVain(one))
+        .filter(one -> one.amount().signum() != 0 && (coverage == null || !coverage.takesIn(one)))
+        .forEach(one -> found.accept(Cause.STILL_COUNTED, one));
+  }
+
+  private boolean isWithdrawnInVain(PlacedRecord add) {
+    return records.superseding(add).anyMatch(by -> Withdrawals.isMeant(add.record(), by.record()))
+        && records
+            .superseding(add)
+            .noneMatch(by -> Withdrawals.isOpposite(add.record(), by.record()));
   }
 
   /** Finds a waybill that one writer gave as an id, as 0.3 advised, and another as a name. */
@@ -106,7 +130,7 @@ public final class SumDoubtFinder {
   }
 
   private static Hash namedEntryOf(PlacedRecord record) {
-    return LookupKey.of(record.record().valueText() + " " + record.details().name());
+    return LookupKey.of(record.record().valueText() + " " + Spelling.fold(record.details().name()));
   }
 
   private static boolean mayBeEnteredTwice(PlacedRecord record) {
@@ -121,7 +145,8 @@ public final class SumDoubtFinder {
   }
 
   private static Hash entryOf(PlacedRecord record) {
-    return LookupKey.of(record.record().valueText() + " " + record.record().requestId());
+    return LookupKey.of(
+        record.record().valueText() + " " + Spelling.fold(record.record().requestId()));
   }
 
   private void findOldRecords() {
