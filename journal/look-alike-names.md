@@ -18,6 +18,7 @@ The same kind has four more cases: log entries, the names that a count includes,
 - The other record need not count any more, if a count took it in. Otherwise withdrawing the older spelling would end the doubt and leave the newer one on top of the count.
 - Ids need equal amounts, as before, since apps number from 1. They no longer need two units: one unit can type a waybill as `WB-1` and then `wb-1`.
   The price is a needless doubt for an app whose ids differ only in case, and which adds one amount to one key under two of them.
+- A name or id that is a number also loses its leading zeros, as it does in a spreadsheet.
 - Two sheets put every key of either in doubt, not only those that they share. A row that the newer file dropped is wrong too.
 
 **In the index,** the label of a request id became the label of a fold, which names and what counts include join as well. An add with an id and no name

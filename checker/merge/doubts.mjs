@@ -2,7 +2,7 @@
 import { hex } from '../codec.mjs';
 import { idText } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
-import { fold } from './fold.mjs';
+import { foldName } from './fold.mjs';
 import { groupBy, highest, sameContent, total } from './order.mjs';
 import { seriesName } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
@@ -46,11 +46,11 @@ const nameConflict = ({ series, sum }) =>
 
 function enteredTwice({ series, sum }) {
   const counted = series.counted.filter(isAdd);
-  const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${fold(add.requestId)}`;
+  const entry = (add) => add.requestId && !isOld(add) && `${add.amount}/${foldName(add.requestId)}`;
   const entries = groupBy(counted, entry);
   const isTwice = (add) =>
     add.amount !== 0n && entries.get(entry(add))?.some((other) => other !== add && !(other.name && add.name));
-  const namedEntry = (add) => add.name && !isOld(add) && `${add.amount}/${fold(add.name)}`;
+  const namedEntry = (add) => add.name && !isOld(add) && `${add.amount}/${foldName(add.name)}`;
   const bareEntry = (add) => !add.name && entry(add);
   const [named, bare] = [groupBy(counted, namedEntry), groupBy(counted, bareEntry)];
   const isIdAndName = (add) => add.amount !== 0n && (bare.has(namedEntry(add)) || named.has(bareEntry(add)));
@@ -63,10 +63,10 @@ function speltOtherwise(at) {
   const { series, sum } = at;
   const matters = (record) => record.op === 'log' || (isAdd(record) && record.amount !== 0n && !isOld(record));
   const shown = inTheValue(at).filter(matters);
-  const nameOf = ({ name }) => name && `name ${fold(name)}`;
+  const nameOf = ({ name }) => name && `name ${foldName(name)}`;
   const spellings = groupBy([...shown, ...series.standing.filter(matters).filter(sum.takesIn)], nameOf);
-  const included = new Set([...sum.names].map(fold));
-  const isIncluded = (text) => text && included.has(fold(text));
+  const included = new Set([...sum.names].map(foldName));
+  const isIncluded = (text) => text && included.has(foldName(text));
   return shown.filter((one) => spellings.get(nameOf(one))?.some(({ name }) => name !== one.name) || isIncluded(one.name || one.requestId));
 }
 

@@ -38,3 +38,6 @@ export function fold(text) {
   const sorted = runs.flatMap((run) => run.sort((a, b) => classes.get(a)[0] - classes.get(b)[0]));
   return String.fromCodePoint(...sorted.flatMap((code) => common.get(code) ?? [code])).replace(/i\u0307+/g, 'i');
 }
+
+/** That of a record's name or request id. */
+export const foldName = (name) => fold(name).replace(/^0+(?=[0-9]+$)/, '');

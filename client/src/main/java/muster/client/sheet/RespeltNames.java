@@ -3,7 +3,6 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Pattern;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RespeltNames {
   private static final int NEW_ROW = -1;
-
-  /** A spreadsheet drops these from a cell that it takes for a number. */
-  private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=[0-9]+$)");
 
   /** A mark's value stands for the row's value and the fold of its name. */
   private static final Comparator<TableRow> ORDER =
@@ -100,7 +96,7 @@ final class RespeltNames {
   }
 
   private static TableRow markOf(TableRow row, int source) {
-    String name = LEADING_ZEROS.matcher(Spelling.fold(row.name())).replaceFirst("");
+    String name = Spelling.foldName(row.name());
     return new TableRow(
         row.key(), row.value() + "\n" + name, 0, row.name(), row.number(), 0, source);
   }

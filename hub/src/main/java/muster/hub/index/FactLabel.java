@@ -19,7 +19,7 @@ record FactLabel(Bytes bytes) {
 
   /** That of the names, and in a sum of the request ids, that look like this text. */
   static FactLabel ofFold(byte[] series, String text) {
-    return of(start(series, FOLD).text(Spelling.fold(text)));
+    return of(start(series, FOLD).text(Spelling.foldName(text)));
   }
 
   /** That of the copies of a record. The record itself does not have it. */

@@ -119,10 +119,12 @@ public final class DoubtFinder {
   private Optional<PlacedRecord> firstRowOf(Predicate<Series> such) {
     Map<Series, Boolean> tested = new HashMap<>();
     return inTheValue()
-        .filter(one ->
-            one.details().row() instanceof SheetRow row
-                && tested.computeIfAbsent(
-                    CurrentSheets.seriesOf(series.series().kind(), row), such::test))
+        .filter(one -> {
+          SheetRow row = one.details().row();
+          return row != null
+              && tested.computeIfAbsent(
+                  CurrentSheets.seriesOf(series.series().kind(), row), such::test);
+        })
         .min(Comparator.comparing(PlacedRecord::id));
   }
 

@@ -32,7 +32,7 @@ final class LookupKey {
 
   /** The same for texts that look alike. */
   static Hash ofFold(String text) {
-    return Hash.of(new Encoder().u8(5).text(Spelling.fold(text)));
+    return Hash.of(new Encoder().u8(5).text(Spelling.foldName(text)));
   }
 
   static Hash ofSheetsLike(Series sheet) {

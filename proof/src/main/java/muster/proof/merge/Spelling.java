@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
 public final class Spelling {
   private static final Pattern DOTTED_I = Pattern.compile("i\\x{307}+");
 
+  private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=[0-9]+\\z)");
   private static final int FIRST_SYLLABLE = 0xac00;
   private static final int LAST_SYLLABLE = 0xd7a3;
   private static final int VOWELS = 21;
@@ -27,9 +28,15 @@ public final class Spelling {
     return text.chars().allMatch(c -> c < 0x80) ? foldAscii(text) : foldByTables(text);
   }
 
+  /** The fold of a name or a request id. A spreadsheet drops the zeros before a number. */
+  public static String foldName(String name) {
+    String fold = fold(name);
+    return fold.startsWith("0") ? LEADING_ZEROS.matcher(fold).replaceFirst("") : fold;
+  }
+
   /** Whether two names or ids have one fold. An empty text stands for none. */
   public static boolean areAlike(String one, String other) {
-    return !one.isEmpty() && !other.isEmpty() && fold(one).equals(fold(other));
+    return !one.isEmpty() && !other.isEmpty() && foldName(one).equals(foldName(other));
   }
 
   /** What the tables give, without loading them. */

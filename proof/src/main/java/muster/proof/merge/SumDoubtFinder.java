@@ -130,7 +130,8 @@ public final class SumDoubtFinder {
   }
 
   private static Hash namedEntryOf(PlacedRecord record) {
-    return LookupKey.of(record.record().valueText() + " " + Spelling.fold(record.details().name()));
+    return LookupKey.of(
+        record.record().valueText() + " " + Spelling.foldName(record.details().name()));
   }
 
   private static boolean mayBeEnteredTwice(PlacedRecord record) {
@@ -146,7 +147,7 @@ public final class SumDoubtFinder {
 
   private static Hash entryOf(PlacedRecord record) {
     return LookupKey.of(
-        record.record().valueText() + " " + Spelling.fold(record.record().requestId()));
+        record.record().valueText() + " " + Spelling.foldName(record.record().requestId()));
   }
 
   private void findOldRecords() {
