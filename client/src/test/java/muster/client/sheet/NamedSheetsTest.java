@@ -108,7 +108,8 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(u0.refusal(saved, "add --name-by w")).contains("0042", "--separate");
 
     u0.load(saved, "add --name-by w --separate");
-    assertThat(site.sureValues()).isEqualTo("tent=14");
+    assertThat(site.values()).isEqualTo("tent=14");
+    assertThat(site.doubts()).containsExactly("tent");
   }
 
   @Test
