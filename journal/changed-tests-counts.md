@@ -26,3 +26,12 @@ Where an old test made a doubt with hand-written import ids, so that `resolve` w
 | `OldOutboxTest.aStrayFileBesideAnOldOutbox…` (expected to fail) | `queuedRecordsThatAStrayFilePassesOff…` | The records are sent, where the test wanted a refusal |
 | `DeclaredLossTest.andStillSavesUnderItsKey`, `ForkLimitTest.aNinthCloneSavesToo` (expected to fail) | `RewriteTest` | It takes one command, [on purpose](copies.md#under-the-same-key) |
 | `DoubtsTest`, `ProofFileDoubtsTest`, `DashboardTest`, `OwnRecordsTest`: lines with ids such as `take:1` | The same, through `saveInVersion1` | `append` gives such an id no meaning |
+
+## Rival counts, and refs of several units
+
+| Old | New | Why |
+|---|---|---|
+| `counts.txt`, "a unit corrects its count": the second count covered nothing | It covers the first, with the same expectations. The old shape is "two teams that count from one proof", which expects a doubt | [Another amount is a rival](bugs/second-team-hides-count.md) |
+| `counts.txt`, "typed in after a newer one": `again` replaced `old` by its `covers` | It supersedes `old`, with the same expectation | The same |
+| `Depot` skipped a second count from the same records | It writes it | Stricter |
+| `CancellationTest.aRefOfSeveralUnitsIsCancelledOnlyAtOneOfThem` | `aRefOfSeveralUnitsIsCancelledOnlyForThoseThatAreNamed` has the refusal, now at every unit. `aCancellationThatIsSentAgainLeavesAnotherDepotsTruckAlone` has the take that stands | [The old result was the bug](bugs/cancel-leaves-take-of-same-ref.md) |

@@ -16,7 +16,7 @@ So the merge raises `lacked_records` only where the lacked log can matter. A she
 ## Records that cross it
 
 The design was to list them and refuse. That needs a second implementation of the merge in the client, and the key's whole history. It also leaves the old, wrong sum standing with no doubt while the user finds out.
-So `count` writes first, and then prints the hub's own doubts. Giving it again from the same proof replaces it.
+So `count` writes first, and then prints the hub's own doubts. Giving it again, with the same proof and [the same amount](bugs/second-team-hides-count.md), replaces it.
 
 `--rest-later` covers all that the hub has at that moment. A list of ids would be safer against a record that comes between the two commands, but on a busy sum it would never be complete.
 It also [includes the names that were entered again](bugs/rest-later-excuses-a-second-entry.md).

@@ -71,7 +71,7 @@ Each rule was then taken out of the code in turn, for 2,000 stories of each kind
 - **A cancel of a take that a count had missed.** The take became void, so nothing crossed the count, and the goods that came back were
   lost. This model found it within 500 stories.
 - The client's model of a depot, which runs the real commands, found four more. "Each branch's last count" hid a newer count behind an older one
-  that was typed in later; now four rounds of lasts are candidates. A cancel of an excluded take raised no doubt. A carried count was a rival of the count
+  that was typed in later; now [further rounds](bugs/fifth-count-hides-newer.md) of lasts are candidates. A cancel of an excluded take raised no doubt. A carried count was a rival of the count
   that covered its original. A record that was carried twice was not covered by its first copy.
 - **Two doubts of 0.3 were lost.** The tests of the old rules have 144 situations. Played under the new rules, 98 gave the same verdict, 42 a new
   doubt (26 of them old corrections), and 4 none where there had been one. Those were a report that an undo of 0.2 had revived, and a look-alike that a
@@ -86,8 +86,6 @@ had covered was mended while a new row with its old amount was added. `100, 100`
 Naming rows by their place would catch it, but would doubt every ledger that grows at the top, and write it all again. So that ledger's errors are now amounts that no
 delivery has, and both cases are in [Limits](../docs/limits.md). That argument covers only a run of equal rows: `100, 70` to `50, 70, 100` could be told apart, and is
 [an open bug](bugs/mended-row-beside-new-row.md).
-
-A fifth retyping of an older count on one branch hides a newer one that it does not cover, since only four rounds are looked at.
 
 ## Old answers
 

@@ -6,7 +6,7 @@ import { rowsOf } from './rows.mjs';
 
 const MIB = 2 ** 20;
 const STATUSES = ['counted', 'repeat', 'excluded', 'duplicate', 'void'];
-export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets'];
+export const QUERY_TYPES = ['values', 'history', 'unit', 'overruled', 'old doubts', 'contested', 'old doubts', 'newest', 'requested', 'doubts', 'sheets', 'counts'];
 
 function queryOf(r) {
   r.version();

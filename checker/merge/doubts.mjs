@@ -56,7 +56,9 @@ function enteredTwice({ series, sum }) {
   const isIdAndName = (add) => add.amount !== 0n && (bare.has(namedEntry(add)) || named.has(bareEntry(add)));
   const takes = groupBy(counted, ({ decision, id }) => decision && `${id.unit}/${decision}`);
   const isRetaken = ({ isOldTake, decision, id }) => isOldTake && takes.get(`${id.unit}/${decision}`)?.length > 1;
-  return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add));
+  const cancelled = groupBy(series.standing, ({ isTake, status, requestId }) => isTake && status === 'void' && requestId);
+  const isOfCancelledRef = (add) => add.isTake && add.amount !== 0n && cancelled.has(add.requestId);
+  return sum.added.filter((add) => isTwice(add) || isIdAndName(add) || isRetaken(add) || isOfCancelledRef(add));
 }
 
 function speltOtherwise(at) {
@@ -127,7 +129,9 @@ function oldCorrection({ sum }) {
 }
 
 const rivalCounts = ({ records, series, sum }) =>
-  sum.rivals.filter((rival) => sum.rivals.length >= MAX_RIVAL_COUNTS || sumBy(records, series, rival).total !== sum.total);
+  sum.unfinished && sum.winner
+    ? [sum.winner, ...sum.rivals]
+    : sum.rivals.filter((rival) => sum.rivals.length >= MAX_RIVAL_COUNTS || sumBy(records, series, rival).total !== sum.total);
 
 function crossedCount({ records, series, sum }) {
   if (!sum.winner) return [];

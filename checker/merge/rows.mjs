@@ -2,7 +2,7 @@
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike, looksLike } from './doubts.mjs';
 import { byId, highest, sameContent } from './order.mjs';
-import { newestReport, sumOf } from './sums.mjs';
+import { newestReport, openCounts, sumOf } from './sums.mjs';
 
 const listed = (record) => ({ series: record.series, record });
 
@@ -60,6 +60,7 @@ const OF_A_SERIES = {
   overruled: overruledRows,
   sheets: sheetRows,
   requested: requestedRows,
+  counts: (records, series) => openCounts(records, series).map(listed),
   newest: (_, series, { until, anyChange }) => [series.op === 'add' && newestReport(series, until, anyChange)].filter(Boolean).map(listed),
 };
 

@@ -4,7 +4,7 @@ import { idText } from '../record.mjs';
 import { byRank, groupBy, highest, total } from './order.mjs';
 import { Sheets } from './sheets.mjs';
 
-const COUNT_ROUNDS = 4;
+const COUNT_ROUNDS = 9;
 const NEWEST_AMONG = 10_000;
 
 const factOf = ({ name, identity }) => (name ? `name ${name}` : identity);
@@ -34,21 +34,35 @@ export function sumBy(records, series, winner) {
   return { winner, names, isCovered, wasThere, takesIn, added, total: (winner?.amount ?? 0n) + total(added) };
 }
 
-/** The winner and its rivals. */
+/** The winner and its rivals, and whether the last round still found a count. */
 function candidateCounts(records, series) {
   const rounds = new Map();
-  for (let round = 0; round < COUNT_ROUNDS; round++) {
-    records.lastOfEachBranch(liveCounts(series).filter((each) => !rounds.has(each))).forEach((each) => rounds.set(each, round));
+  const isCoveredBy = (one, other) => records.isWithin(one, other.count.covers.filter((entry) => !records.lacks(entry)));
+  for (let round = 1; round <= COUNT_ROUNDS; round++) {
+    const beyond = liveCounts(series).filter((each) => ![...rounds.keys()].some((other) => other === each || isCoveredBy(each, other)));
+    records.lastOfEachBranch(beyond).forEach((each) => rounds.set(each, round));
   }
   const taken = [...rounds.keys()];
   const isTypedAgain = (one, other) =>
-    rounds.get(other) < rounds.get(one) && other.id.unit === one.id.unit && isDeepStrictEqual(other.count.covers, one.count.covers);
-  const isCoveredBy = (one, other) => records.isWithin(one, other.count.covers.filter((entry) => !records.lacks(entry)));
-  return taken.filter((one) => !taken.some((other) => other !== one && (isTypedAgain(one, other) || isCoveredBy(one, other))));
+    rounds.get(other) < rounds.get(one) &&
+    other.id.unit === one.id.unit &&
+    other.amount === one.amount &&
+    isDeepStrictEqual(other.count.covers, one.count.covers);
+  return {
+    left: taken.filter((one) => !taken.some((other) => other !== one && (isTypedAgain(one, other) || isCoveredBy(one, other)))),
+    unfinished: [...rounds.values()].includes(COUNT_ROUNDS),
+  };
+}
+
+export function openCounts(records, series) {
+  const { left } = candidateCounts(records, series);
+  const isLacked = ({ unit, position, root }) => records.lacks({ unit, size: position + 1n, root });
+  const mayAwait = ({ count }) => count.records.some(isLacked) || count.names.some((name) => name.startsWith('take:'));
+  return liveCounts(series).filter((each) => left.includes(each) || mayAwait(each));
 }
 
 export function sumOf(records, series) {
-  const left = candidateCounts(records, series);
+  const { left, unfinished } = candidateCounts(records, series);
   const sum = sumBy(records, series, highest(left));
   const parts = [...groupBy(series.standing, ({ id }) => id.unit)].map(([unit, own]) => {
     const { position } = own.at(-1).id;
@@ -60,7 +74,7 @@ export function sumOf(records, series) {
       time: highest(own.filter(({ id }) => id.position === position)).time,
     };
   });
-  return { ...sum, parts, rivals: left.filter((count) => count !== sum.winner) };
+  return { ...sum, parts, unfinished, rivals: left.filter((count) => count !== sum.winner) };
 }
 
 export function newestReport(series, until, anyChange) {

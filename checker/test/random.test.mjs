@@ -88,7 +88,7 @@ function queriesOn({ story, below }, records) {
   const keys = (key, exact) => join(bytes('k'), bytes(key), [Number(exact)]);
   const { unit } = story.logs.get('A');
   const subjects = [
-    ...['values', 'history', 'contested', 'doubts', 'sheets'].map((type) => [type, keys('', false)]),
+    ...['values', 'history', 'contested', 'doubts', 'sheets', 'counts'].map((type) => [type, keys('', false)]),
     ...[...KEYS.slice(0, 2), KEYS[4]].flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
     ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
     ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),

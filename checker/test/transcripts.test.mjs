@@ -19,6 +19,7 @@ function found(story, what, subject) {
     log: () => labels(rows('values')),
     status: () => records.all.filter(({ label }) => label === subject).map(({ status }) => status),
     doubts: () => rows('doubts').map(({ cause, record, series }) => `${CAUSES[cause][0]}:${record?.label ?? series.key}`),
+    counts: () => labels(rows('counts')),
     newest: () => labels(rows('newest', { until: 2n ** 63n - 1n, anyChange: false })),
   }[what]();
 }

@@ -1,6 +1,6 @@
 # A lying hub hides that the dispatcher's unsaved record crosses a count
 
-Status: fixed, but for [a case with a wrong clock](liar-hides-count-of-unsaved-record.md)
+Status: fixed. [A query for counts](liar-hides-count-of-unsaved-record.md) has since replaced the fix below, which trusted a clock
 
 **Found by** the design of confirmations, as its limit.
 

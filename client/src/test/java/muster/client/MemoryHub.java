@@ -172,6 +172,8 @@ public final class MemoryHub implements HubReads {
           new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.THIRD);
       case Question.FormerDoubtsOn on ->
           new Query.Doubts(Keys.one(on.kind(), on.key()), page, DoubtRules.SECOND);
+      case Question.CountsOn(String kind, String key) ->
+          new Query.Counts(Keys.one(kind, key), page);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
           new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
       case Question.RequestedOn(String kind, String key, String unit, String requestId) ->

@@ -174,9 +174,9 @@ public final class MemoryUnit implements OwnLog {
         .tookStock();
   }
 
-  public Cancellation.Cancelled cancel(String ref) throws IOException {
+  public Cancellation.Cancelled cancel(String ref, String... takenBy) throws IOException {
     flush();
-    return new Cancellation(this, ref).cancel(cluster.hub, Duration.ZERO);
+    return new Cancellation(this, ref, List.of(takenBy)).cancel(cluster.hub, Duration.ZERO);
   }
 
   public ProofFile beginCount(Keys key) throws IOException {

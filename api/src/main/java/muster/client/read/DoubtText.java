@@ -52,7 +52,7 @@ final class DoubtText {
           "%s is a correction or an undo from before release 0.4, which may be out of date. %s"
               .formatted(it, settle);
       case RIVAL_COUNTS ->
-          "%s is a count that disagrees with another, and neither saw the other. %s"
+          "%s is a count that may disagree with another, and neither saw the other. %s"
               .formatted(it, settle);
       case CROSSED_COUNT ->
           "%s came in after a count, which may have included it. %s".formatted(it, settle);

@@ -38,6 +38,9 @@ public record Question(
   /** The standing versions of the sheet {@code text}, or of all that start with it if not exact. */
   public record SheetsOf(String kind, String text, boolean exact) implements Subject {}
 
+  /** The counts of one key's sum that may take in a record which has yet to come. */
+  public record CountsOn(String kind, String key) implements Subject {}
+
   /** The newest report on one key's sum that is dated no later than this, or any such change. */
   public record NewestOn(String kind, String key, long untilMillis, boolean anyChange)
       implements Subject {}
@@ -134,6 +137,11 @@ public record Question(
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
         parameters.put("sheets", "true");
+      }
+      case CountsOn(String kind, String key) -> {
+        parameters.put("kind", kind);
+        parameters.put("key", key);
+        parameters.put("counts", "true");
       }
       case NewestOn(String kind, String key, long untilMillis, boolean anyChange) -> {
         parameters.put("kind", kind);

@@ -23,6 +23,7 @@ import muster.client.input.Times;
 import muster.client.read.HubReads;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,6 +86,12 @@ public final class CountCommand implements Callable<Integer> {
   private boolean restLater;
 
   @Option(
+      names = "--replaces",
+      paramLabel = "RECORD_ID",
+      description = "With --seen: a mistyped count, which this one corrects. May be repeated.")
+  private List<String> replaces = new ArrayList<>();
+
+  @Option(
       names = "--time",
       paramLabel = "TIME",
       description = "With --seen: when the counting ended, in ISO 8601 (default: now).")
@@ -135,7 +142,8 @@ public final class CountCommand implements Callable<Integer> {
           Stocktake.parse(kind, key, value, includes, before),
           before,
           restLater,
-          time == null ? null : Times.ISO_UTC.millis(time));
+          time == null ? null : Times.ISO_UTC.millis(time),
+          replaces.stream().map(RecordId::parse).toList());
     } catch (MalformedException e) {
       throw unreadable(e);
     }
@@ -149,6 +157,7 @@ public final class CountCommand implements Callable<Integer> {
     boolean alone =
         Stream.of(kind, key, value, seen, time).allMatch(Objects::isNull)
             && includes.isEmpty()
+            && replaces.isEmpty()
             && !restLater;
     if (hub == null || !alone) {
       throw CommandFailure.badInput("--adopt needs --hub, and takes no count of its own.", "");

@@ -50,6 +50,12 @@ public final class DecideCommand implements Callable<Integer> {
   private @Nullable String cancel;
 
   @Option(
+      names = "--taken-by",
+      paramLabel = "UNIT",
+      description = "With --cancel, if several units used the ref: whose take. May be repeated.")
+  private List<String> takenBy = new ArrayList<>();
+
+  @Option(
       names = "--require",
       paramLabel = "KIND:KEY:FIELD=VALUE",
       description =
@@ -128,13 +134,13 @@ public final class DecideCommand implements Callable<Integer> {
     try (Submitter submitter = delivery.submitter(unit, output)) {
       Cancellation.Cancelled done;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
-        done = new Cancellation(log, cancelled).cancel(hub == null ? null : openHub(), fresh);
+        done =
+            new Cancellation(log, cancelled, takenBy).cancel(hub == null ? null : openHub(), fresh);
       }
       done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));
       for (String other : done.standingAt()) {
         output.progress(
-            "warning: %s also took stock under this ref. That stands until it is cancelled there."
-                .formatted(other));
+            "warning: %s also took stock under this ref. That take stands.".formatted(other));
       }
       return delivery.await(submitter, done.from(), done.to()).print(output);
     }
@@ -143,6 +149,9 @@ public final class DecideCommand implements Callable<Integer> {
   private Terms terms() {
     if (ref == null) {
       throw CommandFailure.badInput("--ref is missing.", "Name the decision, such as TRUCK-17.");
+    }
+    if (!takenBy.isEmpty()) {
+      throw CommandFailure.badInput("--taken-by goes with --cancel.", "Nothing was recorded.");
     }
     if (hub == null && override == null) {
       throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");

@@ -97,6 +97,7 @@ final class FileAnswers {
       case Query.Overruled overruled -> describe(overruled.keys()) + ", overruled reports";
       case Query.Doubts doubts -> describe(doubts.keys()) + ", doubts";
       case Query.Newest newest -> describe(newest.keys()) + ", newest report";
+      case Query.Counts counts -> describe(counts.keys()) + ", counts";
       case Query.Sheets sheets -> describe(sheets.keys()) + ", sheets";
       case Query.Requested one -> describe(one.keys()) + ", a request of " + names.unit(one.unit());
       case Query.Contested contested -> describe(contested.keys()) + " --contested";

@@ -128,8 +128,9 @@ final class DispatchRoutes {
   }
 
   private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
+    var fields = new RequestFields(body, "ref", "taken_by");
     Cancellation.Cancelled done =
-        new Cancellation(log, new RequestFields(body, "ref").text("ref"))
+        new Cancellation(log, fields.text("ref"), fields.texts("taken_by"))
             .cancel(hub == null ? null : openHub(), fresh);
     Sent sent = saving.await(done.from(), done.to());
     ObjectNode json = json(sent);
@@ -149,7 +150,15 @@ final class DispatchRoutes {
     CountRequest request =
         countRequest(
             new RequestFields(
-                body, "kind", "key", "value", "seen", "includes", "rest_later", "time"));
+                body,
+                "kind",
+                "key",
+                "value",
+                "seen",
+                "includes",
+                "rest_later",
+                "time",
+                "replaces"));
     HubClient client = hub == null ? null : openHub();
     Settled settled = new Counter(log).count(request, client, fresh);
     Sent sent = saving.await(settled.from(), settled.to());
@@ -177,7 +186,8 @@ final class DispatchRoutes {
             seen),
         seen,
         fields.flag("rest_later"),
-        time == null ? null : Times.ISO_UTC.millis(time));
+        time == null ? null : Times.ISO_UTC.millis(time),
+        fields.texts("replaces").stream().map(RecordId::parse).toList());
   }
 
   private JsonReply carry(InputStream body, Saving saving) throws IOException {

@@ -65,6 +65,7 @@ class CountCommandTest {
     assertThat(query("tents").json().at("/doubts/0/text").asText()).contains("muster count");
     atHub("count", "--kind=stock", "--key=tents", "--value=430").exitedWith(0);
     atHub("decide", "--ref=T", "--take=stock:tents=10").exitedWith(0);
+    atHub("decide", "--cancel=T", "--taken-by=u1").exitedWith(2);
     requireSum("tents", 420);
 
     assertThat(muster("decide", desk(), "--cancel=T", "--wait=60s").exitedWith(0).err())
@@ -91,6 +92,8 @@ class CountCommandTest {
     atHub("count", "--seen", junk, "--value=1").exitedWith(2);
     atHub("decide", "--cancel=X", "--take=stock:k=1").exitedWith(2);
     atHub("decide", "--cancel=").exitedWith(2);
+    atHub("decide", "--ref=X", "--take=stock:k=1", "--taken-by=u0").exitedWith(2);
+    atHub("count", "--kind=stock", "--key=k", "--value=1", "--replaces=nonsense").exitedWith(2);
     atHub("decide", "--cancel=" + "x".repeat(2_000)).exitedWith(2);
     atHub("decide", "--take=stock:k=1").exitedWith(2);
   }

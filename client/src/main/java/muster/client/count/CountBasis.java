@@ -100,8 +100,11 @@ public final class CountBasis {
   }
 
   /** The count's record. A slow clock cannot date it before the proof. */
-  public FieldRecord record(Stocktake found, long timeMillis) {
-    return record(found, Math.max(timeMillis, asOfMillis()), replacedBy(found));
+  FieldRecord recordInPlaceOf(List<RecordId> mistyped, Stocktake found, long timeMillis) {
+    return record(
+        found,
+        Math.max(timeMillis, asOfMillis()),
+        Stream.concat(replacedBy(found).stream(), mistyped.stream()).distinct().toList());
   }
 
   FieldRecord record(Stocktake found, long timeMillis, List<RecordId> supersedes) {

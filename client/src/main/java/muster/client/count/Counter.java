@@ -51,7 +51,7 @@ public final class Counter {
           found.including(historyOf(found, now).enteredAgain(seen, timeMillis, found.includes()));
       seen = seen.withRestLater(CountBasis.of(now.file(), now.proof()));
     }
-    return write(seen.record(found, timeMillis), seen);
+    return write(seen.recordInPlaceOf(request.replaces(), found, timeMillis), seen);
   }
 
   private static SumHistory historyOf(Stocktake found, CheckedRead read) {

@@ -6,7 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
@@ -19,10 +23,11 @@ import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,21 +38,46 @@ public final class Cancellation {
   /** The kind that has an entry for each cancellation, keyed by its ref. */
   public static final String KIND = "cancellation";
 
+  private static final String NOTICE = "\"cancelled\"";
+
   /**
    * The records {@code [from, to)} are queued.
    *
-   * @param standingAt other units that the hub shows to have taken stock under the same ref
+   * @param standingAt the units that were not named, and whose takes under the ref stand
    */
   public record Cancelled(List<Take> returned, List<String> standingAt, long from, long to) {}
 
-  /** A decision that took stock, and its subtractions. */
-  private record Taken(Report decision, List<Report> takes, List<String> standingAt) {}
+  /** Decisions that took stock, and their subtractions. */
+  private record Taken(List<Report> decisions, List<Report> takes) {
+    List<Report> counted() {
+      return takes.stream().filter(take -> take.status() == Report.Status.COUNTED).toList();
+    }
+
+    Taken and(Taken more) {
+      return new Taken(
+          Stream.concat(decisions.stream(), more.decisions.stream()).toList(),
+          Stream.concat(takes.stream(), more.takes.stream()).distinct().toList());
+    }
+  }
 
   private final OwnLog log;
   private final String ref;
+  private final Set<String> takenBy;
 
+  /** For a ref that one unit has used. */
   public Cancellation(OwnLog log, String ref) {
+    this(log, ref, List.of());
+  }
+
+  /**
+   * For any ref.
+   *
+   * @param takenBy the units whose takes come back. They must be named if several have used the
+   *     ref, since those may be one truck or two.
+   */
+  public Cancellation(OwnLog log, String ref, List<String> takenBy) {
     this.log = log;
+    this.takenBy = new TreeSet<>(takenBy);
     if (ref.isBlank() || ref.getBytes(UTF_8).length > FieldRecord.MAX_KEY_BYTES) {
       throw new RefusedException("That is no ref.", "Give the one that the decision had.");
     }
@@ -55,40 +85,83 @@ public final class Cancellation {
   }
 
   /**
-   * Cancels this unit's take under the ref or, if it has none, that of the one unit which has.
+   * Queues the records that put the stock back.
    *
    * @param hub null to look only in the unit's outbox
    */
   public Cancelled cancel(@Nullable HubReads hub, Duration fresh) throws IOException {
-    Taken taken = inOutbox();
+    Map<String, Taken> byUnit = inOutbox();
     if (hub != null) {
       try {
-        taken = atHub(hub, fresh);
+        byUnit = atHub(hub, fresh, byUnit);
       } catch (IOException e) {
         // The hub is out of reach, or the token may not read decisions.
-        if (taken == null) {
+        if (byUnit.isEmpty() || !byUnit.keySet().containsAll(takenBy)) {
           throw e;
         }
       }
     }
-    if (taken == null) {
-      throw new RefusedException(
-          ref + " has taken no stock" + (hub == null ? " that this unit's outbox shows." : "."),
-          "Nothing was written. Check the ref" + (hub == null ? ", or give --hub." : "."));
-    }
-    List<Report> takes =
-        taken.takes.stream().filter(take -> take.status() == Report.Status.COUNTED).toList();
-    if (takes.isEmpty()) {
-      throw new RefusedException(ref + " has been cancelled already.", "Nothing was written.");
-    }
+    Taken taken = chosen(byUnit, hub != null);
     long nowMillis = log.nowMillis();
     Stream<FieldRecord> records =
         Stream.concat(
-            takes.stream().map(take -> record(take, nowMillis)),
-            Stream.of(notice(taken.decision, nowMillis)));
+            taken.counted().stream().map(take -> record(take, nowMillis)),
+            taken.decisions.stream()
+                .map(Report::identity)
+                .distinct()
+                .map(decision -> notice(decision, nowMillis)));
     Outbox.Span span = log.append(null, records.toList());
+    List<String> others =
+        standingAt(byUnit).filter(unit -> !takenBy.isEmpty() && !takenBy.contains(unit)).toList();
     return new Cancelled(
-        takes.stream().map(Take::of).toList(), taken.standingAt, span.from(), span.to());
+        taken.counted().stream().map(Take::of).toList(), others, span.from(), span.to());
+  }
+
+  /** Whether a history of {@link #KIND} has an entry that a cancellation wrote. */
+  static boolean isAmong(Answer history) {
+    return history.results().stream()
+        .anyMatch(row ->
+            row instanceof Report entry
+                && entry.status().stands()
+                && !entry.supersedes().isEmpty()
+                && entry.content().valueText().equals(NOTICE));
+  }
+
+  private Taken chosen(Map<String, Taken> byUnit, boolean askedHub) {
+    List<String> unknown = takenBy.stream().filter(unit -> !byUnit.containsKey(unit)).toList();
+    if (byUnit.isEmpty() || !unknown.isEmpty()) {
+      throw new RefusedException(
+          ref
+              + " has taken no stock"
+              + (unknown.isEmpty() ? "" : " at " + String.join(", ", unknown))
+              + (askedHub ? "." : " that this unit's outbox shows."),
+          "Nothing was written. Check the ref" + (askedHub ? "." : ", or give --hub."));
+    }
+    if (takenBy.isEmpty() && byUnit.size() > 1 && standingAt(byUnit).findAny().isPresent()) {
+      List<String> each = new ArrayList<>();
+      byUnit.forEach((unit, taken) -> each.add(unit + " (" + describe(taken) + ")"));
+      throw new RefusedException(
+          "%s has taken stock at several units: %s.".formatted(ref, String.join(", ", each)),
+          "Nothing was written. Give --taken-by UNIT for each whose stock comes back.");
+    }
+    return byUnit.keySet().stream()
+        .filter(unit -> takenBy.isEmpty() || takenBy.contains(unit))
+        .map(byUnit::get)
+        .reduce(Taken::and)
+        .filter(taken -> !taken.counted().isEmpty())
+        .orElseThrow(() ->
+            new RefusedException(ref + " has been cancelled already.", "Nothing was written."));
+  }
+
+  private static Stream<String> standingAt(Map<String, Taken> byUnit) {
+    return byUnit.entrySet().stream()
+        .filter(one -> !one.getValue().counted().isEmpty())
+        .map(Map.Entry::getKey);
+  }
+
+  private static String describe(Taken taken) {
+    List<String> takes = taken.counted().stream().map(take -> Take.of(take).text()).toList();
+    return takes.isEmpty() ? "cancelled already" : String.join(", ", takes);
   }
 
   private static FieldRecord record(Report take, long nowMillis) {
@@ -107,13 +180,12 @@ public final class Cancellation {
   /**
    * A record of its own, since a cancel that lists anything but a take is in doubt after a count.
    */
-  private FieldRecord notice(Report decision, long nowMillis) {
-    byte[] value = "\"cancelled\"".getBytes(UTF_8);
+  private FieldRecord notice(RecordId decision, long nowMillis) {
     return FieldRecord.of(
-        KIND, ref, Op.LOG, nowMillis, "", List.of(decision.identity()), value, new byte[0]);
+        KIND, ref, Op.LOG, nowMillis, "", List.of(decision), NOTICE.getBytes(UTF_8), new byte[0]);
   }
 
-  private @Nullable Taken inOutbox() throws IOException {
+  private Map<String, Taken> inOutbox() throws IOException {
     Entry end = log.end();
     UnitFolder folder = log.folder();
     List<Report> found = new ArrayList<>();
@@ -134,58 +206,63 @@ public final class Cancellation {
             }
           });
     }
-    return found.size() > 1 && found.getFirst().op() == Op.LOG
-        ? new Taken(
-            found.getFirst(), found.stream().filter(one -> one.op() == Op.ADD).toList(), List.of())
-        : null;
+    List<Report> takes = found.stream().filter(one -> one.op() == Op.ADD).toList();
+    return !takes.isEmpty() && found.getFirst().op() == Op.LOG
+        ? Map.of(folder.self().name(), new Taken(List.of(found.getFirst()), takes))
+        : Map.of();
   }
 
-  private @Nullable Taken atHub(HubReads hub, Duration fresh) throws IOException {
-    var known = new OwnKnowledge(log, List.of(Keys.one(Decision.KIND, ref)));
+  /** By the name of the unit, which its successors share. The read has all of this unit's takes. */
+  private Map<String, Taken> atHub(HubReads hub, Duration fresh, Map<String, Taken> own)
+      throws IOException {
+    Stream<Keys> taken =
+        own.values().stream()
+            .flatMap(one -> one.takes.stream())
+            .map(take -> Take.of(take).item().keys());
+    var known =
+        new OwnKnowledge(
+            log, Stream.concat(Stream.of(Keys.one(Decision.KIND, ref)), taken).toList());
     CheckedRead read = CheckedRead.of(hub, List.of(), known, fresh);
-    Names names = new Names(read.proof().roster());
-    List<Report> decisions = takingDecisions(read);
-    Report decision = chosen(decisions, known.folder().self().id(), names);
-    if (decision == null) {
-      return null;
+    Map<String, Taken> byUnit = new TreeMap<>();
+    for (Report decision : takingDecisions(read)) {
+      List<Report> takes = takesOf(decision, read);
+      if (!takes.isEmpty()) {
+        String unit =
+            Objects.requireNonNull(read.proof().roster().unit(decision.id().unit())).name();
+        byUnit.merge(unit, new Taken(List.of(decision), takes), Taken::and);
+      }
     }
+    return byUnit;
+  }
+
+  /** Also repeats and spare copies, since their takes may count. */
+  private List<Report> takingDecisions(CheckedRead read) throws IOException {
+    List<Report> taking = new ArrayList<>();
+    read.visit(
+        Question.historyOf(Decision.KIND, ref),
+        row -> {
+          if (row instanceof Report one
+              && one.op() == Op.LOG
+              && one.status() != Report.Status.EXCLUDED
+              && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
+            taking.add(one);
+          }
+        });
+    return taking;
+  }
+
+  private List<Report> takesOf(Report decision, CheckedRead read) throws IOException {
+    String unit = new Names(read.proof().roster()).unit(decision.id().unit());
     List<Report> takes = new ArrayList<>();
     for (String text : Objects.requireNonNull(parsed(decision)).take()) {
       Keys keys = Take.parse(text).item().keys();
-      String unit = names.unit(decision.id().unit());
       read.visit(
           Question.of(
               new Question.RequestedOn(keys.kind(), keys.text(), unit, Take.subtractionsOf(ref))),
           row -> takes.add((Report) row));
     }
-    List<String> others =
-        decisions.stream()
-            .filter(one -> !one.superseded() && !one.equals(decision))
-            .map(one -> names.unit(one.id().unit()))
-            .toList();
-    return new Taken(decision, takes, others);
-  }
-
-  private List<Report> takingDecisions(CheckedRead read) throws IOException {
-    List<Report> taking = new ArrayList<>();
-    read.visit(
-        Question.ofKey(Decision.KIND, ref),
-        row ->
-            (row instanceof Result.Log all ? all.reports().stream() : Stream.<Report>empty())
-                .filter(one -> Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock))
-                .forEach(taking::add));
-    return taking;
-  }
-
-  private @Nullable Report chosen(List<Report> decisions, long self, Names names) {
-    List<Report> own = decisions.stream().filter(one -> one.id().unit() == self).toList();
-    if (own.isEmpty() && decisions.size() > 1) {
-      List<String> units = decisions.stream().map(one -> names.unit(one.id().unit())).toList();
-      throw new RefusedException(
-          "%s has taken stock at several units: %s.".formatted(ref, String.join(", ", units)),
-          "Nothing was written. Cancel it at the unit that you mean.");
-    }
-    return Stream.concat(own.stream(), decisions.stream()).findFirst().orElse(null);
+    takes.removeIf(take -> take.status() == Report.Status.DUPLICATE);
+    return takes;
   }
 
   private static @Nullable Decision parsed(Report record) {

@@ -144,7 +144,7 @@ final class Decider {
     boolean needed = terms.needsConfirmation(proof, known.now());
     // A link on which the read was slow will be as slow again.
     Duration patience = needed ? wait.plusNanos(System.nanoTime() - startNanos) : OPTIONAL_WAIT;
-    ProofFile file = reader(hub).withHistories(read.grounds().file(), later);
+    ProofFile file = reader(hub).withHistories(read.grounds(), later);
     ConfirmationReply reply =
         hub.confirm(file, Collections.min(List.of(patience, ReadOptions.MAX_FRESH)), true);
     if (reply.disputed() && !needed) {

@@ -18,6 +18,7 @@ import muster.client.unit.UnitFolder;
 import muster.io.folder.NodeFolder;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Keys;
 
 /** Makes one unit's decisions, and puts each in its log. Safe for use from several threads. */
 public final class Dispatcher {
@@ -95,8 +96,12 @@ public final class Dispatcher {
   }
 
   private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
+    List<Keys> keys = new ArrayList<>(terms.judged().stream().map(Item::keys).toList());
+    if (!terms.takes().isEmpty()) {
+      keys.add(Keys.one(Cancellation.KIND, terms.ref()));
+    }
     for (int reads = 1; ; reads++) {
-      OwnKnowledge known = new OwnKnowledge(log, terms.judged().stream().map(Item::keys).toList());
+      OwnKnowledge known = new OwnKnowledge(log, keys);
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
       boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
       // Under the lock, a take can only be that of a command which was killed while it wrote.

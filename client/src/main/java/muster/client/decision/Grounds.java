@@ -89,9 +89,8 @@ public final class Grounds {
     return answer(new Query.History(item.keys(), Page.FIRST), item);
   }
 
-  /** The sum's newest report, whatever its date. No count that stands is dated later. */
-  Answer lastReport(Item item) {
-    return answer(new Query.Newest(item.keys(), Long.MAX_VALUE, false, Page.FIRST), item);
+  Answer counts(Item item) {
+    return answer(new Query.Counts(item.keys(), Page.FIRST), item);
   }
 
   public ProofFile file() {

@@ -27,6 +27,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads all that a decision needs at one frontier of one hub, and checks the proof. */
@@ -95,7 +96,7 @@ final class GroundsReader {
     boolean complete =
         file.reads().stream().allMatch(r -> r.attestation().label() == Label.COMPLETE);
     Grounds grounds = new Grounds(file, checker.check(file, complete ? nonce : null).orThrow());
-    if (grounds.showsUsedId()) {
+    if (grounds.showsUsedId() || isRefCancelled(grounds)) {
       throw new IdInUseException(terms.ref());
     }
     known.noteShown(terms.judged().stream().flatMap(grounds::answersOn));
@@ -110,17 +111,19 @@ final class GroundsReader {
   }
 
   /** The file, with what shows whether those records are new to each sum that they change. */
-  ProofFile withHistories(ProofFile file, @Nullable LaterRecords later) throws IOException {
+  ProofFile withHistories(Grounds read, @Nullable LaterRecords later) throws IOException {
+    ProofFile file = read.file();
     if (later == null) {
       return file;
     }
     List<Attested> reads = new ArrayList<>(file.reads());
     Hash proof = file.proof().hash();
     for (Keys keys : terms.judged().stream().map(Item::keys).filter(later::changesSum).toList()) {
-      var newest = new Question.NewestOn(keys.kind(), keys.text(), Long.MAX_VALUE, false);
-      Evidence last = signed(Question.of(newest), proof);
-      reads.add(last.attested());
-      if (later.needsHistory(keys, last.decoded())) {
+      if (LaterRecords.mayHaveCounts(read)) {
+        reads.add(
+            signed(Question.of(new Question.CountsOn(keys.kind(), keys.text())), proof).attested());
+      }
+      if (later.needsHistory(keys)) {
         Question history = Question.historyOf(keys.kind(), keys.text()).withLimit(Page.MAX_LIMIT);
         reads.add(signed(history, proof).attested());
       }
@@ -149,6 +152,25 @@ final class GroundsReader {
       searches.add(search(proof, Keys.all(kind), Take.subtractionsOf(terms.ref())));
     }
     return searches;
+  }
+
+  /**
+   * Not confirmed, since a hub could as well refuse the token. A take that passes all the same is
+   * subtracted, and is in doubt beside a cancelled one.
+   */
+  private boolean isRefCancelled(Grounds read) throws IOException {
+    if (terms.takes().isEmpty() || !read.verdict().roster().allows(ReleaseLevel.V0_4)) {
+      return false;
+    }
+    try {
+      Question notices = Question.historyOf(Cancellation.KIND, terms.ref());
+      return Cancellation.isAmong(signed(notices, read.file().proof().hash()).decoded());
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private Evidence search(Hash proof, Keys keys, String requestId) throws IOException {
@@ -253,6 +275,8 @@ final class GroundsReader {
           query.equals(new Query.Overruled(Keys.one(kind, key), Page.FIRST));
       case Question.DoubtsOn(String kind, String key) ->
           query instanceof Query.Doubts doubts && doubts.keys().equals(Keys.one(kind, key));
+      case Question.CountsOn(String kind, String key) ->
+          query.equals(new Query.Counts(Keys.one(kind, key), Page.FIRST));
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
           query.equals(new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, Page.FIRST));
       case Question.RequestedOn(String kind, String key, _, String requestId) -> {

@@ -26,6 +26,8 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,10 +66,9 @@ record LaterRecords(List<Later> records) {
     return on(keys).stream().anyMatch(later -> later.record().op() == Op.ADD);
   }
 
-  /** Takes that follow the sum's last report need none, which keeps a busy depot's proofs small. */
-  boolean needsHistory(Keys keys, Answer lastReport) {
-    List<Later> own = on(keys);
-    return own.stream().anyMatch(later -> isAddition(later.record())) || !follow(own, lastReport);
+  /** Only a name or an id needs it, so that a busy depot's takes keep its proofs small. */
+  boolean needsHistory(Keys keys) {
+    return namesOf(on(keys)).findAny().isPresent();
   }
 
   /** Whether each record's effect follows from the signed answers, and so can be applied. */
@@ -113,44 +114,37 @@ record LaterRecords(List<Later> records) {
 
   /** Whether no other record, and no count, can have these changes of a sum in it already. */
   private boolean areNew(List<Later> own, Item item, Grounds signed) {
-    Answer last = signed.lastReport(item);
-    if (!crossNoCount(own, last)) {
-      return false;
-    }
-    if (!needsHistory(item.keys(), last)) {
-      return true;
-    }
-    Answer history = signed.history(item);
-    return (history.next() == null || follow(own, last))
-        && crossNoCount(own, history)
-        && haveUnusedNames(own, history);
+    return (!mayHaveCounts(signed) || crossNoCount(own, signed.counts(item)))
+        && (!needsHistory(item.keys()) || haveUnusedNames(own, signed.history(item)));
   }
 
-  private static boolean follow(List<Later> own, Answer lastReport) {
-    return reportsIn(lastReport)
-        .anyMatch(
-            last -> own.stream().allMatch(one -> one.record().timeMillis() > last.timeMillis()));
+  /** Before that release there are none, and a hub may not know the question. */
+  static boolean mayHaveCounts(Grounds signed) {
+    return signed.verdict().roster().allows(ReleaseLevel.V0_4);
   }
 
-  /** Whether each is dated after every count among these rows, and no such count has it. */
-  private static boolean crossNoCount(List<Later> own, Answer rows) {
+  /** Whether each is dated after all of these counts, and none of them has it. */
+  private static boolean crossNoCount(List<Later> own, Answer counts) {
     RecordId first = own.getFirst().id();
     Set<RecordId> ids = own.stream().map(Later::id).collect(Collectors.toSet());
     long earliestMillis =
         own.stream().mapToLong(one -> one.record().timeMillis()).min().orElseThrow();
-    return reportsIn(rows)
-        .allMatch(report -> {
-          Count count = report.details().count();
-          return count == null
-              || (report.timeMillis() < earliestMillis
+    Set<String> requestIds =
+        own.stream().map(one -> one.record().requestId()).collect(Collectors.toSet());
+    return counts.next() == null
+        && reportsIn(counts)
+            .allMatch(report -> {
+              Count count = report.details().count();
+              return count != null
+                  && report.timeMillis() < earliestMillis
                   && count.records().stream().noneMatch(ids::contains)
+                  && count.names().stream().noneMatch(requestIds::contains)
                   && count.covers().stream()
                       .noneMatch(
-                          log -> log.unit() == first.unit() && log.size() > first.position()));
-        });
+                          log -> log.unit() == first.unit() && log.size() > first.position());
+            });
   }
 
-  /** Past one page of history, only an addition with no name or id is taken to be new. */
   private static boolean haveUnusedNames(List<Later> own, Answer history) {
     Set<String> names = new HashSet<>();
     for (Report report : reportsIn(history).toList()) {
@@ -158,12 +152,21 @@ record LaterRecords(List<Later> records) {
       Count count = report.details().count();
       names.addAll(count == null ? List.of() : count.names());
     }
+    Set<String> folds =
+        names.stream().map(Spelling::foldName).collect(Collectors.toCollection(HashSet::new));
+    return history.next() == null && namesOf(own).allMatch(folds::add);
+  }
+
+  /** The folds of their names and request ids, but for the ids that a decision gives its takes. */
+  private static Stream<String> namesOf(List<Later> own) {
     return own.stream()
         .map(Later::record)
-        .filter(LaterRecords::isAddition)
-        .flatMap(record -> Stream.of(record.requestId(), record.details().name()).distinct())
-        .filter(name -> !name.isEmpty())
-        .allMatch(name -> history.next() == null && names.add(name));
+        .flatMap(record ->
+            Stream.of(record.requestId(), record.details().name())
+                .filter(name -> !name.isEmpty())
+                .filter(name -> isAddition(record) || !Query.Counts.showsIncludersOf(name))
+                .map(Spelling::foldName)
+                .distinct());
   }
 
   private static Stream<Report> reportsIn(Answer answer) {

@@ -68,6 +68,18 @@ class CounterTest {
   }
 
   @Test
+  void soAreTwoFromOneProofAtOneUnitUnlessOneCorrectsTheOther() throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    desk.count(new CountRequest(found(WATER, 43), before, false, null));
+    desk.count(new CountRequest(found(WATER, 430), before, false, null));
+    assertThat(doubts()).containsExactly(Cause.RIVAL_COUNTS);
+
+    desk.count(
+        new CountRequest(found(WATER, 430), before, false, null, List.of(desk.log().idAt(0))));
+    requireSum(430);
+  }
+
+  @Test
   void aCountReplacesAStocktakeThatWasWrittenWithSet() throws IOException {
     depot.save("{'kind':'supply','key':'water','op':'set','value':430}");
     assertThat(doubts()).containsExactly(Cause.TWO_OPS);

@@ -90,13 +90,62 @@ class CancellationTest {
   }
 
   @Test
-  void aRefOfSeveralUnitsIsCancelledOnlyAtOneOfThem() throws IOException {
+  void aRefOfSeveralUnitsIsCancelledOnlyForThoseThatAreNamed() throws IOException {
     depot.takes("T1", WATER, 30);
     depot.flush();
+    MemoryUnit third = cluster.enrol("third");
 
-    assertThatThrownBy(() -> cluster.enrol("third").cancel("T1"))
-        .hasMessageContaining("desk", "depot");
-    assertThat(depot.cancel("T1").standingAt()).containsExactly("desk");
+    for (MemoryUnit unit : List.of(desk, depot, third)) {
+      assertThatThrownBy(() -> unit.cancel("T1"))
+          .hasMessageContainingAll("desk (supply:water=100, ", "depot (supply:water=30)");
+    }
+    assertThatThrownBy(() -> desk.cancel("T1", "desk", "third"))
+        .hasMessageContaining("no stock at third");
+    assertThat(desk.cancel("T1", "desk", "depot").returned()).hasSize(3);
+    requireSums(500, 500);
+    assertThatThrownBy(() -> third.cancel("T1")).hasMessageContaining("has been cancelled already");
+  }
+
+  @Test
+  void aCancellationThatIsSentAgainLeavesAnotherDepotsTruckAlone() throws IOException {
+    desk.takes("T2", WATER, 10);
+    depot.takes("T2", RICE, 3);
+    depot.flush();
+
+    assertThat(desk.cancel("T2", "desk").standingAt()).containsExactly("depot");
+
+    assertThatThrownBy(() -> desk.cancel("T2")).hasMessageContaining("several units");
+    requireSums(400, 490);
+  }
+
+  @Test
+  void aCancelledRefTakesAtNoUnit() throws IOException {
+    depot.cancel("T1");
+
+    for (MemoryUnit unit : List.of(depot, desk, cluster.enrol("third"))) {
+      assertThatThrownBy(() -> unit.takes("T1", WATER, 1)).isInstanceOf(IdInUseException.class);
+    }
+    requireSums(500, 500);
+  }
+
+  @Test
+  void aTakeThatTheCancellationCouldNotSeeIsInDoubt() throws IOException {
+    depot.takes("T1", WATER, 100);
+    desk.cancel("T1");
+    desk.flush();
+    depot.flush();
+
+    assertThat(cluster.hub.view().doubts(WATER)).containsExactly(Cause.ENTERED_TWICE);
+  }
+
+  @Test
+  void allThatARefTookOnTwoBranchesComesBack() throws IOException {
+    MemoryUnit restored = desk.backup();
+    desk.takes("T2", WATER, 10);
+    restored.takes("T2", RICE, 3);
+    restored.flush();
+
+    assertThat(desk.cancel("T2").returned()).hasSize(2);
     requireSums(400, 493);
   }
 

@@ -15,7 +15,6 @@ import muster.client.MemoryCluster;
 import muster.client.MemoryHub;
 import muster.client.MemoryUnit;
 import muster.client.carry.Rewriter;
-import muster.client.count.CountBasis;
 import muster.client.count.CountRequest;
 import muster.client.decision.Decision;
 import muster.client.input.RefusedException;
@@ -28,7 +27,6 @@ import muster.client.model.DepotTruth.Returned;
 import muster.client.model.DepotTruth.Road;
 import muster.client.outbox.IdInUseException;
 import muster.proof.file.ProofFile;
-import muster.proof.log.Count;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -259,9 +257,6 @@ final class Depot {
       counting = new Counting(so.before, so.known, countShelf(), cluster.nowMillis());
     } else {
       counting = null;
-      if (hasCountedFrom(unit, so.before)) {
-        return;
-      }
       var found =
           MemoryUnit.found(
               WATER,
@@ -274,19 +269,6 @@ final class Depot {
         reach("count from a proof");
       }
     }
-  }
-
-  /** Another count from the very same records is a retyping, which nobody here means. */
-  private boolean hasCountedFrom(int unit, ProofFile proof) {
-    Count again =
-        CountBasis.of(proof, unit(unit).folder())
-            .record(MemoryUnit.found(WATER, 0), 0)
-            .details()
-            .count();
-    return viewOf(unit).branches().stream()
-        .flatMap(branch -> branch.records().stream())
-        .anyMatch(
-            one -> one.op() == Op.COUNT && one.details().count().covers().equals(again.covers()));
   }
 
   boolean isCounting() {

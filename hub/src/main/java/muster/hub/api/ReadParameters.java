@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a question and its options from a URL. */
 final class ReadParameters {
   private static final String QUESTION =
-      "kind key prefix history overruled doubts causes sheets candidate unit from last limit blobs"
+      "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
@@ -74,6 +74,7 @@ final class ReadParameters {
     boolean overruled = request.flag("overruled");
     String candidate = request.text("candidate");
     boolean doubts = request.flag("doubts");
+    boolean counts = request.flag("counts");
     Long untilMillis = request.number("newest_until_ms", Long.MAX_VALUE);
     boolean anyChange = request.flag("any_change");
     if (anyChange && untilMillis == null) {
@@ -85,7 +86,13 @@ final class ReadParameters {
       throw ApiException.badRequest("request_unit and request_id go together.");
     }
     long aspects =
-        Stream.of(overruled, doubts, candidate != null, untilMillis != null, requestId != null)
+        Stream.of(
+                overruled,
+                doubts,
+                counts,
+                candidate != null,
+                untilMillis != null,
+                requestId != null)
             .filter(asked -> asked)
             .count();
     if (request.flag("sheets")) {
@@ -115,13 +122,16 @@ final class ReadParameters {
     if (aspects > 0) {
       if (kind == null || key == null || prefix != null || history || aboutUnit || aspects > 1) {
         throw ApiException.badRequest(
-            "One of overruled, doubts, candidate and newest_until_ms goes with kind and key alone.");
+            "One of overruled, doubts, counts, candidate and newest_until_ms goes with kind and key alone.");
       }
       if (doubts) {
         // A program of release 0.3 reads the signed bytes, and could not decode a cause.
         return request.flag("canonical_only") && !request.flag("causes")
             ? new Question.FormerDoubtsOn(kind, key)
             : new Question.DoubtsOn(kind, key);
+      }
+      if (counts) {
+        return new Question.CountsOn(kind, key);
       }
       if (untilMillis != null) {
         return new Question.NewestOn(kind, key, untilMillis, anyChange);

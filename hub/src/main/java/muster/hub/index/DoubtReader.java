@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +18,6 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.merge.SumDoubtFinder;
 
 /** Puts on a page the rows that one series gives a {@link Query.Doubts}. */
 final class DoubtReader {
@@ -159,7 +157,7 @@ final class DoubtReader {
       new BatchDoubts(series, onTop, this::note).findImports();
     }
     if (!sum.counts().isEmpty()) {
-      findRivalCounts(sum);
+      sum.countsInDoubt().forEach(count -> note(Cause.RIVAL_COUNTS, count));
       findAroundCount(sum.counts().getFirst());
     }
   }
@@ -171,18 +169,6 @@ final class DoubtReader {
     } else if (own && sign < 0 && hasAny(ByStatus.STANDING.with(Trait.TAKE))) {
       page.add(new Result.Doubt(Cause.OVERDRAWN, value));
     }
-  }
-
-  private void findRivalCounts(SumReader sum) {
-    List<Spot> rivals = sum.counts().subList(1, sum.counts().size());
-    if (rivals.isEmpty()) {
-      return;
-    }
-    BigInteger total = sum.totalFrom(sum.counts().getFirst());
-    rivals.stream()
-        .filter(
-            one -> rivals.size() >= SumDoubtFinder.MAX_COUNTS || !sum.totalFrom(one).equals(total))
-        .forEach(one -> note(Cause.RIVAL_COUNTS, one));
   }
 
   private void findAroundCount(Spot count) {

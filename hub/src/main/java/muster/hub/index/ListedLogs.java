@@ -11,6 +11,7 @@ import muster.proof.log.Count;
 import muster.proof.log.Entry;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that the count at a spot covers, or has checked, and which records lie within them.
@@ -85,11 +86,13 @@ record ListedLogs(Spot count, boolean checked) {
 
   /** Whether the record or its origin lies within, or may. */
   boolean has(Posting record, Verdicts verdicts) {
-    if (surelyHas(record.spot(), verdicts) || mayHave(record, verdicts)) {
-      return true;
-    }
-    RecordId origin = verdicts.originOf(record);
-    return origin != null && surelyHas(origin, verdicts);
+    return surelyHas(record.spot(), verdicts.originOf(record), verdicts)
+        || mayHave(record, verdicts);
+  }
+
+  /** Whether the record or its origin is in an entry that the frontier has. */
+  boolean surelyHas(Spot spot, @Nullable RecordId origin, Verdicts verdicts) {
+    return surelyHas(spot, verdicts) || (origin != null && surelyHas(origin, verdicts));
   }
 
   boolean surelyHas(RecordId id, Verdicts verdicts) {
@@ -124,7 +127,8 @@ record ListedLogs(Spot count, boolean checked) {
     return end;
   }
 
-  private long heldEnd(int strand, Verdicts verdicts) {
+  /** How much of a strand lies in the entries that the frontier has. */
+  long heldEnd(int strand, Verdicts verdicts) {
     QuerySource source = verdicts.source();
     Located located = source.locate(this);
     long end = 0;

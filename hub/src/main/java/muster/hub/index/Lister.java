@@ -74,6 +74,20 @@ final class Lister {
     }
   }
 
+  /** Lists a selection of one series together with a few more of its records. */
+  void listBoth(
+      OpenSeries series, Selection selection, List<Spot> more, @Nullable RecordId resume) {
+    FirstSlots first = series.selector().first(selection, Slot.of(resume), slotsWanted());
+    for (Spot spot : more) {
+      Slot slot = source.slotOf(spot);
+      if (first.mayTake(slot.unit(), slot.position(), slot.position())
+          && !first.strandsAt().getOrDefault(slot, List.of()).contains(spot.strand())) {
+        first.add(slot, spot.strand());
+      }
+    }
+    list(first, _ -> true);
+  }
+
   /** Enough to close the page, even if the first was on the page before. */
   private int slotsWanted() {
     return page.rowsWanted() + 1;

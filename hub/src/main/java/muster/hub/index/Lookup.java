@@ -51,6 +51,7 @@ final class Lookup {
           Query.Overruled _,
           Query.Contested _,
           Query.Newest _,
+          Query.Counts _,
           Query.Sheets _ ->
           visit(Objects.requireNonNull(query.keys()));
       case Query.Requested one -> findRequested(one);
@@ -149,7 +150,7 @@ final class Lookup {
     return switch (query) {
       case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
       case Query.Contested _, Query.Overruled _ -> op == Op.SET;
-      case Query.Newest _ -> op == Op.ADD;
+      case Query.Newest _, Query.Counts _ -> op == Op.ADD;
       case Query.Sheets _ -> op == Op.SHEET;
       case Query.History _, Query.Unit _ -> true;
     };
@@ -166,6 +167,8 @@ final class Lookup {
       case Query.History _ -> lister.listAll(open, resume);
       case Query.Doubts asked -> new DoubtReader(asked, page, open).list();
       case Query.Newest asked -> list(NewestReader.find(open, asked));
+      case Query.Counts _ ->
+          lister.listBoth(open, new AwaitingCounts(), new SumReader(open).counts(), resume);
       case Query.Sheets _ -> listSheet(series);
       default -> addValue(open, resume);
     }

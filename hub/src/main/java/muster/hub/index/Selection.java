@@ -1,7 +1,5 @@
 package muster.hub.index;
 
-import java.util.Set;
-
 /**
  * Some of the records of a series, which are not excluded unless it says so. Equal selections share
  * their {@link Judgements}, so one is a small value, and learns of the frontier only from the
@@ -47,26 +45,6 @@ interface Selection {
 
   default Selection without(Trait trait) {
     return new ByTrait(this, trait, false);
-  }
-
-  /** All of a selection's records but a few. */
-  record Except(Selection base, Set<Spot> few) implements Selection {
-    @Override
-    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
-      Rule rule = base.ruleFor(series, all, verdicts);
-      boolean among =
-          few.stream()
-              .anyMatch(one ->
-                  one.strand() == all.strand()
-                      && all.first() <= one.position()
-                      && one.position() <= all.last());
-      return among ? rule.and(Rule.MIXED) : rule;
-    }
-
-    @Override
-    public boolean includes(Posting record, Verdicts verdicts) {
-      return !few.contains(record.spot()) && base.includes(record, verdicts);
-    }
   }
 
   /** See {@link #with}. */

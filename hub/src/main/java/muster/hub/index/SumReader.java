@@ -5,11 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import muster.proof.log.Entry;
-import muster.proof.log.RecordId;
+import muster.proof.log.FieldRecord;
 import muster.proof.merge.CountChoice;
 import muster.proof.merge.Mention;
 import muster.proof.merge.Part;
@@ -19,12 +16,15 @@ import muster.proof.merge.Result;
 final class SumReader {
   private final OpenSeries sum;
   private final QuerySource source;
-  private final List<Spot> counts;
+  private final CountChoice.Chosen<Spot> chosen;
 
   SumReader(OpenSeries sum) {
     this.sum = sum;
     this.source = sum.source();
-    this.counts = sum.hasAny(Trait.COUNT) ? new Counts().candidates() : List.of();
+    this.chosen =
+        sum.hasAny(Trait.COUNT)
+            ? new Counts().choose()
+            : new CountChoice.Chosen<>(List.of(), false);
   }
 
   OpenSeries series() {
@@ -33,11 +33,15 @@ final class SumReader {
 
   /** The candidates among its counts, the winner first. */
   List<Spot> counts() {
-    return counts;
+    return chosen.counts();
+  }
+
+  List<Spot> countsInDoubt() {
+    return chosen.inDoubt(this::totalFrom);
   }
 
   OnTop onTop() {
-    return new OnTop(counts.isEmpty() ? null : counts.getFirst());
+    return new OnTop(counts().isEmpty() ? null : counts().getFirst());
   }
 
   /** It has no parts if no record stands. */
@@ -64,7 +68,7 @@ final class SumReader {
   }
 
   /** What the sum would be if this count won. */
-  BigInteger totalFrom(Spot count) {
+  private BigInteger totalFrom(Spot count) {
     return amounts(new OnTop(count)).values().stream().reduce(BigInteger.ZERO, BigInteger::add);
   }
 
@@ -92,10 +96,8 @@ final class SumReader {
 
   private final class Counts implements CountChoice<Spot> {
     @Override
-    public List<Spot> lastsBut(Set<Spot> taken) {
-      Selection all = ByStatus.COUNTED_AND_NOT_SUPERSEDED.with(Trait.COUNT);
-      return sum.selector()
-          .lastOnEachBranch(taken.isEmpty() ? all : new Selection.Except(all, taken));
+    public List<Spot> lastsBeyond(List<Spot> taken) {
+      return sum.selector().lastOnEachBranch(new CountsBeyond(taken));
     }
 
     @Override
@@ -104,18 +106,15 @@ final class SumReader {
     }
 
     @Override
-    public List<Entry> coversOf(Spot count) {
-      return Objects.requireNonNull(source.read(count).details().count()).covers();
+    public FieldRecord recordOf(Spot count) {
+      return source.read(count);
     }
 
     @Override
     public Predicate<Spot> coveredBy(Spot count) {
       ListedLogs covers = new ListedLogs(count, false);
-      return other -> {
-        RecordId origin = source.read(other).details().origin();
-        return covers.surelyHas(other, source.verdicts())
-            || (origin != null && covers.surelyHas(origin, source.verdicts()));
-      };
+      return other ->
+          covers.surelyHas(other, source.read(other).details().origin(), source.verdicts());
     }
   }
 }

@@ -31,7 +31,7 @@ final class SumRecordDoubts {
       boolean twice =
           record.has(Trait.OLD_TAKE)
               ? isRetaken(record, verdicts)
-              : isEnteredAgain(record, verdicts);
+              : isEnteredAgain(record, verdicts) || isOfACancelledRef(record, verdicts);
       return twice && onTop.includes(record, verdicts);
     }
 
@@ -77,6 +77,21 @@ final class SumRecordDoubts {
       FieldRecord two = verdicts.source().read(other.spot());
       return Spelling.areAlike(one.requestId(), two.requestId())
           || Spelling.areAlike(one.nameOrRequestId(), two.nameOrRequestId());
+    }
+
+    private static boolean isOfACancelledRef(Posting record, Verdicts verdicts) {
+      if (!record.has(Trait.TAKE) || !record.has(Trait.HAS_ID)) {
+        return false;
+      }
+      QuerySource source = verdicts.source();
+      String requestId = source.read(record.spot()).requestId();
+      Predicate<Posting> cancelled =
+          other ->
+              other.has(Trait.TAKE)
+                  && verdicts.statusOf(other) == Status.VOID
+                  && source.read(other.spot()).requestId().equals(requestId);
+      FactLabel id = FactLabel.ofFold(record.series(), requestId);
+      return verdicts.tracer().anyWith(record.series(), id, false, cancelled);
     }
 
     private static boolean isRetaken(Posting take, Verdicts verdicts) {

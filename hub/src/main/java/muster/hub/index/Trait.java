@@ -1,11 +1,13 @@
 package muster.hub.index;
 
 import java.math.BigInteger;
+import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.BatchName;
+import muster.proof.merge.Query;
 import muster.proof.merge.Restatement;
 
 /** What is true of a record at every frontier. A posting has its traits as bits. */
@@ -30,7 +32,9 @@ enum Trait {
   /** What {@code resolve} added to a sum in version 1. */
   OLD_CORRECTION,
   /** It has both. */
-  NAME_AND_BLOB;
+  NAME_AND_BLOB,
+  /** A count that some frontier would put among the {@link AwaitingCounts}. */
+  INCLUDES;
 
   @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
   int bit() {
@@ -49,8 +53,12 @@ enum Trait {
     traits |= details.name().isEmpty() || record.blob().length == 0 ? 0 : NAME_AND_BLOB.bit();
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
+    Count count = details.count();
+    if (count != null) {
+      traits |= COUNT.bit() | (Query.Counts.mayAwait(count, _ -> true) ? INCLUDES.bit() : 0);
+    }
     if (record.op() != Op.ADD) {
-      return record.op() == Op.COUNT ? traits | COUNT.bit() : traits;
+      return traits;
     }
     BatchName batch = record.hasSpelledId() ? BatchName.of(Op.ADD, record.requestId()) : null;
     BatchName.Role spelled = batch == null ? null : batch.role();

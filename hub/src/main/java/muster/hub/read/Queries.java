@@ -38,6 +38,8 @@ final class Queries {
             new Query.Doubts(Keys.one(kind, key), page, DoubtRules.SECOND);
         case Question.SheetsOf(String kind, String text, boolean exact) ->
             new Query.Sheets(new Keys(kind, text, exact), page);
+        case Question.CountsOn(String kind, String key) ->
+            new Query.Counts(Keys.one(kind, key), page);
         case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->
             new Query.Newest(Keys.one(kind, key), untilMillis, anyChange, page);
         case Question.RequestedOn(String kind, String key, String unit, String requestId) ->

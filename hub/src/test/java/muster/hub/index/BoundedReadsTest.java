@@ -50,6 +50,7 @@ class BoundedReadsTest {
           new Query.Contested(Keys.all("stock"), PAGE),
           new Query.Overruled(KEY, PAGE),
           new Query.History(KEY, PAGE),
+          new Query.Counts(KEY, PAGE),
           new Query.Doubts(KEY, PAGE, DoubtRules.THIRD),
           new Query.Doubts(Keys.all("stock"), PAGE, DoubtRules.THIRD),
           new Query.Doubts(Keys.one("stock", "Water"), PAGE, DoubtRules.THIRD),

@@ -157,7 +157,7 @@ class SecondVersionTwinTest {
     Keys keys = logs.pick(List.of(KEY, KEY, KIND, Keys.one(RandomDetails.KIND, "A")));
     Page page = new Page(logs.pick(List.of(3, 40, 1000, 1000)), logs.random.nextInt(4) == 0, null);
     long unit = logs.pick(logs.all().logs()).unit();
-    return switch (logs.random.nextInt(12)) {
+    return switch (logs.random.nextInt(13)) {
       case 0 -> new Query.Unit(unit, logs.random.nextInt(60), page);
       case 1 -> new Query.History(keys, page);
       case 2 -> new Query.Overruled(keys, page);
@@ -166,6 +166,7 @@ class SecondVersionTwinTest {
       case 5 -> new Query.Requested(keys, unit, "WB-" + logs.random.nextInt(4), page);
       case 6, 7 -> new Query.Newest(KEY, logs.random.nextInt(400), logs.random.nextBoolean(), page);
       case 8 -> new Query.Values(keys, page);
+      case 12 -> new Query.Counts(keys, page);
       default -> new Query.Doubts(keys, page, DoubtRules.THIRD);
     };
   }

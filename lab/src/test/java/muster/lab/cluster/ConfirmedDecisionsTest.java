@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +39,7 @@ import muster.client.read.ConfirmationReply;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.hub.Hub;
@@ -54,9 +56,15 @@ import muster.lab.lie.Liar;
 import muster.lab.lie.Lies;
 import muster.lab.lie.LyingReads;
 import muster.lab.scenario.LieMode;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
+import muster.proof.merge.Part;
+import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +72,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five real hubs, of which one may be down and one may lie. The dispatcher is u0, and asks h0. */
 class ConfirmedDecisionsTest {
@@ -83,6 +93,7 @@ class ConfirmedDecisionsTest {
 
   private volatile Set<Integer> mute = Set.of();
   private volatile boolean hidesNewest;
+  private volatile long addsToNewest;
   private volatile boolean saysNoneIsDue;
 
   @BeforeEach
@@ -299,10 +310,19 @@ class ConfirmedDecisionsTest {
   }
 
   @Test
+  void norOneWhoseWaybillItSpeltOtherwise() throws IOException {
+    save(1, WATER.formatted("100,'name':'WB-7'"));
+    holdUp(0, WATER.formatted("100,'name':'wb-7'"));
+    hidesNewest = true;
+
+    decide(Exit.FAILED, "--take=supply:water=150", "--wait=0", "--fresh=5s");
+  }
+
+  @Test
   void norATakeThatACountMayHaveSeen() throws IOException {
     holdUp(0, NOTE);
     decide(Exit.NOT_YET, "--take=supply:water=20", "--wait=0");
-    countAtAnotherHub();
+    count(1);
     hidesNewest = true;
 
     requireCrossedCount("--take=supply:water=5");
@@ -313,15 +333,57 @@ class ConfirmedDecisionsTest {
     save(1, Collections.nCopies(Page.MAX_LIMIT, WATER.formatted(0)).toArray(String[]::new));
     holdUp(0, WATER.formatted(100));
     decide(Exit.NOT_YET, "--require=supply:water:>=150", "--wait=0");
-    countAtAnotherHub();
+    count(1);
     hidesNewest = true;
 
     requireCrossedCount("--take=supply:water=100");
   }
 
   @Test
+  void norATakeByAFastClockThatACountCovers() throws IOException {
+    holdUpATakeByAFastClock();
+    count(0);
+    save(1, WATER.formatted(1));
+    addsToNewest = -20;
+
+    decide(Exit.FAILED, "--require=supply:water:<=90", "--wait=0", "--fresh=5s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOneThatAnEarlierCountIncludes(boolean byRequestId) throws IOException {
+    Report take = holdUpATakeByAFastClock();
+    count(1, "--includes=" + (byRequestId ? take.requestId() : take.id().text()));
+    count(1);
+    addsToNewest = -20;
+
+    decide(Exit.FAILED, "--require=supply:water:<=90", "--wait=0", "--fresh=5s");
+  }
+
+  @Test
+  void norSuchAnAdditionOnALongKey() throws IOException {
+    save(1, Collections.nCopies(Page.MAX_LIMIT, WATER.formatted(0)).toArray(String[]::new));
+    holdUp(0, WATER.formatted("100,'time':'2090-01-01'"));
+    count(0);
+    save(1, WATER.formatted(1));
+    addsToNewest = 100;
+
+    decide(Exit.FAILED, "--take=supply:water=200", "--wait=0", "--fresh=5s");
+  }
+
+  @Test
+  void butAnAdditionCountsOnALongKeyThatAnotherUnitHasReportedOnSince() throws IOException {
+    save(1, Collections.nCopies(Page.MAX_LIMIT, WATER.formatted(0)).toArray(String[]::new));
+    count(1);
+    holdUp(0, WATER.formatted(100));
+    save(1, WATER.formatted(1));
+
+    decide(Exit.NOT_YET, "--take=supply:water=201", "--wait=0", "--fresh=20s");
+  }
+
+  @Test
   void butATakeCountsBehindABacklogAfterACountAndBeforeADelivery() throws IOException {
-    countAtAnotherHub();
+    count(1);
     holdUp(0, NOTE);
     decide(Exit.NOT_YET, "--take=supply:water=20", "--wait=0");
     decide(Exit.NOT_YET, "--ref=U", "--take=supply:water=20", "--wait=0");
@@ -340,17 +402,36 @@ class ConfirmedDecisionsTest {
     assertThat(query.err()).contains("one hub's word");
   }
 
-  private void countAtAnotherHub() {
-    done(
-        "count",
-        cluster.unit(1),
-        "--hub",
-        cluster.hub(1),
-        "--kind=supply",
-        "--key=water",
-        "--value=100",
-        "--fresh=60s",
-        "--wait=60s");
+  private void count(int hub, String... options) {
+    List<Object> words =
+        new ArrayList<>(List.of("count", cluster.unit(1), "--hub", cluster.hub(hub)));
+    words.addAll(
+        List.of("--kind=supply", "--key=water", "--value=100", "--fresh=60s", "--wait=60s"));
+    words.addAll(List.of(options));
+    done(words.toArray());
+  }
+
+  private Report holdUpATakeByAFastClock() throws IOException {
+    holdUp(0, NOTE);
+    try (Unit desk = Unit.open(cluster.unit(0), UnitOptions.defaults().withHubs(List.of(0)))) {
+      desk.append(
+          FieldRecord.of(
+              "supply",
+              "water",
+              Op.ADD,
+              System.currentTimeMillis() + Duration.ofHours(1).toMillis(),
+              "take:1:1",
+              List.of(),
+              new byte[] {'-', '2', '0'},
+              new byte[0],
+              Details.NONE.withRole(RecordRole.TAKE)));
+    }
+    awaitAtFirstHub(0);
+    Reading last =
+        HubClient.open(cluster.hub(0))
+            .query(
+                Question.lastOfUnit("u0", 1), ReadOptions.RECENT.withFresh(Duration.ofSeconds(60)));
+    return (Report) last.evidence().decoded().results().getFirst();
   }
 
   private void requireCrossedCount(String terms) throws IOException {
@@ -368,6 +449,13 @@ class ConfirmedDecisionsTest {
               return new ConfirmationReply(
                   reply.signatures(), reply.reason(), reply.due(), reply.disputed(), null);
             }
+            if (result instanceof ConfirmationReply reply
+                && addsToNewest != 0
+                && reply.newest() != null) {
+              List<byte[]> bent = reply.newest().stream().map(this::withBentSum).toList();
+              return new ConfirmationReply(
+                  reply.signatures(), reply.reason(), reply.due(), reply.disputed(), bent);
+            }
             return result instanceof ConfirmationReply && saysNoneIsDue
                 ? new ConfirmationReply(List.of(), null, false, false, null)
                 : result;
@@ -377,6 +465,20 @@ class ConfirmedDecisionsTest {
         };
     return (Reads)
         Proxy.newProxyInstance(Reads.class.getClassLoader(), new Class<?>[] {Reads.class}, bend);
+  }
+
+  private byte[] withBentSum(byte[] answer) {
+    List<Result> rows = Answer.decode(answer).results();
+    if (rows.isEmpty() || !(rows.getFirst() instanceof Result.Sum sum)) {
+      return answer;
+    }
+    List<Part> parts = new ArrayList<>(sum.parts());
+    parts.set(
+        0,
+        parts
+            .getFirst()
+            .plus(new Part(parts.getFirst().unit(), BigInteger.valueOf(addsToNewest), 1, 0, 0)));
+    return new Answer(List.of(new Result.Sum(sum.series(), parts)), null).encode();
   }
 
   private void start(int hub) throws IOException {
@@ -414,6 +516,10 @@ class ConfirmedDecisionsTest {
     done("flush", cluster.unit(unit), "--wait=60s");
     backlog.tell(new Lies(Set.of(LieMode.OMIT), Set.of(unit + 1)));
     muster("append", cluster.unit(unit), input(lines), "--via=h0", "--wait=0");
+    awaitAtFirstHub(unit);
+  }
+
+  private void awaitAtFirstHub(int unit) throws IOException {
     try (Unit open = Unit.open(cluster.unit(unit), UnitOptions.defaults().withHubs(List.of(0)))) {
       ReadOptions all =
           ReadOptions.RECENT

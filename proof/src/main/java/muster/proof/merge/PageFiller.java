@@ -42,7 +42,7 @@ final class PageFiller {
         switch (query) {
           case Query.Values _, Query.Doubts _, Query.Requested _ -> op != Op.SHEET;
           case Query.Contested _, Query.Overruled _ -> op == Op.SET;
-          case Query.Newest _ -> op == Op.ADD;
+          case Query.Newest _, Query.Counts _ -> op == Op.ADD;
           case Query.Sheets _ -> op == Op.SHEET;
           case Query.History _, Query.Unit _ -> true;
         };
@@ -55,6 +55,7 @@ final class PageFiller {
       case Query.History _, Query.Unit _ -> list(series, series.all());
       case Query.Requested asked -> list(series, series.standing().filter(one -> isOf(asked, one)));
       case Query.Newest asked -> addNewest(series, asked);
+      case Query.Counts _ -> list(series, new MergedSum(series).openCounts());
       case Query.Sheets _ -> addSheet(series);
       case Query.Doubts asked -> addDoubts(series, new DoubtFinder(asked, series));
     }

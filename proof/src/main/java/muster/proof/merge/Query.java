@@ -2,10 +2,14 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Count;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import muster.proof.log.UnitId;
 import org.jspecify.annotations.Nullable;
 
 /** A question about the records at or below a frontier, and which page of its answer is wanted. */
@@ -135,6 +139,28 @@ public sealed interface Query {
     }
   }
 
+  /**
+   * The counts that may take in a record which has yet to come, each as a {@link Report}: the
+   * candidates, and the others that are counted, not superseded, and {@link #mayAwait} one.
+   */
+  record Counts(Keys keys, Page page) implements Query {
+    /** Whether it includes a record that the frontier lacks, or a take by its request id. */
+    public static boolean mayAwait(Count count, Predicate<RecordId> lacked) {
+      return count.names().stream().anyMatch(Counts::showsIncludersOf)
+          || count.records().stream().anyMatch(id -> id.unit() != UnitId.ROSTER && lacked.test(id));
+    }
+
+    /** Whether an answer has every count that includes this name or request id. */
+    public static boolean showsIncludersOf(String name) {
+      return name.startsWith("take:");
+    }
+
+    @Override
+    public Counts with(Page other) {
+      return new Counts(keys, other);
+    }
+  }
+
   /** Every record of one unit from a position on, counted or not, as a {@link Report}. */
   record Unit(long unit, long from, Page page) implements Query {
     public Unit {
@@ -179,6 +205,7 @@ public sealed interface Query {
                         case THIRD -> 9;
                       }));
       case Sheets sheets -> sheets.keys().write(out.u8(10));
+      case Counts counts -> counts.keys().write(out.u8(11));
       case Requested one -> {
         one.keys().write(out.u8(8));
         out.i64(one.unit()).text(one.requestId());
@@ -207,6 +234,7 @@ public sealed interface Query {
               Keys.read(in), in.i64(), in.text(FieldRecord.MAX_REQUEST_ID_BYTES), Page.read(in));
       case 9 -> new Doubts(Keys.read(in), Page.read(in), DoubtRules.THIRD);
       case 10 -> new Sheets(Keys.read(in), Page.read(in));
+      case 11 -> new Counts(Keys.read(in), Page.read(in));
       default -> throw new MalformedException("unknown type of query");
     };
   }

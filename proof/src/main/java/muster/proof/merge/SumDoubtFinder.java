@@ -1,7 +1,5 @@
 package muster.proof.merge;
 
-import java.math.BigInteger;
-import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -12,9 +10,6 @@ import muster.proof.scratch.ScratchTable;
 
 /** The causes of doubt that only a sum can have, and that name a record. */
 public final class SumDoubtFinder {
-  /** With more candidates than this, a sum's counts are in doubt without being worked out. */
-  public static final int MAX_COUNTS = 8;
-
   private final MergedSum merged;
   private final SeriesRecords sum;
   private final FrontierRecords records;
@@ -34,10 +29,11 @@ public final class SumDoubtFinder {
     finder.findOtherSpellings();
     finder.findStillCounted();
     finder.findOldRecords();
+    finder.findTakesOfCancelledRefs();
     ImportDoubts.find(merged, found);
     CountCoverage coverage = merged.coverage();
     if (coverage != null) {
-      finder.findRivalCounts(coverage);
+      finder.findRivalCounts();
       finder.findCrossings(coverage);
       finder.findLackedRecords(coverage);
     }
@@ -175,12 +171,26 @@ public final class SumDoubtFinder {
         .map(take -> LookupKey.of(take.ref()));
   }
 
-  private void findRivalCounts(CountCoverage coverage) {
-    List<PlacedRecord> rivals = merged.rivalCounts();
-    BigInteger total = rivals.isEmpty() ? BigInteger.ZERO : coverage.total();
-    rivals.stream()
-        .filter(one ->
-            rivals.size() >= MAX_COUNTS || !new CountCoverage(sum, one).total().equals(total))
+  /** Whoever cancelled a ref may not have known that another unit took under it too. */
+  private void findTakesOfCancelledRefs() {
+    Predicate<PlacedRecord> hasRef = one -> isTake(one) && !one.record().requestId().isEmpty();
+    ScratchTable cancelled = records.newTable();
+    sum.with(Report.Status.VOID)
+        .filter(hasRef)
+        .forEach(one -> cancelled.add(LookupKey.of(one.record().requestId())));
+    if (!cancelled.isEmpty()) {
+      merged
+          .added()
+          .filter(one -> hasRef.test(one) && isOrdinaryAdd(one))
+          .filter(one -> cancelled.has(LookupKey.of(one.record().requestId())))
+          .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
+    }
+  }
+
+  private void findRivalCounts() {
+    merged
+        .chosen()
+        .inDoubt(one -> new CountCoverage(sum, one).total())
         .forEach(one -> found.accept(Cause.RIVAL_COUNTS, one));
   }
 

@@ -59,7 +59,7 @@ final class Transcript {
       case "fork" -> logs.put(first, written(words.get(2)).before());
       case "revoke" -> roster = roster.plus(new RosterChange.Revoke(written(first).log.entry()));
       case "lack" -> logs.put(written(first).logName, written(first).before());
-      case "sum", "set", "log", "status", "doubts", "newest" -> {
+      case "sum", "set", "log", "status", "doubts", "counts", "newest" -> {
         return ask(words.getFirst(), first).toList();
       }
       default -> append(words);
@@ -81,6 +81,8 @@ final class Transcript {
           rows(new Query.History(Keys.all("k"), Page.FIRST), Report.class)
               .filter(report -> report.id().equals(written(subject).id()))
               .map(report -> report.status().name().toLowerCase(Locale.ROOT));
+      case "counts" ->
+          rows(new Query.Counts(key, Page.FIRST), Report.class).map(report -> labelOf(report.id()));
       case "newest" ->
           rows(new Query.Newest(key, Long.MAX_VALUE, false, Page.FIRST), Report.class)
               .map(report -> labelOf(report.id()));
