@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.proof.log.Head;
 import muster.protocol.link.LinkMonitor;
@@ -38,8 +39,7 @@ final class HeadAnnouncer {
         toldAtMillis.remove(peer.hub());
       } else if (isDue(peer)) {
         toldAtMillis.put(peer.hub(), turn.millis());
-        List<Head> heads = recentHeads();
-        if (!heads.isEmpty()) {
+        for (List<Head> heads : recentHeads()) {
           peers.send(
               peer, new Bundle(peers.self(), Bundle.UNNUMBERED, List.of(), List.of(), heads));
         }
@@ -54,7 +54,13 @@ final class HeadAnnouncer {
     return toldAt == null || (unpushed && turn.millis() - toldAt >= Heard.RECENT_MILLIS);
   }
 
-  private List<Head> recentHeads() {
-    return ownUnits.get().filter(heard -> heard.isRecent(turn.now())).map(Heard::head).toList();
+  /** In lists that each fit a bundle. */
+  private List<List<Head>> recentHeads() {
+    return ownUnits
+        .get()
+        .filter(heard -> heard.isRecent(turn.now()))
+        .map(Heard::head)
+        .gather(Gatherers.windowFixed(Bundle.MAX_ENTRIES))
+        .toList();
   }
 }

@@ -19,6 +19,7 @@ import muster.protocol.node.Turn;
 import muster.protocol.view.Heard;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Greeting;
+import muster.protocol.wire.Wire;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
@@ -35,17 +36,7 @@ class HeadAnnouncerTest {
     HeadAnnouncer headAnnouncer =
         new HeadAnnouncer(
             peers, monitor, () -> Stream.of(quiet, new Heard(head(2), turn.now())), turn);
-    peers.enrol(List.of(1, 2), List.of(1, 2));
-    for (Peer peer : peers.all()) {
-      peers.linked(peer.hub(), true);
-      new Greetings(
-              new Greetings.Self(
-                  Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0),
-              peers,
-              turn,
-              _ -> null)
-          .greeted(peer, new Greeting(null, false));
-    }
+    greet(List.of(1, 2));
     HubLoad behind = new HubLoad(Feeding.CATCHING_UP, 0, 0, 0, 0);
     monitor.measured(new LinkState(1e6, LinkState.UNMEASURED.own(), Map.of(2, behind)));
     headAnnouncer.tick();
@@ -57,6 +48,38 @@ class HeadAnnouncerTest {
     }
 
     assertThat(turn.end()).containsExactly(told(2, head(2)));
+  }
+
+  @Test
+  void moreHeadsThanABundleTakesGoInSeveral() {
+    Heard heard = new Heard(head(1), at(0));
+    greet(List.of(1));
+
+    new HeadAnnouncer(
+            peers,
+            new LinkMonitor(peers, turn),
+            () -> Stream.generate(() -> heard).limit(2_500),
+            turn)
+        .tick();
+
+    assertThat(turn.end())
+        .map(sent -> (Bundle) Wire.decode(Wire.encode(((Effect.ToPeer) sent).message())))
+        .map(bundle -> bundle.heartbeats().size())
+        .containsExactly(1_024, 1_024, 452);
+  }
+
+  private void greet(List<Integer> hubs) {
+    peers.enrol(hubs, hubs);
+    for (Peer peer : peers.all()) {
+      peers.linked(peer.hub(), true);
+      new Greetings(
+              new Greetings.Self(
+                  Hash.ZERO, SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]), 0),
+              peers,
+              turn,
+              _ -> null)
+          .greeted(peer, new Greeting(null, false));
+    }
   }
 
   private static Effect told(int hub, Head... heads) {
