@@ -2,7 +2,7 @@
 import { hex } from '../codec.mjs';
 import { idText } from '../record.mjs';
 import { cancelOut } from './earlier.mjs';
-import { foldName } from './fold.mjs';
+import { fold, foldName } from './fold.mjs';
 import { groupBy, highest, sameContent, total } from './order.mjs';
 import { seriesName } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
