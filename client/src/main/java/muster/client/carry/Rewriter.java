@@ -1,5 +1,6 @@
 package muster.client.carry;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -111,13 +112,12 @@ public final class Rewriter {
     }
     // Only a forced change of hubs can have left saved records behind.
     long onAnotherBranch = roster.lastForcedEpoch() > 0 ? 0 : old.saved();
-    long from =
+    Stream<CarriedLog.Original> originals =
         switch (old.place(savedEnd)) {
-          case ON_LOG, NOT_KEPT -> savedEnd.size();
-          case OFF_LOG, BEYOND_END -> onAnotherBranch;
+          case ON_LOG, NOT_KEPT -> new CarriedLog(disk, old, savedEnd.unit(), savedEnd.size(), notes).all();
+          case OFF_LOG, BEYOND_END -> new CarriedLog(disk, old, savedEnd.unit(), onAnotherBranch, notes).allWithRows();
         };
-    return new CarriedLog(disk, old, savedEnd.unit(), from, notes)
-        .all()
+    return originals
         .map(CarriedLog.Original::copy)
         .iterator();
   }

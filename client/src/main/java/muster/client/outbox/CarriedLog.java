@@ -1,5 +1,8 @@
 package muster.client.outbox;
 
+import muster.proof.log.SheetVersion;
+import muster.proof.log.SheetRow;
+import muster.proof.crypto.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,7 +25,10 @@ import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
 
-/** The records that an outbox has past a cut-off, to be written again as copies. */
+/**
+ * The records that an outbox has past a cut-off, to be written again as copies. A sheet record takes
+ * its earlier rows along, so that its import stays whole if those are cut off later.
+ */
 public final class CarriedLog {
   private static final int STRETCH_BYTES = 1 << 20;
 
@@ -40,6 +46,9 @@ public final class CarriedLog {
 
   /** The stretches that the outbox lacks. */
   private final List<Gap> gaps = new ArrayList<>();
+
+  /** The parts that the sheet records past the cut-off list. */
+  private final Set<Hash> parts = new HashSet<>();
 
   private boolean hasUnplacedId;
   private boolean hasUnplacedAppsId;
@@ -67,10 +76,16 @@ public final class CarriedLog {
     this.notes = notes;
   }
 
-  /** All of them, for the same unit. A failed read throws {@link UncheckedIOException}. */
+  /** All of them, for the same branch. A failed read throws {@link UncheckedIOException}. */
   public Stream<Original> all() throws IOException {
     walk((_, _) -> {});
-    return originals();
+    return originalsFrom(cutOff);
+  }
+
+  /** The same for another branch of the unit's log, which may lack the earlier rows. */
+  public Stream<Original> allWithRows() throws IOException {
+    walk((_, _) -> {});
+    return withRows();
   }
 
   /** For another unit, to which a retry would be news: a request id is known only in its log. */
@@ -79,12 +94,22 @@ public final class CarriedLog {
     if (hasUnplacedId && lacksStandingIds()) {
       standing.visit(record -> noteStanding(record.requestId(), Retries.digest(record)));
     }
-    return originals().filter(this::isCarried);
+    return withRows().filter(this::isCarried);
   }
 
-  private Stream<Original> originals() {
+  private Stream<Original> withRows() {
+    long afterDamage =
+        gaps.stream().filter(gap -> !gap.trimmed && gap.from < cutOff).mapToLong(Gap::to).max().orElse(0);
+    return originalsFrom(parts.isEmpty() ? cutOff : Math.min(afterDamage, cutOff))
+        .filter(original -> {
+          SheetRow row = original.record.details().row();
+          return original.id.position() >= cutOff || (row != null && parts.contains(row.part()));
+        });
+  }
+
+  private Stream<Original> originalsFrom(long position) {
     return Stream.iterate(
-            stretchFrom(cutOff), Objects::nonNull, last -> stretchFrom(last.after().size()))
+            stretchFrom(position), Objects::nonNull, last -> stretchFrom(last.after().size()))
         .flatMap(this::originalsIn);
   }
 
@@ -194,6 +219,10 @@ public final class CarriedLog {
           @Override
           public void record(FieldRecord record, RecordId id) throws IOException {
             next = id.position() + 1;
+            SheetVersion sheet = record.details().sheet();
+            if (sheet != null && id.position() >= cutOff) {
+              parts.addAll(sheet.parts());
+            }
             visitor.record(record, id);
           }
 

@@ -1,5 +1,6 @@
 package muster.client.carry;
 
+import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,6 +215,44 @@ class CarryTest {
     String rows = "item,n\nwater,101\nsalt,23\noil,57\nrice," + rice;
     return new TableFile(
         Files.writeString(temp.resolve(name), rows), name + ".csv", cluster.nowMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 6})
+  void anImportWhoseSheetRecordWasCarriedStaysWholeIfTheCutOffIsLowered(int keep) throws IOException {
+    Importer importer = MemoryImports.at(depot, null, new Random(1));
+    TableFile file = ledger("ledger", 7);
+    importer.run(sums().sheet("s"), file);
+    Files.writeString(file.content(), "\nwater,1000", StandardOpenOption.APPEND);
+    importer.run(sums().sheet("s"), file);
+    depot.flush();
+    MemoryUnit heir = succeed(depot, keep);
+    requireSum(1101);
+
+    cluster.revoke(depot, 0);
+    requireSum(1101);
+
+    succeed(heir, heir.log().size() - 1);
+    cluster.revoke(heir, 0);
+    requireSum(1101);
+  }
+
+  @Test
+  void soDoesOneThatIsWrittenAgainIfItsBranchIsCutOff() throws IOException {
+    MemoryUnit clone = depot.backup();
+    depot.queue(ADD.formatted(5));
+    Importer importer = MemoryImports.at(clone, null, new Random(1));
+    TableFile file = ledger("ledger", 7);
+    importer.run(sums().sheet("s"), file);
+    clone.flush();
+    depot.flush();
+    Files.writeString(file.content(), "\nwater,1000", StandardOpenOption.APPEND);
+    importer.run(sums().sheet("s"), file);
+    writeAgain(clone, depot);
+    requireSum(1106);
+
+    cluster.revoke(depot, depot.log().size());
+    requireSum(1106);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package muster.client.model;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.MemoryHub;
 import muster.client.WholeLog;
-import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -123,26 +121,8 @@ final class DepotTruth {
     }
     return byOriginal.keySet().stream()
         .filter(meanings::containsKey)
-        .map(id ->
-            meanings.get(id) instanceof Ledger ledger
-                ? withRowsThatStand(ledger, byOriginal.get(id), byOriginal.values())
-                : meanings.get(id))
+        .map(meanings::get)
         .toList();
-  }
-
-  /** A cut-off that is lowered after a carry can exclude rows whose sheet record has a copy. */
-  private static Ledger withRowsThatStand(
-      Ledger ledger, FieldRecord sheet, Collection<FieldRecord> standing) {
-    Set<String> names =
-        standing.stream()
-            .map(FieldRecord::details)
-            .filter(row ->
-                row.row() != null && sheet.details().sheet().parts().contains(row.row().part()))
-            .map(Details::name)
-            .collect(Collectors.toSet());
-    List<Entered> rows =
-        ledger.rows.stream().filter(row -> names.contains(row.move.handle)).toList();
-    return new Ledger(rows, ledger.edition, ledger.serial);
   }
 
   private static <T> Stream<T> only(Class<T> type, List<Meaning> said) {
