@@ -83,9 +83,8 @@ A late entry with no time and no name has the bytes of a new delivery: the 385 a
 
 The bare ledger first had typing errors of 50 for 100 and the reverse, and 16 of 10,000 stories were wrong with no doubt. In each, a row that a count
 had covered was mended while a new row with its old amount was added. `100, 100` then becomes `50, 100, 100`, which is also what inserting one row at the top gives.
-Naming rows by their place would catch it, but would doubt every ledger that grows at the top, and write it all again. So that ledger's errors are now amounts that no
-delivery has, and both cases are in [Limits](../docs/limits.md). That argument covers only a run of equal rows: `100, 70` to `50, 70, 100` could be told apart, and is
-[an open bug](bugs/mended-row-beside-new-row.md).
+Naming rows by their place would catch it, but would doubt every ledger that grows at the top, and write it all again. So we took those errors out of the model,
+which was a mistake: that argument covers only a run of equal rows. They are back, and [the importer tells the rest apart](rows-with-no-name.md).
 
 ## Old answers
 

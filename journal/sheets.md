@@ -57,8 +57,7 @@ long import with no times that has been trimmed makes the next file need `--hub`
 
 We first meant to allow only a plain import there. An old fixture showed that `--replaces` of a `set` file is as ordinary, and a cluster may stay at 0.3 for
 weeks. So version 1 undos are still written, from the outbox alone, except where a report would have to be said again. That was the part with the bugs.
-Such rows carry a sample in 0.3's form, with the new marks. So an edited copy is doubted between two units of one release, and between a unit of 0.3 and one of 0.4
-only the very same file is. Closing that would keep 0.3's hashing of cells.
+Such rows carry a sample in 0.3's form, with [marks of both releases](bugs/edited-copy-across-releases.md).
 
 ## Memory and time
 

@@ -1,6 +1,6 @@
 # After a count, a mended row beside a new row with its old amount gives a wrong sum
 
-Status: open
+Status: fixed
 
 **Found by** checking the argument in [record-version-2.md](../record-version-2.md) on real processes.
 
@@ -11,6 +11,6 @@ Status: open
 The argument that this is the file of one insertion holds only where the key's rows from the mended one on are all equal, as in `100, 100`. Here the old rows
 are no subsequence of the new ones, so the importer could tell.
 
-**A fix to try.** Keep the order of each key's rows in the last version. If a key has gained a row, has lost none, and its old rows are out of order, give its rows
-new names. That raises `crossed_count` only where the key was counted, and needlessly only if one edit both sorts and grows a ledger. The outbox does not show
-that order today, since kept parts are not written again. A hash of the whole file's order is cheaper, but would doubt every row that is inserted in the middle.
+**Fix.** A row keeps the name that it had in the last version, and no other row gets that. [rows-with-no-name.md](../rows-with-no-name.md) has the design and the rest of this kind.
+
+**Test.** `EditedLedgersTest`, of which 67 cases failed before, `LedgerModelTest` and `ShelfModelTest`.

@@ -70,7 +70,12 @@ public final class MemoryImports {
     }
 
     @Override
-    public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
+    public void visitKind(String kind, Consumer<Report> visitor) {
+ visit(new Query.History(Keys.all(kind), Page.FIRST.withBlobs()), visitor);
+}
+
+@Override
+public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
       visit(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()), visitor);
     }
 

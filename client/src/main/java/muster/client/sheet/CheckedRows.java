@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -8,8 +9,6 @@ import java.math.BigInteger;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -61,9 +60,11 @@ final class CheckedRows implements Closeable {
   private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
   private final Lowest someRows = new Lowest(SOME_ROWS);
   private final Lowest sample = new Lowest(SAMPLE_MARKS);
+  private final Lowest oldSample = new Lowest(OldImportWriter.OLD_MARKS);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Set<Label> leftOut = Set.of();
   private String rowNoun = "";
+  private boolean takesOldSample;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   private Hash rowHashes = Hash.ZERO;
@@ -132,9 +133,7 @@ final class CheckedRows implements Closeable {
       } else {
         Encoder name =
             new Encoder().text(seed).text(row.value()).i64(row.timeMillis()).varint(ordinal[0]);
-        action.accept(
-            row.named(
-                Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(name).toArray(), 15))));
+        action.accept(row.namedByHash(name));
       }
     });
   }
@@ -191,6 +190,15 @@ final class CheckedRows implements Closeable {
     return sample.hashes().stream().map(Long::intValue).toList();
   }
 
+  /** Has {@link #read} also take the marks by which 0.3 knows a file. */
+  void takeOldSample() {
+    takesOldSample = true;
+  }
+
+  List<Integer> oldSample() {
+    return oldSample.hashes().stream().map(Long::intValue).toList();
+  }
+
   /** A hash of its key and value, whose low half may be in the sample. */
   static long markOf(TableRow row) {
     return Hash.of(new Encoder().text(row.key()).text(row.value())).w0();
@@ -206,7 +214,10 @@ final class CheckedRows implements Closeable {
   }
 
   long timeOf(TableRow row) {
-    return request.time == null ? untimedMillis : row.timeMillis();
+    if (row.place() != null && row.place().keyMended()) {
+      return row.place().sinceMillis();
+    }
+    return request.time == null && row.timeMillis() == 0 ? untimedMillis : row.timeMillis();
   }
 
   /** A row's record in version 2. A count that is dated before its proof takes its file's time. */
@@ -221,7 +232,7 @@ final class CheckedRows implements Closeable {
         "",
         List.of(),
         row.value().getBytes(UTF_8),
-        new byte[0],
+        row.place() == null ? new byte[0] : row.place().encode(),
         request.seen == null ? details : details.withCount(request.seen));
   }
 
@@ -283,7 +294,14 @@ final class CheckedRows implements Closeable {
     Fingerprint print = Fingerprint.of(record, row.json());
     prints.merge(label, print, Fingerprint::with);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
-    sorted.add(new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag));
+    RowPlace place =
+        op == Op.ADD && request.time == null && name.isEmpty()
+            ? RowPlace.of(row, Objects.requireNonNull(request.value), untimedMillis)
+            : null;
+    sorted.add(new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
+    if (takesOldSample && op == Op.ADD && label == Label.NONE && !value.equals("0")) {
+      oldSample.add(OldRowMark.of(record, row.texts()).w0());
+    }
   }
 
   private void judgeTotals() {

@@ -110,6 +110,10 @@ record Description(
     return op == Op.SET && !timed;
   }
 
+  boolean addsWithoutTimes() {
+    return op == Op.ADD && !timed;
+  }
+
   /** Whether the other is of this one's file, which has not been saved since. */
   boolean hasSavingOf(Description other) {
     return file.equals(other.file) && other.savedMillis <= savedMillis;

@@ -43,7 +43,12 @@ public final class HubRecords implements SavedRecords {
   }
 
   @Override
-  public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
+  public void visitKind(String kind, Consumer<Report> visitor) throws IOException {
+ visit(Question.of(new Question.Keyed(kind, "", false, true)), visitor);
+}
+
+@Override
+public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
       throws IOException {
     visit(Question.ofSheets(kind, sheet), visitor);
   }

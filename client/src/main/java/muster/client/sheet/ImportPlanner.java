@@ -11,7 +11,6 @@ import muster.client.sheet.ImportPlan.Write;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
@@ -118,9 +117,7 @@ final class ImportPlanner {
   private ImportPlan firstVersionOf(String sheet, @Nullable KnownImport target) {
     KnownImport replaced = target;
     for (KnownImport twin : request.separate ? List.<KnownImport>of() : standing) {
-      if (twin.kind().equals(request.kind)
-          && !twin.equals(replaced)
-          && Spelling.fold(twin.sheet()).equals(Spelling.fold(sheet))) {
+      if (twin.isNamedLike(request.kind, sheet) && !twin.equals(replaced)) {
         throw new ImportRefusedException(
             "The name %s looks like that of import %s. Both would count."
                 .formatted(sheet, twin.text()),

@@ -33,7 +33,7 @@ final class ImportTurn {
   private final SheetWriter writer;
   private final long nowMillis;
   private final boolean hasSheets;
-  private final boolean hasHub;
+  private final @Nullable SavedRecords hub;
 
   ImportTurn(
       ImportRequest request,
@@ -45,7 +45,7 @@ final class ImportTurn {
     this.request = request;
     this.unit = unit;
     this.nowMillis = nowMillis;
-    hasHub = hub != null;
+    this.hub = hub;
     // A restored unit goes on to the end of its saved log here, and so learns what it lacks.
     Entry end = request.dryRun ? peek(unit.folder()) : unit.end();
     UnitFolder folder = unit.folder();
@@ -111,11 +111,18 @@ final class ImportTurn {
     }
     List<KnownImport> heads = known.headsOf(request.kind, request.sheet);
     KnownImport current = heads.isEmpty() || heads.getLast().undoes() ? null : heads.getLast();
-    if (heads.isEmpty() && hasHub) {
+    if (heads.isEmpty() && hub != null) {
       throw new ImportRefusedException(
           "There is no sheet %s of kind %s, so there is nothing to undo."
               .formatted(request.sheet, request.kind),
           "Check both names.");
+    }
+    for (KnownImport twin : heads.isEmpty() ? known.standing() : List.<KnownImport>of()) {
+      if (twin.isNamedLike(request.kind, request.sheet)) {
+        throw new ImportRefusedException(
+            "This unit knows no sheet %s, but it knows import %s.".formatted(request.sheet, twin.text()),
+            "Spell the name the same, or give --hub if it is another sheet.");
+      }
     }
     Hash shown = file == null || file.rows() == null ? null : file.rows().version();
     return undone(writer.undo(request.kind, request.sheet, current, shown), current);
@@ -137,7 +144,7 @@ final class ImportTurn {
     }
     try (PendingRows pending = new PendingRows(own.unit().path(), request.op);
         OldImportWriter old = new OldImportWriter(own, nowMillis)) {
-      pending.select(request, plan, rows, known, own);
+      pending.select(request, plan, rows, known, own, hub);
       String id;
       Span span;
       if (hasSheets) {

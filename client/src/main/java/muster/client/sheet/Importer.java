@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import muster.proof.roster.ReleaseLevel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -61,6 +62,9 @@ public final class Importer {
   public Imported run(ImportRequest request, TableFile file) throws IOException {
     request.check(false);
     try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
+      if (!unit.folder().roster().allows(ReleaseLevel.V0_4)) {
+        rows.takeOldSample();
+      }
       rows.read(listener::counted);
       rows.forEachKey(key -> listener.key(request.kind, key));
       return inTurn(request, turn -> turn.add(rows));

@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.Comparator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * again, and not written again, so a ledger that has grown costs only its new rows.
  */
 final class KeptParts implements Closeable {
+  private static final Comparator<TableRow> WITHOUT_TIMES =
+      Comparator.comparing(TableRow::key).thenComparing(TableRow::name).thenComparing(TableRow::value);
+
+  private final Comparator<TableRow> order;
   private final SortedRows earlier;
   private final SortedRows fresh;
   private final List<Hash> parts;
@@ -32,8 +37,9 @@ final class KeptParts implements Closeable {
 
   /** With no {@code last} version, none is kept. */
   KeptParts(Path scratch, @Nullable KnownImport last) {
-    earlier = new SortedRows(scratch, TableRow.BY_KEY);
-    fresh = new SortedRows(scratch, TableRow.BY_KEY);
+    order = last != null && last.about().timed() ? TableRow.BY_KEY : WITHOUT_TIMES;
+    earlier = new SortedRows(scratch, order);
+    fresh = new SortedRows(scratch, order);
     parts = last == null ? List.of() : last.content().parts();
     partRows = new long[parts.size()];
   }
@@ -50,8 +56,12 @@ final class KeptParts implements Closeable {
         && last.content().parts().size() + SheetWriter.MAX_NEW_PARTS <= SheetVersion.MAX_ITEMS;
   }
 
+  void addNewRow(TableRow row) {
+    fresh.add(row);
+  }
+
   /** Compares the last version's rows in the outbox with the new ones. */
-  void compare(KnownImport last, OwnRecords own, CheckedRows rows, String seed) throws IOException {
+  void compare(KnownImport last, OwnRecords own) throws IOException {
     Map<Hash, Integer> indexes = new HashMap<>();
     parts.forEach(part -> indexes.put(part, indexes.size()));
     own.visitKept((record, _) -> {
@@ -59,10 +69,9 @@ final class KeptParts implements Closeable {
       Integer part = row == null ? null : indexes.get(row.part());
       if (part != null) {
         partRows[part]++;
-        earlier.add(TableRow.of(record, last.about().timed() ? record.timeMillis() : 0, part));
+        earlier.add(TableRow.of(record, record.timeMillis(), part));
       }
     });
-    rows.forEach(seed, fresh::add);
     boolean isSet = last.about().op() == Op.SET;
     String[] keyOfNewRow = {null};
     join((row, same) -> {
@@ -70,7 +79,7 @@ final class KeptParts implements Closeable {
         lost.set(Objects.requireNonNull(same).tag());
       } else if (same == null) {
         keyOfNewRow[0] = row.key();
-      } else if (isSet && row.key().equals(keyOfNewRow[0])) {
+      } else if ((isSet && row.key().equals(keyOfNewRow[0])) || hasMoved(row, same)) {
         lost.set(same.tag());
       }
     });
@@ -104,6 +113,10 @@ final class KeptParts implements Closeable {
     }
   }
 
+  private static boolean hasMoved(TableRow row, TableRow old) {
+    return row.place() != null && (old.place() == null || row.order().compareTo(old.order()) != 0);
+  }
+
   private IntStream kept() {
     return IntStream.range(0, parts.size()).filter(part -> !lost.get(part));
   }
@@ -113,11 +126,11 @@ final class KeptParts implements Closeable {
     Iterator<TableRow> olds = earlier.iterator();
     TableRow old = olds.hasNext() ? olds.next() : null;
     for (TableRow row : fresh) {
-      while (old != null && TableRow.BY_KEY.compare(old, row) < 0) {
+      while (old != null && order.compare(old, row) < 0) {
         action.accept(null, old);
         old = olds.hasNext() ? olds.next() : null;
       }
-      boolean same = old != null && TableRow.BY_KEY.compare(old, row) == 0;
+      boolean same = old != null && order.compare(old, row) == 0;
       action.accept(row, same ? old : null);
       old = !same ? old : olds.hasNext() ? olds.next() : null;
     }

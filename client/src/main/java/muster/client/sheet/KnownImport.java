@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import muster.proof.merge.Spelling;
 import java.util.Objects;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -82,6 +83,10 @@ record KnownImport(
   /** Whether a user chose its sheet's name. */
   boolean hasGivenName() {
     return !old() && !sheet.startsWith(ImportPlanner.MADE_NAME);
+  }
+
+  boolean isNamedLike(String otherKind, String name) {
+    return kind.equals(otherKind) && Spelling.fold(sheet).equals(Spelling.fold(name));
   }
 
   KnownImport replaced(String successor) {

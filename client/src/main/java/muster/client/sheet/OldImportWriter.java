@@ -1,11 +1,12 @@
 package muster.client.sheet;
 
+import muster.proof.merge.SheetSample;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * rows.
  */
 final class OldImportWriter implements Closeable {
+  /** So many of a sample's marks are those of 0.3. The others also match a copy with other cells. */
+  static final int OLD_MARKS = 12;
+
   private static final int SUFFIX_DIGITS = 8;
   private static final int SAMPLE_MARKS = 16;
   private static final byte[] NOTICE = "\"replaced\"".getBytes(UTF_8);
@@ -156,7 +160,7 @@ final class OldImportWriter implements Closeable {
    */
   Iterator<FieldRecord> rows(String kind, String id, CheckedRows rows, PendingRows pending) {
     Op op = Objects.requireNonNull(rows.description().op());
-    byte[] sample = op == Op.ADD ? blobOf(rows.sample()) : new byte[0];
+    byte[] sample = op == Op.ADD ? blobOf(rows) : new byte[0];
     Iterator<FieldRecord> none = Collections.emptyIterator();
     return pending.records(
         op == Op.SET ? none : undo(id),
@@ -179,11 +183,9 @@ final class OldImportWriter implements Closeable {
   }
 
   /** The sample that each row of a sum has, by which hubs know an edited copy at another unit. */
-  private static byte[] blobOf(List<Integer> marks) {
-    int count = Math.min(marks.size(), SAMPLE_MARKS);
-    ByteBuffer blob = ByteBuffer.allocate(1 + Integer.BYTES * count).put((byte) 1);
-    marks.stream().limit(count).sorted().forEach(blob::putInt);
-    return blob.array();
+  private static byte[] blobOf(CheckedRows rows) {
+    Stream<Integer> marks = Stream.concat(rows.oldSample().stream(), rows.sample().stream());
+    return new SheetSample(Set.copyOf(marks.limit(SAMPLE_MARKS).toList()), false).encode();
   }
 
   private static String undoId(KnownImport old, TableRow row) {

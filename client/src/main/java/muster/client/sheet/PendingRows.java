@@ -39,7 +39,7 @@ final class PendingRows implements Closeable {
 
   /** Takes all the rows but those that the sheet has already, and older ones that are skipped. */
   void select(
-      ImportRequest request, Write plan, CheckedRows rows, KnownImports known, OwnRecords own)
+      ImportRequest request, Write plan, CheckedRows rows, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
       throws IOException {
     KnownImport replaced = plan.replaced();
     List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
@@ -69,10 +69,20 @@ final class PendingRows implements Closeable {
                 .filter(other -> !other.equals(replaced) && !heads.contains(other))
                 .toList());
       }
-      if (last == null) {
-        rows.forEach(seed, filter::add);
+      Consumer<TableRow> named = last == null ? filter::add : kept::addNewRow;
+      boolean untimedAdds = rows.description().addsWithoutTimes();
+LastVersion earlier = untimedAdds ? LastVersion.of(request.kind, plan, known, own, hub) : null;
+if (untimedAdds && request.nameBy.isEmpty()) {
+        try (LedgerRows ledger = new LedgerRows(own)) {
+          ledger.forEach(rows, seed, earlier, last != null, named);
+        }
+} else if (earlier != null) {
+NamedRowTimes.forEach(rows, earlier, own, named);
       } else {
-        kept.compare(last, own, rows, seed);
+        rows.forEach(seed, named);
+      }
+      if (last != null) {
+        kept.compare(last, own);
         kept.forEachMissing(filter::add);
       }
       skipped = filter.finish();

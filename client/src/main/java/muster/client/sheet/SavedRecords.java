@@ -9,6 +9,9 @@ public interface SavedRecords {
   /** Gives every record of a unit, of every branch, counted or not, in the order of their ids. */
   void visitLog(long unit, Consumer<Report> visitor) throws IOException;
 
+  /** Gives every record of a kind, counted or not. */
+  void visitKind(String kind, Consumer<Report> visitor) throws IOException;
+
   /** Gives the sheet records that compete to say which version of a sheet counts. */
   void visitVersions(String kind, String sheet, Consumer<Report> visitor) throws IOException;
 }

@@ -34,6 +34,8 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
   /** What a row's objects take beside their text. */
   private static final int ROW_BYTES = 160;
 
+  private static final int PLACE_BYTES = 64;
+
   private final Path folder;
   private final Comparator<TableRow> order;
   private final List<TableRow> held = new ArrayList<>();
@@ -43,6 +45,7 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   private @Nullable FileChannel file;
   private long heldBytes;
+  private boolean heldInOrder;
 
   /** The folder should be on a disk, which a system's temporary folder often is not. */
   SortedRows(Path folder, Comparator<TableRow> order) {
@@ -52,6 +55,8 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   void add(TableRow row) {
     held.add(row);
+    heldInOrder = false;
+    heldBytes += row.place() == null ? 0 : PLACE_BYTES + row.order().precision();
     heldBytes += ROW_BYTES + 2L * (row.key().length() + row.value().length() + row.name().length());
     if (heldBytes >= RUN_BYTES) {
       try {
@@ -64,7 +69,10 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   @Override
   public Iterator<TableRow> iterator() {
-    held.sort(order);
+    if (!heldInOrder) {
+ held.sort(order);
+ heldInOrder = true;
+}
     if (file == null) {
       return held.iterator();
     }

@@ -1,5 +1,11 @@
 package muster.client.sheet;
 
+import muster.proof.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Base64;
+import java.util.Arrays;
+import java.math.BigDecimal;
 import java.util.Comparator;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -9,14 +15,15 @@ import muster.proof.log.FieldRecord;
  * A row on its way from a file, or from the log, to be compared or written.
  *
  * @param value canonical JSON
- * @param timeMillis 0 if the file has no times
+ * @param timeMillis 0 if it is as old as a file that has no times
  * @param name what it counts once under, or ""
  * @param number its line or feature
  * @param cells a hash of all its cells
  * @param tag what the step that sorts it needs to know of it
+ * @param place null unless it is an add with no time, and no name from a column
  */
 record TableRow(
-    String key, String value, long timeMillis, String name, long number, long cells, int tag) {
+    String key, String value, long timeMillis, String name, long number, long cells, int tag, @Nullable RowPlace place) {
   /** Brings a key's rows together, and among those the rows with one name. */
   static final Comparator<TableRow> BY_KEY =
       (one, other) -> {
@@ -26,9 +33,13 @@ record TableRow(
         return order != 0 ? order : one.value.compareTo(other.value);
       };
 
+  TableRow(String key, String value, long timeMillis, String name, long number, long cells, int tag) {
+    this(key, value, timeMillis, name, number, cells, tag, null);
+  }
+
   static TableRow of(FieldRecord record, long timeMillis, int tag) {
     return new TableRow(
-        record.key(), record.valueText(), timeMillis, record.details().name(), 0, 0, tag);
+        record.key(), record.valueText(), timeMillis, record.details().name(), 0, 0, tag, record.details().row() == null ? null : RowPlace.decode(record.blob()));
   }
 
   static TableRow read(Decoder in) {
@@ -40,14 +51,56 @@ record TableRow(
         in.text(limit),
         in.varint(),
         in.i64(),
-        (int) in.i64());
+        (int) in.i64(), in.bool() ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), in.i64(), in.bool()) : null);
   }
 
   void write(Encoder out) {
     out.text(key).text(value).i64(timeMillis).text(name).varint(number).i64(cells).i64(tag);
+    out.bool(place != null);
+    if (place != null) {
+      out.text(place.order().toPlainString()).i64(place.others()).i64(place.sinceMillis()).bool(place.keyMended());
+    }
   }
 
   TableRow named(String other) {
-    return new TableRow(key, value, timeMillis, other, number, cells, tag);
+    return new TableRow(key, value, timeMillis, other, number, cells, tag, place);
+  }
+
+  TableRow namedByHash(Encoder message) {
+    return named(Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
+  }
+
+  TableRow tagged(int other) {
+    return new TableRow(key, value, timeMillis, name, number, cells, other, place);
+  }
+
+  TableRow at(BigDecimal order) {
+    return placed(Objects.requireNonNull(place).at(order));
+  }
+
+  /** As what a row of the last version has become. It has that row's name unless it was mended. */
+  TableRow succeeding(TableRow old) {
+    return named(addsTheSameAs(old) ? old.name : name)
+        .placed(Objects.requireNonNull(place).succeeding(Objects.requireNonNull(old.place), !key.equals(old.key)));
+  }
+
+  TableRow dated(long millis) {
+    return new TableRow(key, value, millis, name, number, cells, tag, place);
+  }
+
+  private TableRow placed(RowPlace other) {
+    return new TableRow(key, value, timeMillis, name, number, cells, tag, other);
+  }
+
+  BigDecimal order() {
+    return Objects.requireNonNull(place).order();
+  }
+
+  int otherCells() {
+    return Objects.requireNonNull(place).others();
+  }
+
+  boolean addsTheSameAs(TableRow other) {
+    return key.equals(other.key) && value.equals(other.value);
   }
 }

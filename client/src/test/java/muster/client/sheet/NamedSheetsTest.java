@@ -120,6 +120,12 @@ class NamedSheetsTest extends OnAnImportSite {
   }
 
   @Test
+  void anUndoOfAMisspeltNameIsRefused() throws IOException {
+    u0.load("water,100", LEDGER);
+    assertThat(u0.refusal((TableFile) null, "add --undo --sheet Ledger")).contains("the sheet ledger");
+  }
+
+  @Test
   void aNameThatIsTooLongIsRefused() throws IOException {
     assertThat(u0.refusal("water,1", "add --sheet " + "s".repeat(2000))).contains("--sheet");
   }

@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +53,15 @@ class OldImportsTest extends OnAnImportSite {
     u0.load("water,100~rice,7", "add");
     u1.load("water,100~rice,8", "add");
     assertThat(site.doubts()).containsOnly("water", "rice");
+  }
+
+  /** The blob is the one that 0.3 makes of these two rows, with 7 for the rice. */
+  @Test
+  void alsoIfThatUnitRunsTheReleaseBefore() throws IOException {
+    byte[] sample = HexFormat.of().parseHex("0192f23325c026f936");
+    u0.write(FieldRecord.of("any", "rice", Op.ADD, 0, "import:" + FIRST + ":1", List.of(), new byte[] {'7'}, sample));
+    u1.load(site.table("k,v,day~water,100,2025-02-03~rice,8,2025-02-04"), "add");
+    assertThat(site.doubts()).containsExactly("rice");
   }
 
   @Test

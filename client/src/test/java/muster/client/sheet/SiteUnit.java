@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import muster.proof.log.Details;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -121,6 +122,16 @@ final class SiteUnit implements ImportingUnit {
             List.of(supersedes),
             ('"' + state + '"').getBytes(UTF_8),
             new byte[0]));
+  }
+
+  /** A count that covers all that the site has. */
+  void count(String key, long amount) throws IOException {
+    site.prove();
+    write(
+        FieldRecord.of(
+            ImportSite.KIND, key, Op.COUNT, site.tick(), "", List.of(),
+            String.valueOf(amount).getBytes(UTF_8), new byte[0],
+            Details.NONE.withCount(Objects.requireNonNull(site.proved))));
   }
 
   RecordId write(FieldRecord record) throws IOException {

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -24,9 +25,7 @@ final class ShelfStory {
     /** A late entry is dated as it is typed, and the counter names it. */
     NAMED_IN_COUNTS,
     /**
-     * The ledger has no times and no waybills, and is imported before each count. No typing error
-     * has the amount of a delivery, since mending that beside a new row is the same file as one
-     * inserted row.
+     * The ledger has no times and no waybills, and is imported before each count.
      */
     BARE_LEDGER,
     /** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
@@ -38,7 +37,7 @@ final class ShelfStory {
   private record Take(String label, int amount) {}
 
   /** What a branch's last import wrote. */
-  private record Imported(List<Delivery> rows, String parts) {}
+  private record Imported(List<Delivery> rows, List<String> names, String parts) {}
 
   private static final class Branch {
     final String name;
@@ -62,10 +61,12 @@ final class ShelfStory {
   private final List<List<Delivery>> savedFiles = new ArrayList<>();
   private final Set<String> versions = new LinkedHashSet<>();
   private final List<Take> takes = new ArrayList<>();
+  private final List<Imported> imports = new ArrayList<>();
   private final int slowBy;
   private long now = 1000;
   private long shelf;
   private boolean revoked;
+  private boolean mendLooksInserted;
 
   ShelfStory(long seed, Habit habit) {
     this.random = new Random(seed * 0x9e3779b97f4a7c15L);
@@ -91,6 +92,11 @@ final class ShelfStory {
 
   long shelf() {
     return shelf;
+  }
+
+  /** Whether an importer got a mended file that inserting rows in the last would give too. */
+  boolean mendLooksInserted() {
+    return mendLooksInserted;
   }
 
   /** The line of one more count, once hubs have everything. */
@@ -162,7 +168,7 @@ final class ShelfStory {
     if (habit != Habit.CLEAN && random.nextInt(5) == 0) {
       typos.put(
           ledger.getLast(),
-          anyOf(habit == Habit.BARE_LEDGER ? List.of(10, 500) : List.of(10, 50, 100)));
+          anyOf(habit == Habit.BARE_LEDGER ? List.of(10, 50, 100, 500) : List.of(10, 50, 100)));
     }
     savedFiles.add(file());
   }
@@ -184,21 +190,23 @@ final class ShelfStory {
                 .filter(unit.imports::containsKey)
                 .findFirst()
                 .orElse(""));
+    boolean bare = habit == Habit.BARE_LEDGER;
+    List<String> names =
+        bare
+            ? madeNames(rows, knowsVersions && !imports.isEmpty() ? imports.getLast() : last)
+            : rows.stream().map(Delivery::waybill).toList();
     boolean grown =
         last != null
             && last.rows.size() <= rows.size()
-            && rows.subList(0, last.rows.size()).equals(last.rows);
+            && rows.subList(0, last.rows.size()).equals(last.rows) && names.subList(0, last.rows.size()).equals(last.names);
     String part = "p" + lines.size();
-    Map<Integer, Integer> seen = new HashMap<>();
     for (int i = 0; i < rows.size(); i++) {
       Delivery row = rows.get(i);
-      boolean bare = habit == Habit.BARE_LEDGER;
-      String name = bare ? row.amount + "/" + seen.merge(row.amount, 1, Integer::sum) : row.waybill;
       if (last == null || !grown || i >= last.rows.size()) {
         write(
             unit,
             "add water %d row=ledger/%s name=%s time=%d"
-                .formatted(row.amount, part, name, bare ? now : row.time));
+                .formatted(row.amount, part, names.get(i), bare ? now : row.time));
       }
     }
     String parts = last != null && grown ? last.parts + "," + part : part;
@@ -206,13 +214,32 @@ final class ShelfStory {
     String follows = knowsVersions ? list(" follows=", versions.stream()) : "";
     versions.add(version);
     String sheet = "sheet ledger %s parts=%s time=%d%s".formatted(version, parts, now, follows);
-    unit.imports.put(write(unit, sheet), new Imported(rows, parts));
+    imports.add(new Imported(rows, names, parts));
+    unit.imports.put(write(unit, sheet), imports.getLast());
+  }
+
+  /** As the importer names them, which the client's LedgerModelTest runs itself. */
+  private List<String> madeNames(List<Delivery> rows, @Nullable Imported last) {
+    List<Integer> amounts = rows.stream().map(Delivery::amount).toList();
+    List<Integer> before = last == null ? List.of() : last.rows.stream().map(Delivery::amount).toList();
+    List<String> taken = last == null ? List.of() : last.names;
+    List<String> asMended = new ArrayList<>();
+    List<String> asInserted = new ArrayList<>();
+    int found = 0;
+    for (int i = 0; i < rows.size(); i++) {
+      String name = amounts.stream().limit(i + 1).map(String::valueOf).collect(Collectors.joining("/"));
+      name += taken.contains(name) ? "@" + lines.size() : "";
+      asMended.add(i < before.size() && before.get(i).equals(amounts.get(i)) ? taken.get(i) : name);
+      asInserted.add(found < before.size() && before.get(found).equals(amounts.get(i)) ? taken.get(found++) : name);
+    }
+    mendLooksInserted |= found == before.size() && !asInserted.equals(asMended);
+    return found == before.size() ? asInserted : asMended;
   }
 
   private void undo(Branch unit) {
     if (!versions.isEmpty()) {
       String sheet = "sheet ledger none" + timeAt(unit) + list(" follows=", versions.stream());
-      unit.imports.put(write(unit, sheet), new Imported(List.of(), "nothing"));
+      unit.imports.put(write(unit, sheet), new Imported(List.of(), List.of(), "nothing"));
       versions.add("none");
     }
   }

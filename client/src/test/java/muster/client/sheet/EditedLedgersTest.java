@@ -1,0 +1,195 @@
+package muster.client.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Ledgers with no names or times that are edited after a count. Each case lists a ledger's
+ * versions. The key w is counted as 1,000 after the first.
+ */
+class EditedLedgersTest extends OnAnImportSite {
+  private static final String LEDGER = "add --totals keep --sheet ledger";
+
+  /** Where the versions after the first are imported. */
+  enum Route {
+    SAME_UNIT,
+    OTHER_UNIT,
+    AFTER_TRIM,
+    AFTER_UNDO,
+    AFTER_CARRY
+  }
+
+  static Stream<Arguments> mends() {
+    return byEachRoute(
+        "w,100~w,70 > w,50~w,70~w,100",
+        "w,100~r,5 > w,50~r,5~w,100",
+        "w,70~w,100 > w,100~w,70~w,50",
+        "w,100~w,70 > w,70~w,100~w,30",
+        "w,70~r,100 > w,70~w,100",
+        "r,5~r,100 > r,6~r,100 > r,6~w,100 > r,7~w,100",
+        "w,100~r,5 > r,100~r,5~w,100",
+        "w,100~w,70 > w,50~w,70 > w,50~w,70~w,100",
+        "w,100~w,100 > w,50~w,100 > w,50~w,100~w,100",
+        "w,100~w,70 > w,100~w,70~w,100 > w,50~w,70~w,100",
+        "w,100 > w,100~w,100 > w,50~w,100",
+        "w,100~r,5 > r,5~r,6 > r,5~r,6~w,100",
+        "w,100,Mon~w,100,Tue > w,50,Mon~w,100,Tue~w,100,Wed",
+        "w,100,Mon~r,5,Tue > r,5,Tue~r,6,Wed~w,100,Wed",
+        "r,5,Mon~w,100,Mon > r,5,Mon > r,5,Mon~w,100,Wed~r,6,Wed");
+  }
+
+  @ParameterizedTest
+  @MethodSource("mends")
+  void aNewRowDoesNotPassForACountedOneThatWasMendedOrRemoved(Route route, String versions)
+      throws IOException {
+    SiteUnit last = play(route, versions);
+    assertThat(site.doubts()).containsExactly("w");
+
+    u0.count("w", 2000);
+    String rows = versions.substring(versions.lastIndexOf(' ') + 1);
+    load(last, rows + (hasNotes(rows) ? "~w,100,Fri" : "~w,100"), "");
+    assertThat(site.sureValues()).endsWith("w=2100");
+  }
+
+  static Stream<Arguments> cleanEdits() {
+    return byEachRoute(
+        "w,100~w,70 > w,100~w,70~w,100",
+        "w,100~w,70 > w,30~w,100~w,70 > w,70~w,30~w,100~w,70",
+        "r,5~w,100 > w,100~r,5~w,100",
+        "w,100~w,70 > w,100~w,70~w,10 > w,100~w,70~w,90~w,10",
+        "w,100~r,5~w,70 > w,100~r,6~w,70~w,100",
+        "w,100~r,5~w,70 > r,5~r,6~w,70~w,100 > r,5~r,6~w,70~w,100~w,100",
+        "w,100,Mon~w,70,Tue > w,100,Wed~w,70,Tue~w,100,Mon",
+        "w,100~w,70 > w,100,Mon~w,70,Tue~w,100,Wed",
+        "w,100,due~w,70,due~w,5,paid > w,100,paid~w,70,due~w,5,paid~w,100,due",
+        "w,30,1~w,70,2~w,5,3~w,9,4 > w,100,1~w,30,2~w,70,3~w,5,4~w,9,5");
+  }
+
+  @ParameterizedTest
+  @MethodSource("cleanEdits")
+  void anEditThatLeavesTheCountedRowsRaisesNoDoubt(Route route, String versions)
+      throws IOException {
+    play(route, versions);
+    assertThat(site.sureValues()).endsWith("w=1100");
+  }
+
+  @Test
+  void aUnitThatCannotSeeTheLastVersionKnowsTheRowsOfALedgerThatGrowsAtItsEnd() throws IOException {
+    play(Route.SAME_UNIT, "w,100~r,5 > w,100~r,5~w,70");
+    u0.count("w", 2000);
+    load(u1, "w,100~r,5~w,70", "");
+    u1.trim();
+    load(u1, "w,100~r,5~w,70~w,100", "");
+    assertThat(site.sureValues()).endsWith("w=2100");
+  }
+
+  @Test
+  void andDoesNotEndTheDoubtOnAMendedOne() throws IOException {
+    play(Route.SAME_UNIT, "w,100~w,70 > w,50~w,70~w,100");
+    load(u1, "w,50~w,70~w,100", "");
+    load(u1, "w,50~w,70~w,100~w,5", "");
+    assertThat(site.doubts()).containsExactly("w");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"u0", "u1"})
+  void aNamedRowWhoseKeyWasMendedIsNoNewDelivery(String unit) throws IOException {
+    load(u0, "r,5,W1~r,100,W2", " --name-by note");
+    u0.count("w", 1000);
+    load(site.unit(unit), "r,6,W1~w,30,W1~r,100,W2", " --name-by note --hub");
+    assertThat(site.sureValues()).endsWith("w=1030");
+    for (String first : List.of("r,6,W1", "r,7,W1")) {
+      load(site.unit(unit), first + "~w,30,W1~w,100,W2", " --name-by note --hub");
+      assertThat(site.doubts()).containsExactly("w");
+    }
+  }
+
+  @Test
+  void rowsKeepTheirNamesWhenTheSheetGetsOne() throws IOException {
+    String id = u0.load("w,100", "add").id();
+    u0.load("w,70~w,100", "add --replaces " + id);
+    u0.count("w", 1000);
+    load(u0, "w,70~w,100", "");
+    assertThat(site.sureValues()).isEqualTo("w=1000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rowsThatAreInsertedAtOnePlaceAreWrittenOneByOne(int place) throws IOException {
+    List<String> rows = new ArrayList<>(List.of("w,100", "w,70"));
+    load(u0, String.join("~", rows), "");
+    u0.count("w", 1000);
+    for (int step = 0; step < 90; step++) {
+      rows.add(place, "w," + (1 + step % 3));
+      Imported grown = load(u0, String.join("~", rows), "");
+      assertThat(grown.to() - grown.from()).isEqualTo(2);
+    }
+    assertThat(site.sureValues()).isEqualTo("w=1180");
+  }
+
+  @Test
+  void aLongLedgerIsInDoubtOnlyOnTheKeyThatWasMended() throws IOException {
+    Random random = new Random(1);
+    List<String> rows = new ArrayList<>();
+    for (int row = 0; row < 3000; row++) {
+      rows.add((row % 2 == 0 ? "w," : "r,") + (1 + random.nextInt(3)));
+    }
+    load(u0, String.join("~", rows.subList(1500, 3000)), "");
+    u0.count("w", 1000);
+    u0.count("r", 1000);
+    load(u0, String.join("~", rows), "");
+    assertThat(site.doubts()).isEmpty();
+
+    rows.add(rows.set(2000, "w,50"));
+    rows.add(1700, "r,9");
+    rows.subList(100, 140).clear();
+    Imported mended = load(u0, String.join("~", rows), "");
+    assertThat(site.doubts()).containsExactly("w");
+    assertThat(mended.to() - mended.from()).isLessThan(300);
+  }
+
+  private static Stream<Arguments> byEachRoute(String... cases) {
+    return Stream.of(cases)
+        .flatMap(versions -> Stream.of(Route.values()).map(route -> Arguments.of(route, versions)));
+  }
+
+  /** Returns the unit that imported the last version. */
+  private SiteUnit play(Route route, String versions) throws IOException {
+    List<String> files = List.of(versions.split(" > "));
+    load(u0, files.getFirst(), "");
+    site.unit("u2").count("w", 1000);
+    SiteUnit unit =
+        switch (route) {
+          case OTHER_UNIT -> u1;
+          case AFTER_CARRY -> u0 = site.carry(u0, 1);
+          default -> u0;
+        };
+    for (String rows : files.subList(1, files.size())) {
+      if (route == Route.AFTER_TRIM) {
+        unit.trim();
+      } else if (route == Route.AFTER_UNDO) {
+        unit.undo("--sheet ledger");
+      }
+      load(unit, rows, route == Route.SAME_UNIT || route == Route.AFTER_UNDO ? "" : " --hub");
+    }
+    return unit;
+  }
+
+  private Imported load(SiteUnit unit, String rows, String options) throws IOException {
+    return unit.load(site.table((hasNotes(rows) ? "k,v,note~" : "k,v~") + rows), LEDGER + options);
+  }
+
+  private static boolean hasNotes(String rows) {
+    return rows.matches("[^~]*,[^~]*,.*");
+  }
+}
