@@ -9,6 +9,6 @@ another branch, and the first branch is cut off.
 
 **Cause.** An import is whole because a log that has its sheet record has its rows. `carry` broke that.
 
-**Fix.** `carry` also copies the earlier rows that a carried sheet record lists. They are spare copies until their originals are excluded. Rows that the outbox has trimmed cannot be copied.
+**Fix.** `carry` also copies the earlier rows that a carried sheet record lists. They are spare copies until their originals are excluded. Rows that the outbox has trimmed cannot be copied, and for those the merge raises a doubt.
 
 **Test.** `CarryTest.anImportWhoseSheetRecordWasCarriedStaysWholeIfTheCutOffIsLowered` and the test after it. The depot model's judge again takes an import for whole.

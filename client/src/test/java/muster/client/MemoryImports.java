@@ -70,12 +70,12 @@ public final class MemoryImports {
     }
 
     @Override
-    public void visitKind(String kind, Consumer<Report> visitor) {
- visit(new Query.History(Keys.all(kind), Page.FIRST.withBlobs()), visitor);
-}
+    public void visitHistory(Keys keys, Consumer<Report> visitor) {
+      visit(new Query.History(keys, Page.FIRST.withBlobs()), visitor);
+    }
 
-@Override
-public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
+    @Override
+    public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
       visit(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()), visitor);
     }
 

@@ -1,6 +1,5 @@
 package muster.client.carry;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.CarriedLog;
@@ -114,12 +114,12 @@ public final class Rewriter {
     long onAnotherBranch = roster.lastForcedEpoch() > 0 ? 0 : old.saved();
     Stream<CarriedLog.Original> originals =
         switch (old.place(savedEnd)) {
-          case ON_LOG, NOT_KEPT -> new CarriedLog(disk, old, savedEnd.unit(), savedEnd.size(), notes).all();
-          case OFF_LOG, BEYOND_END -> new CarriedLog(disk, old, savedEnd.unit(), onAnotherBranch, notes).allWithRows();
+          case ON_LOG, NOT_KEPT ->
+              new CarriedLog(disk, old, savedEnd.unit(), savedEnd.size(), notes).all();
+          case OFF_LOG, BEYOND_END ->
+              new CarriedLog(disk, old, savedEnd.unit(), onAnotherBranch, notes).allWithRows();
         };
-    return originals
-        .map(CarriedLog.Original::copy)
-        .iterator();
+    return originals.map(CarriedLog.Original::copy).iterator();
   }
 
   private static void require(@Nullable String obstacle, String lack) throws IOException {

@@ -1,8 +1,5 @@
 package muster.client.outbox;
 
-import muster.proof.log.SheetVersion;
-import muster.proof.log.SheetRow;
-import muster.proof.crypto.Hash;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -17,17 +14,20 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.io.disk.Disk;
 import muster.io.json.CanonicalJson;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.Retries;
 import muster.proof.tree.Peaks;
 import muster.protocol.unit.UnitLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records that an outbox has past a cut-off, to be written again as copies. A sheet record takes
- * its earlier rows along, so that its import stays whole if those are cut off later.
+ * The records that an outbox has past a cut-off, to be written again as copies. A sheet record
+ * takes its earlier rows along, so that its import stays whole if those are cut off later.
  */
 public final class CarriedLog {
   private static final int STRETCH_BYTES = 1 << 20;
@@ -99,7 +99,11 @@ public final class CarriedLog {
 
   private Stream<Original> withRows() {
     long afterDamage =
-        gaps.stream().filter(gap -> !gap.trimmed && gap.from < cutOff).mapToLong(Gap::to).max().orElse(0);
+        gaps.stream()
+            .filter(gap -> !gap.trimmed && gap.from < cutOff)
+            .mapToLong(Gap::to)
+            .max()
+            .orElse(0);
     return originalsFrom(parts.isEmpty() ? cutOff : Math.min(afterDamage, cutOff))
         .filter(original -> {
           SheetRow row = original.record.details().row();

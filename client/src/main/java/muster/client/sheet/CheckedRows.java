@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -13,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -298,7 +298,8 @@ final class CheckedRows implements Closeable {
         op == Op.ADD && request.time == null && name.isEmpty()
             ? RowPlace.of(row, Objects.requireNonNull(request.value), untimedMillis)
             : null;
-    sorted.add(new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
+    sorted.add(
+        new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
     if (takesOldSample && op == Op.ADD && label == Label.NONE && !value.equals("0")) {
       oldSample.add(OldRowMark.of(record, row.texts()).w0());
     }

@@ -12,6 +12,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
@@ -43,12 +44,12 @@ public final class HubRecords implements SavedRecords {
   }
 
   @Override
-  public void visitKind(String kind, Consumer<Report> visitor) throws IOException {
- visit(Question.of(new Question.Keyed(kind, "", false, true)), visitor);
-}
+  public void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException {
+    visit(Question.of(new Question.Keyed(keys.kind(), keys.text(), keys.exact(), true)), visitor);
+  }
 
-@Override
-public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
+  @Override
+  public void visitVersions(String kind, String sheet, Consumer<Report> visitor)
       throws IOException {
     visit(Question.ofSheets(kind, sheet), visitor);
   }

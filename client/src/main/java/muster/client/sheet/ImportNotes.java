@@ -2,9 +2,11 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import muster.client.outbox.DiskRefusedException;
@@ -22,6 +24,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
+import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,8 +115,17 @@ final class ImportNotes {
         });
     List<KnownImport> kept = known.all();
     old.addSeen(known);
-    versions.forEach(
-        report -> known.addVersion(report.toRecord(), report.id(), 0, report.superseded()));
+    // Only a sheet record ends another, so one that is superseded may still be a candidate.
+    Set<Series> asked = new HashSet<>();
+    Set<RecordId> candidates = new HashSet<>();
+    for (Report report : versions) {
+      Series sheet = report.series();
+      if (report.superseded() && asked.add(sheet)) {
+        hub.visitVersions(sheet.kind(), sheet.key(), one -> candidates.add(one.id()));
+      }
+      boolean ended = report.superseded() && !candidates.contains(report.id());
+      known.addVersion(report.toRecord(), report.id(), 0, ended);
+    }
     // What is still on its way to the hub may replace some of those.
     for (KnownImport version : kept) {
       if (version.encoded() != null) {

@@ -1,9 +1,11 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import muster.client.input.RecordVersions;
@@ -19,6 +21,8 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +80,10 @@ final class ImportTurn {
   Imported add(CheckedRows rows) throws IOException {
     return switch (new ImportPlanner(request, rows, known, own).plan()) {
       case Repeat(KnownImport same, KnownImport successor) -> {
-        if (successor == null && hasSheets && same.replacedBy() == null && own.lackRowsOf(same)) {
+        if (successor == null
+            && hasSheets
+            && same.replacedBy() == null
+            && (own.lackRowsOf(same) || isWithdrawnInVain(same))) {
           String sheet = same.old() ? ImportPlanner.MADE_NAME + same.id() : same.sheet();
           yield write(new Write(sheet, "", same.unnamed(), same, List.of()), rows);
         }
@@ -120,7 +127,8 @@ final class ImportTurn {
     for (KnownImport twin : heads.isEmpty() ? known.standing() : List.<KnownImport>of()) {
       if (twin.isNamedLike(request.kind, request.sheet)) {
         throw new ImportRefusedException(
-            "This unit knows no sheet %s, but it knows import %s.".formatted(request.sheet, twin.text()),
+            "This unit knows no sheet %s, but it knows import %s."
+                .formatted(request.sheet, twin.text()),
             "Spell the name the same, or give --hub if it is another sheet.");
       }
     }
@@ -164,6 +172,20 @@ final class ImportTurn {
       }
       return imported(id, rows, pending.skipped(), replaced, null, true, span.from(), span.to());
     }
+  }
+
+  /** Whether a record that is no sheet record supersedes it, which leaves its rows in doubt. */
+  private boolean isWithdrawnInVain(KnownImport version) throws IOException {
+    if (hub == null || version.old()) {
+      return false;
+    }
+    Set<RecordId> candidates = new HashSet<>();
+    hub.visitVersions(version.kind(), version.sheet(), one -> candidates.add(one.id()));
+    boolean[] found = {false};
+    hub.visitHistory(
+        Keys.one(version.kind(), version.sheet()),
+        one -> found[0] |= one.superseded() && candidates.contains(one.id()));
+    return found[0];
   }
 
   /** Two lists that both have sheet names were said to be different. */

@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import muster.proof.roster.ReleaseLevel;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import muster.client.outbox.DiskRefusedException;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**

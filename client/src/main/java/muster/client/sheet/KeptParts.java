@@ -1,10 +1,10 @@
 package muster.client.sheet;
 
-import java.util.Comparator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptParts implements Closeable {
   private static final Comparator<TableRow> WITHOUT_TIMES =
-      Comparator.comparing(TableRow::key).thenComparing(TableRow::name).thenComparing(TableRow::value);
+      Comparator.comparing(TableRow::key)
+          .thenComparing(TableRow::name)
+          .thenComparing(TableRow::value);
 
   private final Comparator<TableRow> order;
   private final SortedRows earlier;

@@ -12,6 +12,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +23,22 @@ import org.jspecify.annotations.Nullable;
  * @param hub where to read the rows that the outbox lacks
  */
 record LastVersion(
-    String kind, String sheet, String identity, long rows, Set<Hash> parts, boolean shared, @Nullable SavedRecords hub) {
+    String kind,
+    String sheet,
+    String identity,
+    long rows,
+    Set<Hash> parts,
+    boolean shared,
+    @Nullable SavedRecords hub) {
   /** Takes a row of any version of the sheet, and whether this version lists it. */
   interface Visitor {
     void visit(TableRow row, boolean listed);
   }
 
-  /** The newest known version that has rows. Null if there is none, or it is not of adds without times. */
+  /**
+   * The newest known version that has rows. Null if there is none, or it is not of adds without
+   * times.
+   */
   static @Nullable LastVersion of(
       String kind, Write plan, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
       throws IOException {
@@ -47,11 +57,18 @@ record LastVersion(
     // Of several imports of one version, the oldest gives the rows that count.
     KnownImport last =
         versions.stream()
-            .filter(one -> one.replacedBy() == null && one.version().equals(versions.getLast().version()))
+            .filter(one ->
+                one.replacedBy() == null && one.version().equals(versions.getLast().version()))
             .findFirst()
             .orElse(versions.getLast());
     return new LastVersion(
-        kind, last.sheet(), last.identity(), last.about().written(), partsOf(last, own), followsOthers(last, versions), hub);
+        kind,
+        last.sheet(),
+        last.identity(),
+        last.about().written(),
+        partsOf(last, own),
+        followsOthers(last, versions),
+        hub);
   }
 
   void visitKept(OwnRecords own, Visitor visitor) throws IOException {
@@ -60,21 +77,25 @@ record LastVersion(
 
   void visitSaved(Visitor visitor) throws IOException {
     if (hub != null) {
-      hub.visitKind(kind, report -> offer(report.toRecord(), visitor));
+      hub.visitHistory(Keys.all(kind), report -> offer(report.toRecord(), visitor));
     }
   }
 
   private void offer(FieldRecord record, Visitor visitor) {
     SheetRow of = record.details().row();
     if (of != null && of.sheet().equals(sheet) && record.kind().equals(kind)) {
-visitor.visit(TableRow.of(record, record.timeMillis(), 0), parts.contains(of.part()));
+      visitor.visit(TableRow.of(record, record.timeMillis(), 0), parts.contains(of.part()));
     }
   }
 
   private static boolean followsOthers(KnownImport last, List<KnownImport> versions) {
-    List<String> own = versions.stream().filter(one -> one.end() > 0).map(KnownImport::version).toList();
+    List<String> own =
+        versions.stream().filter(one -> one.end() > 0).map(KnownImport::version).toList();
     return last.encoded() != null
-        && !last.content().follows().stream().limit(KnownImports.MAX_EARLIER - 1).map(Hash::hex).allMatch(own::contains);
+        && !last.content().follows().stream()
+            .limit(KnownImports.MAX_EARLIER - 1)
+            .map(Hash::hex)
+            .allMatch(own::contains);
   }
 
   /** The notes do not have those of a version that was undone. */
@@ -83,12 +104,16 @@ visitor.visit(TableRow.of(record, record.timeMillis(), 0), parts.contains(of.par
       return Set.copyOf(version.content().parts());
     }
     Set<Hash> parts = new HashSet<>();
-    KeptRecords.visit(own.unit().disk(), Math.max(0, version.end() - 1), version.end(), (record, _) -> {
-      SheetVersion content = record.details().sheet();
-      if (content != null) {
-        parts.addAll(content.parts());
-      }
-    });
+    KeptRecords.visit(
+        own.unit().disk(),
+        Math.max(0, version.end() - 1),
+        version.end(),
+        (record, _) -> {
+          SheetVersion content = record.details().sheet();
+          if (content != null) {
+            parts.addAll(content.parts());
+          }
+        });
     return parts;
   }
 }

@@ -39,7 +39,8 @@ final class LedgerRows implements Closeable {
   private static final Comparator<TableRow> BY_LINE = Comparator.comparingLong(TableRow::number);
   private static final Comparator<TableRow> BY_NAME = BY_KEY.thenComparing(TableRow::name);
   private static final Comparator<TableRow> BY_AMOUNT = BY_KEY.thenComparing(TableRow::value);
-  private static final Comparator<TableRow> BY_CELLS = BY_KEY.thenComparingInt(TableRow::otherCells);
+  private static final Comparator<TableRow> BY_CELLS =
+      BY_KEY.thenComparingInt(TableRow::otherCells);
 
   private final OwnRecords own;
 
@@ -116,7 +117,11 @@ final class LedgerRows implements Closeable {
   /** Returns whether it found all those of the last version. */
   private boolean readEarlierRows(LastVersion last, SortedRows byName) throws IOException {
     LastVersion.Visitor add =
-        (row, listed) -> { if (row.place() != null) { byName.add(row.tagged(listed ? IN_LAST_VERSION : IN_OLDER_VERSION)); } };
+        (row, listed) -> {
+          if (row.place() != null) {
+            byName.add(row.tagged(listed ? IN_LAST_VERSION : IN_OLDER_VERSION));
+          }
+        };
     last.visitKept(own, add);
     if (!last.shared() && countLastVersion(byName) == last.rows()) {
       return true;
@@ -175,7 +180,8 @@ final class LedgerRows implements Closeable {
         inFile += next.tag() == IN_FILE ? 1 : 0;
         difference += (next.tag() == IN_FILE ? 1 : -1) * CheckedRows.markOf(next);
       }
-      int tag = (inFile > 0 && inFile < rows ? CELLS_IN_BOTH : 0) | (difference == 0 ? UNCHANGED : 0);
+      int tag =
+          (inFile > 0 && inFile < rows ? CELLS_IN_BOTH : 0) | (difference == 0 ? UNCHANGED : 0);
       for (; rows > 0; rows--) {
         TableRow row = behind.next();
         (row.tag() == IN_FILE ? news : olds).add(row.tagged(tag));
@@ -189,17 +195,20 @@ final class LedgerRows implements Closeable {
     SortedRows named = sorted(BY_LINE);
     SortedRows movedFrom = sorted(BY_AMOUNT);
     SortedRows movedTo = sorted(BY_AMOUNT);
-    RowAlignment.align(olds, news, (old, row) -> {
-      if (old != null && row != null && old.addsTheSameAs(row)) {
-        named.add((keepsPlaces ? row.at(old.order()) : row).succeeding(old).tagged(IN_PLACE));
- } else if (old != null && row != null) {
- named.add(row.succeeding(old));
-      } else if (row != null) {
-        ((row.tag() & UNCHANGED) != 0 ? movedTo : named).add(row);
-      } else if (old != null && (old.tag() & UNCHANGED) != 0) {
-        movedFrom.add(old);
-      }
-    });
+    RowAlignment.align(
+        olds,
+        news,
+        (old, row) -> {
+          if (old != null && row != null && old.addsTheSameAs(row)) {
+            named.add((keepsPlaces ? row.at(old.order()) : row).succeeding(old).tagged(IN_PLACE));
+          } else if (old != null && row != null) {
+            named.add(row.succeeding(old));
+          } else if (row != null) {
+            ((row.tag() & UNCHANGED) != 0 ? movedTo : named).add(row);
+          } else if (old != null && (old.tag() & UNCHANGED) != 0) {
+            movedFrom.add(old);
+          }
+        });
     olds.close();
     news.close();
     Iterator<TableRow> sources = movedFrom.iterator();

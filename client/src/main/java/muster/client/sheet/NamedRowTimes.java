@@ -20,14 +20,16 @@ final class NamedRowTimes {
   static void forEach(CheckedRows rows, LastVersion last, OwnRecords own, Consumer<TableRow> action)
       throws IOException {
     try (SortedRows both = new SortedRows(own.unit().path(), BY_FACT);
-        SortedRows unpaired = new SortedRows(own.unit().path(), BY_NAME.thenComparingInt(TableRow::tag))) {
+        SortedRows unpaired =
+            new SortedRows(own.unit().path(), BY_NAME.thenComparingInt(TableRow::tag))) {
       long[] found = {0};
-      LastVersion.Visitor add = (row, listed) -> {
-        if (listed) {
-          both.add(row.tagged(EARLIER));
-          found[0]++;
-        }
-      };
+      LastVersion.Visitor add =
+          (row, listed) -> {
+            if (listed) {
+              both.add(row.tagged(EARLIER));
+              found[0]++;
+            }
+          };
       last.visitKept(own, add);
       if (found[0] < last.rows()) {
         last.visitSaved(add);
@@ -39,13 +41,15 @@ final class NamedRowTimes {
         if (row.tag() == EARLIER) {
           gone = row;
         } else {
-          action.accept(gone != null && gone.name().equals(row.name()) ? row.dated(gone.timeMillis()) : row);
+          action.accept(
+              gone != null && gone.name().equals(row.name()) ? row.dated(gone.timeMillis()) : row);
         }
       }
     }
   }
 
-  private static void pair(Iterator<TableRow> byFact, Consumer<TableRow> paired, Consumer<TableRow> unpaired) {
+  private static void pair(
+      Iterator<TableRow> byFact, Consumer<TableRow> paired, Consumer<TableRow> unpaired) {
     TableRow old = null;
     while (byFact.hasNext()) {
       TableRow row = byFact.next();

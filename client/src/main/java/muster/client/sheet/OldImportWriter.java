@@ -1,7 +1,5 @@
 package muster.client.sheet;
 
-import muster.proof.merge.SheetSample;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.Closeable;
@@ -13,6 +11,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -23,6 +22,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.SheetSample;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,9 @@ import org.jspecify.annotations.Nullable;
  * rows.
  */
 final class OldImportWriter implements Closeable {
-  /** So many of a sample's marks are those of 0.3. The others also match a copy with other cells. */
+  /**
+   * So many of a sample's marks are those of 0.3. The others also match a copy with other cells.
+   */
   static final int OLD_MARKS = 12;
 
   private static final int SUFFIX_DIGITS = 8;

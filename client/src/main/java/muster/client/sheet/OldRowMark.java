@@ -14,8 +14,9 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 
 /**
- * Stands for a row in the sample of an import of 0.3, so it must not change. It covers what is added and every cell, but not the
- * headings, how the time was read, or how a spreadsheet spells dates and numbers.
+ * Stands for a row in the sample of an import of 0.3, so it must not change. It covers what is
+ * added and every cell, but not the headings, how the time was read, or how a spreadsheet spells
+ * dates and numbers.
  */
 final class OldRowMark {
   private static final List<String> MONTHS =

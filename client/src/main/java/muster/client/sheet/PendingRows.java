@@ -39,7 +39,12 @@ final class PendingRows implements Closeable {
 
   /** Takes all the rows but those that the sheet has already, and older ones that are skipped. */
   void select(
-      ImportRequest request, Write plan, CheckedRows rows, KnownImports known, OwnRecords own, @Nullable SavedRecords hub)
+      ImportRequest request,
+      Write plan,
+      CheckedRows rows,
+      KnownImports known,
+      OwnRecords own,
+      @Nullable SavedRecords hub)
       throws IOException {
     KnownImport replaced = plan.replaced();
     List<KnownImport> heads = known.headsOf(request.kind, plan.sheet());
@@ -71,13 +76,14 @@ final class PendingRows implements Closeable {
       }
       Consumer<TableRow> named = last == null ? filter::add : kept::addNewRow;
       boolean untimedAdds = rows.description().addsWithoutTimes();
-LastVersion earlier = untimedAdds ? LastVersion.of(request.kind, plan, known, own, hub) : null;
-if (untimedAdds && request.nameBy.isEmpty()) {
+      LastVersion earlier =
+          untimedAdds ? LastVersion.of(request.kind, plan, known, own, hub) : null;
+      if (untimedAdds && request.nameBy.isEmpty()) {
         try (LedgerRows ledger = new LedgerRows(own)) {
           ledger.forEach(rows, seed, earlier, last != null, named);
         }
-} else if (earlier != null) {
-NamedRowTimes.forEach(rows, earlier, own, named);
+      } else if (earlier != null) {
+        NamedRowTimes.forEach(rows, earlier, own, named);
       } else {
         rows.forEach(seed, named);
       }

@@ -76,11 +76,14 @@ final class RowAlignment {
     for (; news.hasNext(); news.next()) {
       gained++;
     }
-    return gained == 0 ? List.of() : List.of(new Block(0, gained), new Block(same, same + gained), Block.NONE);
+    return gained == 0
+        ? List.of()
+        : List.of(new Block(0, gained), new Block(same, same + gained), Block.NONE);
   }
 
   /** Returns whether the old rows are a subsequence of the new ones outside a block. */
-  private static boolean embed(Block inserted,
+  private static boolean embed(
+      Block inserted,
       Iterable<TableRow> olds,
       Iterable<TableRow> news,
       BiConsumer<@Nullable TableRow, @Nullable TableRow> pairs) {

@@ -17,12 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param order rises through the file. An inserted row gets a fraction, so that no other changes.
  * @param others a hash of its cells but the amount
  * @param sinceMillis the time of the first file that had it, with whatever amount or key
- * @param keyMended whether its key was another. It is then dated {@code sinceMillis}, so that it does not pass for a
- *     delivery that came after a count.
+ * @param keyMended whether its key was another. It is then dated {@code sinceMillis}, so that it
+ *     does not pass for a delivery that came after a count.
  */
 record RowPlace(BigDecimal order, int others, long sinceMillis, boolean keyMended) {
   private static final Pattern BLOB =
-      Pattern.compile("(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) (-?[0-9]{1,18})( mended)?");
+      Pattern.compile(
+          "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) (-?[0-9]{1,18})( mended)?");
 
   static RowPlace of(Row row, String amountColumn, long fileMillis) {
     List<String> cells = new ArrayList<>(row.texts());
@@ -36,12 +37,17 @@ record RowPlace(BigDecimal order, int others, long sinceMillis, boolean keyMende
   static @Nullable RowPlace decode(byte[] blob) {
     Matcher form = BLOB.matcher(new String(blob, UTF_8));
     return form.matches()
-        ? new RowPlace(new BigDecimal(form.group(1)), HexFormat.fromHexDigits(form.group(2)), Long.parseLong(form.group(3)), form.group(4) != null)
+        ? new RowPlace(
+            new BigDecimal(form.group(1)),
+            HexFormat.fromHexDigits(form.group(2)),
+            Long.parseLong(form.group(3)),
+            form.group(4) != null)
         : null;
   }
 
   byte[] encode() {
-    String text = order.toPlainString() + " " + HexFormat.of().toHexDigits(others) + " " + sinceMillis;
+    String text =
+        order.toPlainString() + " " + HexFormat.of().toHexDigits(others) + " " + sinceMillis;
     return (keyMended ? text + " mended" : text).getBytes(UTF_8);
   }
 

@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.function.Consumer;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
 
 /** What a complete read at a hub shows. {@link HubRecords} reads it from one. */
@@ -9,8 +10,8 @@ public interface SavedRecords {
   /** Gives every record of a unit, of every branch, counted or not, in the order of their ids. */
   void visitLog(long unit, Consumer<Report> visitor) throws IOException;
 
-  /** Gives every record of a kind, counted or not. */
-  void visitKind(String kind, Consumer<Report> visitor) throws IOException;
+  /** Gives every record of some keys, counted or not. */
+  void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException;
 
   /** Gives the sheet records that compete to say which version of a sheet counts. */
   void visitVersions(String kind, String sheet, Consumer<Report> visitor) throws IOException;

@@ -70,9 +70,9 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
   @Override
   public Iterator<TableRow> iterator() {
     if (!heldInOrder) {
- held.sort(order);
- heldInOrder = true;
-}
+      held.sort(order);
+      heldInOrder = true;
+    }
     if (file == null) {
       return held.iterator();
     }

@@ -1,15 +1,15 @@
 package muster.client.sheet;
 
-import muster.proof.crypto.Hash;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Base64;
-import java.util.Arrays;
 import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Base64;
 import java.util.Comparator;
+import java.util.Objects;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row on its way from a file, or from the log, to be compared or written.
@@ -23,7 +23,14 @@ import muster.proof.log.FieldRecord;
  * @param place null unless it is an add with no time, and no name from a column
  */
 record TableRow(
-    String key, String value, long timeMillis, String name, long number, long cells, int tag, @Nullable RowPlace place) {
+    String key,
+    String value,
+    long timeMillis,
+    String name,
+    long number,
+    long cells,
+    int tag,
+    @Nullable RowPlace place) {
   /** Brings a key's rows together, and among those the rows with one name. */
   static final Comparator<TableRow> BY_KEY =
       (one, other) -> {
@@ -33,13 +40,21 @@ record TableRow(
         return order != 0 ? order : one.value.compareTo(other.value);
       };
 
-  TableRow(String key, String value, long timeMillis, String name, long number, long cells, int tag) {
+  TableRow(
+      String key, String value, long timeMillis, String name, long number, long cells, int tag) {
     this(key, value, timeMillis, name, number, cells, tag, null);
   }
 
   static TableRow of(FieldRecord record, long timeMillis, int tag) {
     return new TableRow(
-        record.key(), record.valueText(), timeMillis, record.details().name(), 0, 0, tag, record.details().row() == null ? null : RowPlace.decode(record.blob()));
+        record.key(),
+        record.valueText(),
+        timeMillis,
+        record.details().name(),
+        0,
+        0,
+        tag,
+        record.details().row() == null ? null : RowPlace.decode(record.blob()));
   }
 
   static TableRow read(Decoder in) {
@@ -51,14 +66,20 @@ record TableRow(
         in.text(limit),
         in.varint(),
         in.i64(),
-        (int) in.i64(), in.bool() ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), in.i64(), in.bool()) : null);
+        (int) in.i64(),
+        in.bool()
+            ? new RowPlace(new BigDecimal(in.text(limit)), (int) in.i64(), in.i64(), in.bool())
+            : null);
   }
 
   void write(Encoder out) {
     out.text(key).text(value).i64(timeMillis).text(name).varint(number).i64(cells).i64(tag);
     out.bool(place != null);
     if (place != null) {
-      out.text(place.order().toPlainString()).i64(place.others()).i64(place.sinceMillis()).bool(place.keyMended());
+      out.text(place.order().toPlainString())
+          .i64(place.others())
+          .i64(place.sinceMillis())
+          .bool(place.keyMended());
     }
   }
 
@@ -67,7 +88,8 @@ record TableRow(
   }
 
   TableRow namedByHash(Encoder message) {
-    return named(Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
+    return named(
+        Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
   }
 
   TableRow tagged(int other) {
@@ -81,7 +103,9 @@ record TableRow(
   /** As what a row of the last version has become. It has that row's name unless it was mended. */
   TableRow succeeding(TableRow old) {
     return named(addsTheSameAs(old) ? old.name : name)
-        .placed(Objects.requireNonNull(place).succeeding(Objects.requireNonNull(old.place), !key.equals(old.key)));
+        .placed(
+            Objects.requireNonNull(place)
+                .succeeding(Objects.requireNonNull(old.place), !key.equals(old.key)));
   }
 
   TableRow dated(long millis) {

@@ -1,12 +1,12 @@
 package muster.client.carry;
 
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -219,7 +219,8 @@ class CarryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 4, 5, 6})
-  void anImportWhoseSheetRecordWasCarriedStaysWholeIfTheCutOffIsLowered(int keep) throws IOException {
+  void anImportWhoseSheetRecordWasCarriedStaysWholeIfTheCutOffIsLowered(int keep)
+      throws IOException {
     Importer importer = MemoryImports.at(depot, null, new Random(1));
     TableFile file = ledger("ledger", 7);
     importer.run(sums().sheet("s"), file);

@@ -119,10 +119,7 @@ final class DepotTruth {
         }
       }
     }
-    return byOriginal.keySet().stream()
-        .filter(meanings::containsKey)
-        .map(meanings::get)
-        .toList();
+    return byOriginal.keySet().stream().filter(meanings::containsKey).map(meanings::get).toList();
   }
 
   private static <T> Stream<T> only(Class<T> type, List<Meaning> said) {

@@ -205,12 +205,13 @@ final class ImportSite implements SavedRecords {
   }
 
   @Override
-  public void visitKind(String kind, Consumer<Report> visitor) {
- answer(new Query.History(Keys.all(kind), Page.first(Page.MAX_LIMIT).withBlobs())).forEach(row -> visitor.accept((Report) row));
-}
+  public void visitHistory(Keys keys, Consumer<Report> visitor) {
+    answer(new Query.History(keys, Page.first(Page.MAX_LIMIT).withBlobs()))
+        .forEach(row -> visitor.accept((Report) row));
+  }
 
-@Override
-public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
+  @Override
+  public void visitVersions(String kind, String sheet, Consumer<Report> visitor) {
     answer(new Query.Sheets(Keys.one(kind, sheet), Page.FIRST.withBlobs()))
         .forEach(row -> visitor.accept((Report) row));
   }

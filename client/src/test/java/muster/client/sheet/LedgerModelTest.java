@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -35,7 +35,10 @@ class LedgerModelTest {
     RIGHT,
     RIGHT_IN_DOUBT,
     WRONG_IN_DOUBT,
-    /** Mends gave the very file that inserting or sorting rows gives. Or three at once gave that of an edit which leaves the counted rows alone. */
+    /**
+     * Mends gave the very file that inserting or sorting rows gives. Or three at once gave that of
+     * an edit which leaves the counted rows alone.
+     */
     EXCUSED,
     WRONG
   }
@@ -108,10 +111,14 @@ class LedgerModelTest {
       file.add(place, habit == Habit.MENDED && random.nextInt(4) == 0 ? mistyped(row) : row);
     }
 
-    /** A row with both cells changed is, to the byte, a new one in place of one that was removed. */
+    /**
+     * A row with both cells changed is, to the byte, a new one in place of one that was removed.
+     */
     private String mistyped(String row) {
       String other = anyRow();
-      return random.nextBoolean() ? other.charAt(0) + row.substring(1) : row.charAt(0) + other.substring(1);
+      return random.nextBoolean()
+          ? other.charAt(0) + row.substring(1)
+          : row.charAt(0) + other.substring(1);
     }
 
     private String anyRow() {
@@ -141,12 +148,17 @@ class LedgerModelTest {
       }
       Files.delete(table.content());
       excused |= looksInnocent();
-if (!file.equals(imported)) { told.add(String.join("~", file)); }
+      if (!file.equals(imported)) {
+        told.add(String.join("~", file));
+      }
       imported = List.copyOf(file);
     }
 
     private boolean looksInnocent() {
-      long mended = IntStream.range(0, imported.size()).filter(row -> !imported.get(row).equals(file.get(row))).count();
+      long mended =
+          IntStream.range(0, imported.size())
+              .filter(row -> !imported.get(row).equals(file.get(row)))
+              .count();
       return (mended > 0 && (hasInOrder(imported) || looksSorted()))
           || (mended > 2 && hasInOrder(counted));
     }

@@ -122,7 +122,33 @@ class NamedSheetsTest extends OnAnImportSite {
   @Test
   void anUndoOfAMisspeltNameIsRefused() throws IOException {
     u0.load("water,100", LEDGER);
-    assertThat(u0.refusal((TableFile) null, "add --undo --sheet Ledger")).contains("the sheet ledger");
+    assertThat(u0.refusal((TableFile) null, "add --undo --sheet Ledger"))
+        .contains("the sheet ledger");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "add, '', 100",
+    "add --sheet s, '', 100",
+    "add, ' --undo', 0",
+    "add --sheet s, ' --undo', 0"
+  })
+  void aSheetThatAPlainRecordSupersedesIsConfirmedOrUndoneWithAHub(
+      String options, String undo, int sum) throws IOException {
+    TableFile file = site.sheet("water,100");
+    u0.load(file, options);
+    u1.report("note", "wrong", u0.idAt(1));
+    assertThat(site.doubts()).containsExactly("water");
+
+    u0.load(file, options + undo + " --hub");
+    assertThat(site.sureValues()).endsWith("water=" + sum);
+  }
+
+  @Test
+  void andItsEditedCopyIsNotAddedToIt() throws IOException {
+    String id = u0.load("water,100", "add").id();
+    u1.report("note", "wrong", u0.idAt(1));
+    assertThat(u0.refusal("water,100~rice,7", "add --hub")).contains("--replaces " + id);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import muster.proof.crypto.Hash;
@@ -59,7 +59,16 @@ class OldImportsTest extends OnAnImportSite {
   @Test
   void alsoIfThatUnitRunsTheReleaseBefore() throws IOException {
     byte[] sample = HexFormat.of().parseHex("0192f23325c026f936");
-    u0.write(FieldRecord.of("any", "rice", Op.ADD, 0, "import:" + FIRST + ":1", List.of(), new byte[] {'7'}, sample));
+    u0.write(
+        FieldRecord.of(
+            "any",
+            "rice",
+            Op.ADD,
+            0,
+            "import:" + FIRST + ":1",
+            List.of(),
+            new byte[] {'7'},
+            sample));
     u1.load(site.table("k,v,day~water,100,2025-02-03~rice,8,2025-02-04"), "add");
     assertThat(site.doubts()).containsExactly("rice");
   }

@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import muster.proof.log.Details;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +28,7 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.unit.UnitFolder;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -129,8 +129,14 @@ final class SiteUnit implements ImportingUnit {
     site.prove();
     write(
         FieldRecord.of(
-            ImportSite.KIND, key, Op.COUNT, site.tick(), "", List.of(),
-            String.valueOf(amount).getBytes(UTF_8), new byte[0],
+            ImportSite.KIND,
+            key,
+            Op.COUNT,
+            site.tick(),
+            "",
+            List.of(),
+            String.valueOf(amount).getBytes(UTF_8),
+            new byte[0],
             Details.NONE.withCount(Objects.requireNonNull(site.proved))));
   }
 

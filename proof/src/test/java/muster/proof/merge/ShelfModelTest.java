@@ -31,7 +31,10 @@ class ShelfModelTest {
   @EnumSource(names = {"TRUE_TIMES", "NAMED_IN_COUNTS", "BARE_LEDGER"})
   void aWrongSumIsInDoubt(Habit habit) {
     List<Outcome> outcomes = outcomes(habit);
-    assertThat(outcomes.stream().filter(one -> !one.right && one.causes.isEmpty() && !one.excused).limit(2))
+    assertThat(
+            outcomes.stream()
+                .filter(one -> !one.right && one.causes.isEmpty() && !one.excused)
+                .limit(2))
         .isEmpty();
     assertThat(outcomes)
         .anyMatch(one -> one.right && one.causes.isEmpty())
@@ -76,7 +79,8 @@ class ShelfModelTest {
         "seed %d, shelf %d:\n%s\n".formatted(seed, story.shelf(), String.join("\n", story.lines()));
     Outcome outcome = judge(transcript, story, text);
     transcript.play(List.of(story.recount().split(" ", -1)));
-    assertThat(judge(transcript, story, text)).isEqualTo(new Outcome(text, true, Set.of(), story.mendLooksInserted()));
+    assertThat(judge(transcript, story, text))
+        .isEqualTo(new Outcome(text, true, Set.of(), story.mendLooksInserted()));
     return outcome;
   }
 
@@ -86,6 +90,7 @@ class ShelfModelTest {
         List.of(String.valueOf(story.shelf())).equals(transcript.play(List.of("sum", "water"))),
         requireNonNull(transcript.play(List.of("doubts", "water"))).stream()
             .map(row -> row.substring(0, row.indexOf(':')))
-            .collect(Collectors.toSet()), story.mendLooksInserted());
+            .collect(Collectors.toSet()),
+        story.mendLooksInserted());
   }
 }

@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A random story of one shelf, and the {@link Transcript} of what three units wrote about it. It
@@ -24,9 +24,7 @@ final class ShelfStory {
     TRUE_TIMES,
     /** A late entry is dated as it is typed, and the counter names it. */
     NAMED_IN_COUNTS,
-    /**
-     * The ledger has no times and no waybills, and is imported before each count.
-     */
+    /** The ledger has no times and no waybills, and is imported before each count. */
     BARE_LEDGER,
     /** A late entry is neither dated nor named, so it has the bytes of a new delivery. */
     CARELESS
@@ -198,7 +196,8 @@ final class ShelfStory {
     boolean grown =
         last != null
             && last.rows.size() <= rows.size()
-            && rows.subList(0, last.rows.size()).equals(last.rows) && names.subList(0, last.rows.size()).equals(last.names);
+            && rows.subList(0, last.rows.size()).equals(last.rows)
+            && names.subList(0, last.rows.size()).equals(last.names);
     String part = "p" + lines.size();
     for (int i = 0; i < rows.size(); i++) {
       Delivery row = rows.get(i);
@@ -221,16 +220,21 @@ final class ShelfStory {
   /** As the importer names them, which the client's LedgerModelTest runs itself. */
   private List<String> madeNames(List<Delivery> rows, @Nullable Imported last) {
     List<Integer> amounts = rows.stream().map(Delivery::amount).toList();
-    List<Integer> before = last == null ? List.of() : last.rows.stream().map(Delivery::amount).toList();
+    List<Integer> before =
+        last == null ? List.of() : last.rows.stream().map(Delivery::amount).toList();
     List<String> taken = last == null ? List.of() : last.names;
     List<String> asMended = new ArrayList<>();
     List<String> asInserted = new ArrayList<>();
     int found = 0;
     for (int i = 0; i < rows.size(); i++) {
-      String name = amounts.stream().limit(i + 1).map(String::valueOf).collect(Collectors.joining("/"));
+      String name =
+          amounts.stream().limit(i + 1).map(String::valueOf).collect(Collectors.joining("/"));
       name += taken.contains(name) ? "@" + lines.size() : "";
       asMended.add(i < before.size() && before.get(i).equals(amounts.get(i)) ? taken.get(i) : name);
-      asInserted.add(found < before.size() && before.get(found).equals(amounts.get(i)) ? taken.get(found++) : name);
+      asInserted.add(
+          found < before.size() && before.get(found).equals(amounts.get(i))
+              ? taken.get(found++)
+              : name);
     }
     mendLooksInserted |= found == before.size() && !asInserted.equals(asMended);
     return found == before.size() ? asInserted : asMended;
