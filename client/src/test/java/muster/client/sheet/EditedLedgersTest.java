@@ -55,7 +55,7 @@ class EditedLedgersTest extends OnAnImportSite {
     SiteUnit last = play(route, versions);
     assertThat(site.doubts()).containsExactly("w");
 
-    u0.count("w", 2000);
+    last.count("w", 2000);
     String rows = versions.substring(versions.lastIndexOf(' ') + 1);
     load(last, rows + (hasNotes(rows) ? "~w,100,Fri" : "~w,100"), "");
     assertThat(site.sureValues()).endsWith("w=2100");
@@ -171,7 +171,7 @@ class EditedLedgersTest extends OnAnImportSite {
     SiteUnit unit =
         switch (route) {
           case OTHER_UNIT -> u1;
-          case AFTER_CARRY -> u0 = site.carry(u0, 1);
+          case AFTER_CARRY -> site.carry(u0, 1);
           default -> u0;
         };
     for (String rows : files.subList(1, files.size())) {
