@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -263,9 +264,11 @@ class ChangeScanTest {
   /** Notes in {@link #read} how often each record is read. */
   private ChangeScan.Found scan(RandomLogs logs, Cut now, FeedCursor cursor, Interest interest) {
     Holdings held = logs.holdings(now);
-    List<Branch> counting =
-        held.logs().stream().skip(1).flatMap(List::stream).map(this::counting).toList();
-    return new ChangeScan(held.with(counting), outlines, cursor, interest, 1_000)
+    BitSet units = new BitSet();
+    units.set(1, held.count());
+    Holdings counted =
+        held.with(units, unit -> held.branchesAt(unit).stream().map(this::counting).toList());
+    return new ChangeScan(counted, outlines, cursor, interest, 1_000)
         .upTo(now.frontier(), now.roster(), NO_NEWS);
   }
 

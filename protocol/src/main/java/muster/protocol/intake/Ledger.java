@@ -2,6 +2,8 @@ package muster.protocol.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -117,7 +119,10 @@ public final class Ledger {
   public Holdings stored() {
     Holdings held = holdings();
     if (stored == null) {
-      stored = syncedAhead.isEmpty() ? held : held.with(syncedAhead.values());
+      stored =
+          held.with(
+              ordinalsOf(syncedAhead.keySet()),
+              at -> List.of(Objects.requireNonNull(syncedAhead.get(held.unitAt(at)))));
     }
     return stored;
   }
@@ -168,7 +173,7 @@ public final class Ledger {
 
   /** The size of a log's longest branch, unsynced and unchecked records included. */
   public long writtenSize(long unit) {
-    return longest(replica.branches(unit));
+    return Branch.longest(replica.branches(unit));
   }
 
   /** Whether this very head is on the disk, where it stays if it is valid. */
@@ -292,7 +297,7 @@ public final class Ledger {
   }
 
   private void makeDurable(Write write) {
-    long size = longest(write.branches);
+    long size = Branch.longest(write.branches);
     durable.put(write.unit, write.branches);
     syncedAhead.computeIfPresent(write.unit, (_, ahead) -> ahead.size() > size ? ahead : null);
     changed.add(write.unit);
@@ -368,29 +373,14 @@ public final class Ledger {
   }
 
   private Holdings updated() {
-    List<List<Branch>> logs = new ArrayList<>(holdings.logs());
-    long[] sizes = holdings.sizes().clone();
-    List<Integer> forked = holdings.forked();
-    for (long unit : changed) {
-      int ordinal = holdings.ordinalOf(unit);
-      if (ordinal >= 0) {
-        List<Branch> branches = durableOf(unit);
-        logs.set(ordinal, branches);
-        sizes[ordinal] = longest(branches);
-        if (branches.size() > 1 && !forked.contains(ordinal)) {
-          forked = new ArrayList<>(forked);
-          forked.add(ordinal);
-        }
-      }
-    }
-    return new Holdings(
-        roster(),
-        holdings.rosterBranches(),
-        holdings.rosterForked(),
-        logs,
-        sizes,
-        forked,
-        ++changes);
+    changes++;
+    return holdings.with(ordinalsOf(changed), ordinal -> durableOf(holdings.unitAt(ordinal)));
+  }
+
+  private BitSet ordinalsOf(Collection<Long> units) {
+    BitSet ordinals = new BitSet();
+    units.stream().mapToInt(holdings::ordinalOf).filter(at -> at >= 0).forEach(ordinals::set);
+    return ordinals;
   }
 
   private Holdings rebuilt(@Nullable Roster last) {
@@ -403,7 +393,7 @@ public final class Ledger {
     List<List<Branch>> logs = new ArrayList<>();
     logs.add(durableOf(UnitId.ROSTER));
     roster.units().forEach(unit -> logs.add(durableOf(unit.id())));
-    long[] sizes = logs.stream().mapToLong(Ledger::longest).toArray();
+    long[] sizes = logs.stream().mapToLong(Branch::longest).toArray();
     List<Integer> forked =
         IntStream.range(0, sizes.length).filter(i -> logs.get(i).size() > 1).boxed().toList();
     return new Holdings(roster, branches, chosen == null, logs, sizes, forked, ++changes);
@@ -420,13 +410,5 @@ public final class Ledger {
 
   private List<Branch> durableOf(long unit) {
     return durable.getOrDefault(unit, List.of());
-  }
-
-  private static long longest(List<Branch> branches) {
-    long longest = 0;
-    for (Branch branch : branches) {
-      longest = Math.max(longest, branch.size());
-    }
-    return longest;
   }
 }

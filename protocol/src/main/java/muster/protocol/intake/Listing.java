@@ -79,12 +79,12 @@ public final class Listing {
     if (tails.isEmpty()) {
       return held;
     }
-    return held.with(shortened().stream().mapToObj(ordinal -> prefixOf(held, ordinal)).toList());
+    return held.with(shortened(), ordinal -> prefixOf(held.branchesAt(ordinal).getFirst()));
   }
 
-  private Branch prefixOf(Holdings held, int ordinal) {
-    Branch whole = held.branchesAt(ordinal).getFirst();
-    return new BranchPrefix(whole, Objects.requireNonNull(tails.get(whole.unit())).start);
+  private List<Branch> prefixOf(Branch whole) {
+    long size = Objects.requireNonNull(tails.get(whole.unit())).start;
+    return size == 0 ? List.of() : List.of(new BranchPrefix(whole, size));
   }
 
   /** Says whether records that were left out have been listed since the last call. */

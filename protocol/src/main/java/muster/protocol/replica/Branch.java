@@ -16,6 +16,15 @@ import muster.proof.tree.TreeNodes;
  * or not.
  */
 public interface Branch extends TreeNodes {
+  /** The size of a log's longest branch, or 0. */
+  static long longest(List<Branch> branches) {
+    long longest = 0;
+    for (int i = 0; i < branches.size(); i++) {
+      longest = Math.max(longest, branches.get(i).size());
+    }
+    return longest;
+  }
+
   long unit();
 
   /** The branch's place among its log's branches on this disk, from 0. Other hubs may differ. */

@@ -1,13 +1,15 @@
 package muster.protocol.view;
 
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
@@ -30,7 +32,7 @@ public final class Holdings {
   private final List<UnitInfo> units;
   private final List<Roster> rosterBranches;
   private final boolean rosterForked;
-  private final List<List<Branch>> logs;
+  private final SharedArray<List<Branch>> logs;
   private final long[] sizes;
   private final List<Integer> forked;
   private final long version;
@@ -58,7 +60,7 @@ public final class Holdings {
     this.units = roster.units();
     this.rosterBranches = rosterBranches;
     this.rosterForked = rosterForked;
-    this.logs = logs;
+    this.logs = SharedArray.copyOf(logs);
     this.sizes = sizes;
     this.forked = forked;
     this.version = version;
@@ -82,19 +84,35 @@ public final class Holdings {
     return version;
   }
 
-  /** The same, but with these branches in place of those of logs that have not forked. */
-  public Holdings with(Collection<? extends Branch> others) {
-    List<List<Branch>> otherLogs = new ArrayList<>(logs);
-    long[] otherSizes = sizes.clone();
-    for (Branch branch : others) {
-      int ordinal = ordinalOf(branch.unit());
-      if (ordinal >= 0) {
-        otherLogs.set(ordinal, branch.size() == 0 ? List.of() : List.of(branch));
-        otherSizes[ordinal] = branch.size();
-      }
+  /** The same, but with other branches for the logs at these ordinals. */
+  public Holdings with(BitSet ordinals, IntFunction<List<Branch>> logAt) {
+    if (ordinals.isEmpty()) {
+      return this;
     }
+    SharedArray<List<Branch>> otherLogs = logs.with(ordinals, logAt);
+    long[] otherSizes = sizes.clone();
+    ordinals.stream().forEach(at -> otherSizes[at] = Branch.longest(otherLogs.get(at)));
+    List<Integer> otherForked =
+        IntStream.concat(forked.stream().mapToInt(Integer::intValue), ordinals.stream())
+            .filter(ordinal -> otherLogs.get(ordinal).size() > 1)
+            .boxed()
+            .distinct()
+            .toList();
     return new Holdings(
-        roster, rosterBranches, rosterForked, otherLogs, otherSizes, forked, version);
+        roster, rosterBranches, rosterForked, otherLogs, otherSizes, otherForked, version + 1);
+  }
+
+  /**
+   * The ordinals of its logs that may differ in other holdings of the same hub, earlier or later.
+   * It is all of them if the rosters differ.
+   */
+  public BitSet changedSince(Holdings other) {
+    if (roster.entry().equals(other.roster.entry())) {
+      return logs.differences(other.logs);
+    }
+    BitSet all = new BitSet();
+    all.set(0, count());
+    return all;
   }
 
   /** The number of logs, the roster's included. */
