@@ -1,5 +1,7 @@
 package muster.client.read;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param unheardHubs hubs with no inventory that is recent enough
  * @param unaccounted units whose logs too few hubs vouch for
  * @param missing records that other hubs list, or the caller named, and this frontier lacks
- * @param silent units that have not been heard from lately
+ * @param silent units that have not been heard from lately. Of over 1,000, an answer without its proof names only some, starting with its authors.
+ * @param silentCount how many there are in all
  * @param unoffered records that a signed head promises and no hub offers
  * @param declaredLoss says that saved records may be missing, whatever the label; else null
  * @param refusals says that hubs are refusing reports, so that units may have news; else null
@@ -38,6 +41,7 @@ public record Reading(
     List<String> unaccounted,
     List<Range> missing,
     List<String> silent,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int silentCount,
     List<Range> unoffered,
     @Nullable String declaredLoss,
     @Nullable List<String> refusals,
@@ -49,6 +53,11 @@ public record Reading(
   public static final String COMPLETE = "complete";
   public static final String PROVISIONAL = "provisional";
   public static final String HISTORICAL = "historical";
+
+  /** A hub of 0.3 gives no count, and names them all. */
+  public Reading {
+    silentCount = silent == null ? silentCount : Math.max(silentCount, silent.size());
+  }
 
   /** Positions {@code from} up to but not including {@code to} of a unit's log. */
   public record Range(String unit, long from, long to) {
@@ -108,6 +117,7 @@ public record Reading(
         unaccounted,
         missing,
         silent,
+        silentCount,
         unoffered,
         declaredLoss,
         refusals,

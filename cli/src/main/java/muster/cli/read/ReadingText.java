@@ -30,7 +30,7 @@ final class ReadingText {
         });
     lines.addAll(warnings(reading));
     List<String> unoffered = reading.unoffered().stream().map(Reading.Range::text).toList();
-    lines.addAll(unheard(reading.silent(), reading.silent().size(), unoffered));
+    lines.addAll(unheard(reading.silent(), reading.silentCount(), unoffered));
     return lines;
   }
 

@@ -180,7 +180,7 @@ final class Decider {
   }
 
   private Ruling ruling(Read read, Grounds grounds, String advice) {
-    return Ruling.of(terms, known.now(), grounds, advice, unheard(read.first(), grounds));
+    return Ruling.of(terms, known.now(), grounds, advice, unheard(read.withProof(), grounds));
   }
 
   private GroundsReader reader(HubReads hub) {
@@ -198,7 +198,7 @@ final class Decider {
             .map(new Names(grounds.verdict().roster())::unit)
             .collect(Collectors.toSet());
     return new Decision.Unheard(
-        reading.silent().size(),
+        reading.silentCount(),
         reading.silent().stream()
             .sorted(Comparator.comparing(unit -> !authors.contains(unit)))
             .limit(MAX_SILENT)

@@ -36,7 +36,7 @@ final class GroundsReader {
   private static final int MAX_ROWS = 100;
 
   /** A read whose proof has passed the checker. */
-  record Read(Reading first, Grounds grounds, String advice) {
+  record Read(Reading withProof, Grounds grounds, String advice) {
     boolean isComplete() {
       return grounds.verdict().label() == Label.COMPLETE;
     }
@@ -107,7 +107,7 @@ final class GroundsReader {
         return readChecked(options, witnessMillis - nowMillis);
       }
     }
-    return new Read(readings.getFirst(), grounds, advice);
+    return new Read(readings.getLast(), grounds, advice);
   }
 
   /** The file, with what shows whether those records are new to each sum that they change. */

@@ -1,5 +1,7 @@
 package muster.hub.read;
 
+import java.util.stream.LongStream;
+import muster.proof.merge.Part;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ record Answered(
     byte @Nullable [] unitProof,
     List<JsonNode> results,
     List<KeyDoubt> doubts,
+    long[] authors,
     @Nullable Place next,
     long heldBytes) {
 
@@ -47,7 +50,8 @@ record Answered(
 
     ResultJson render = new ResultJson(proof.claim().roster(), true);
     List<JsonNode> results = new ArrayList<>();
-    long heldBytes = (long) query.length + canonical.length;
+    long[] authors = answer.results().stream().flatMapToLong(Answered::authorsOf).toArray();
+    long heldBytes = (long) Long.BYTES * authors.length + query.length + canonical.length;
     for (Result result : rendered ? answer.results() : List.<Result>of()) {
       byte[] text = render.utf8(result);
       results.add(new POJONode(new WrittenJson(text)));
@@ -60,6 +64,7 @@ record Answered(
         unitProof(asked, proof),
         results,
         doubts,
+        authors,
         answer.next(),
         heldBytes + doubts.stream().mapToLong(doubt -> 4L * doubt.text().length()).sum());
   }
@@ -70,7 +75,13 @@ record Answered(
         .noneMatch(row -> row instanceof Report report && report.id().equals(id))) {
       throw new ApiException(404, "That key has no such candidate at this frontier.");
     }
-    return new Answered(query, answer, answerHash, unitProof, results, doubts, null, heldBytes);
+    return new Answered(query, answer, answerHash, unitProof, results, doubts, authors, null, heldBytes);
+  }
+
+  private static LongStream authorsOf(Result result) {
+    return result instanceof Result.Sum sum
+        ? sum.parts().stream().mapToLong(Part::unit)
+        : result.ids().mapToLong(RecordId::unit);
   }
 
   private static byte @Nullable [] unitProof(Query asked, SharedProof proof) {

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.stream.LongStream;
 import java.util.List;
 import java.util.Objects;
 import muster.client.read.Evidence;
@@ -37,6 +38,10 @@ final class Attester {
     HubView view = state.view();
     Names names = new Names(view.roster());
     Reasons reasons = label.reasons();
+    LongStream silent =
+        page == null || includeProof
+            ? reasons.silent().stream().mapToLong(Reasons.Silence::unit)
+            : SilentUnits.named(reasons.silent(), LongStream.of(page.authors()));
     Evidence evidence =
         label.withdrawn()
             ? null
@@ -57,7 +62,8 @@ final class Attester {
         reasons.unheardHubs().stream().map(names::hub).toList(),
         names.units(reasons.unaccounted()),
         names.ranges(reasons.missing()),
-        reasons.silent().stream().map(silence -> names.unit(silence.unit())).toList(),
+        silent.mapToObj(names::unit).toList(),
+        reasons.silent().size(),
         names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
         Words.declaredLoss(basis.proof().claim().roster()),
         Refusals.in(view),
@@ -83,6 +89,7 @@ final class Attester {
         List.of(),
         names.ranges(lack.ranges),
         List.of(),
+        0,
         List.of(),
         Words.declaredLoss(view.roster()),
         Refusals.in(view),

@@ -121,6 +121,7 @@ public final class LyingReads implements Reads {
         List.of(),
         List.of(),
         reading.silent(),
+        reading.silentCount(),
         List.of(),
         reading.declaredLoss(),
         reading.refusals(),

@@ -60,12 +60,12 @@ async function read(question) {
 
 /** What a dispatcher should know even of a complete answer. */
 function cautions(pages) {
-  const [{ declared_loss: declaredLoss, refusals = [], silent, unoffered }] = pages;
+  const [{ declared_loss: declaredLoss, refusals = [], silent, silent_count: silentCount, unoffered }] = pages;
   return [
     declaredLoss,
     ...refusals,
     pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
-    silent.length && `Silent, and may know more: ${some(silent)}.`,
+    silent.length && `Silent, and may know more: ${some(silent, silentCount)}.`,
     unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
   ].filter(Boolean);
 }

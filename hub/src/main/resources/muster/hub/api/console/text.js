@@ -49,8 +49,8 @@ export function showLines(list, lines) {
 
 const MAX_NAMES = 10;
 
-export const some = (names) =>
-  names.slice(0, MAX_NAMES).join(", ") + (names.length > MAX_NAMES ? ` and ${count(names.length - MAX_NAMES)} more` : "");
+export const some = (names, total = names.length) =>
+  names.slice(0, MAX_NAMES).join(", ") + (total > MAX_NAMES ? ` and ${count(total - MAX_NAMES)} more` : "");
 
 export const count = (number) => Math.round(number).toLocaleString("en");
 

@@ -1,0 +1,26 @@
+package muster.hub.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import muster.protocol.prove.Reasons.Silence;
+import org.junit.jupiter.api.Test;
+
+class SilentUnitsTest {
+  @Test
+  void aThousandAreAllNamed() {
+    assertThat(SilentUnits.named(evenUnits(1_000), LongStream.of(8))).hasSize(1_000).isSorted();
+  }
+
+  @Test
+  void ofACrowdThoseWhoWroteTheAnswerComeFirst() {
+    assertThat(SilentUnits.named(evenUnits(15_000), LongStream.of(20_000, 7, 2, 20_000)))
+        .hasSize(100)
+        .startsWith(20_000L, 2L, 4L, 6L);
+  }
+
+  private static List<Silence> evenUnits(int count) {
+    return LongStream.rangeClosed(1, count).mapToObj(i -> new Silence(2 * i, null)).toList();
+  }
+}
