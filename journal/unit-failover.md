@@ -102,3 +102,29 @@ omitted, and 1.4 s when it withheld. It took 2.3 s when the hub's uplink fell fr
 - A first guess of 20 Mbit/s for a unit's uplink, and not 4, gained nothing.
 
 Units are spread over their homes only by quotes. We did not measure the busiest hub's share.
+
+## Whose word a unit waits on
+
+`eclipse.json` [failed its check](bugs/two-liars-hide-a-sound-hub.md). Every rule for leaving a hub rested on something that the hub controlled:
+
+| What a hub did | How long it kept the unit |
+|---|---|
+| Asked for patience | 15 s |
+| Slowed down gently, so that the unit learned to wait | 10 s, and the same again at the next bad hub |
+| Was the third bad hub, or a later one | Twice the one before, up to 30 s |
+| Saved a batch now and then | 60 s |
+| Asked for old records | Until it had them all |
+
+Lower limits would not do. An honest hub in an overload does all five, and units that left it would only add handshakes. From one hub the two cannot be told apart, so
+the unit now asks the others. `Patience` keeps, for each **other** hub, how long a wait must have lasted before that hub is worth going to:
+
+- Unknown, it is 750 ms, or more if the unit's quickest saves are long.
+- Once it has been asked, it is twice its quote, plus the patience that it asks of a newcomer. A liar can thus only keep units from itself.
+- Once it has been tried in vain, it is twice the longest wait so far. So the first round of hubs is quick, and a partition doubles the wait at each later move.
+- After three offers or five tries, the rest are taken to be no better. All is forgotten after 15 s, or longer if the trouble lasts.
+
+That replaced the learned timeout for saves, the excuse for them, and the minute of slow saves. The learned timeout for `Accepted` stays, since it finds a frozen hub in 350 ms.
+`BadHubsTest` has every pair of seven faults on a 100 ms link, each under 1.5 s for each bad hub.
+
+**What no rule can do.** A hub can take a large record as slowly as a thin link would, or a backlog at a thin link's pace. Only sending it elsewhere too would tell, and on a link that
+really is thin that doubles the time.

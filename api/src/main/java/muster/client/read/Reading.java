@@ -1,9 +1,9 @@
 package muster.client.read;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param unheardHubs hubs with no inventory that is recent enough
  * @param unaccounted units whose logs too few hubs vouch for
  * @param missing records that other hubs list, or the caller named, and this frontier lacks
- * @param silent units that have not been heard from lately. Of over 1,000, an answer without its proof names only some, starting with its authors.
+ * @param silent units that have not been heard from lately. Of over 1,000, an answer without its
+ *     proof names only some, starting with its authors.
  * @param silentCount how many there are in all
  * @param unoffered records that a signed head promises and no hub offers
  * @param declaredLoss says that saved records may be missing, whatever the label; else null

@@ -1,11 +1,10 @@
 package muster.hub.read;
 
-import java.util.stream.LongStream;
-import muster.proof.merge.Part;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import muster.client.read.ApiException;
 import muster.client.read.KeyDoubt;
 import muster.client.read.ResultJson;
@@ -14,6 +13,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.RecordId;
 import muster.proof.log.UnitProof;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Part;
 import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
@@ -75,7 +75,8 @@ record Answered(
         .noneMatch(row -> row instanceof Report report && report.id().equals(id))) {
       throw new ApiException(404, "That key has no such candidate at this frontier.");
     }
-    return new Answered(query, answer, answerHash, unitProof, results, doubts, authors, null, heldBytes);
+    return new Answered(
+        query, answer, answerHash, unitProof, results, doubts, authors, null, heldBytes);
   }
 
   private static LongStream authorsOf(Result result) {

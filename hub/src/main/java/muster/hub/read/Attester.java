@@ -1,8 +1,8 @@
 package muster.hub.read;
 
-import java.util.stream.LongStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import muster.client.read.Evidence;
 import muster.client.read.Names;
 import muster.client.read.Reading;
