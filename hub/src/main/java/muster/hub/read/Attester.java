@@ -118,7 +118,7 @@ final class Attester {
 
   private static Reasons.Range beyond(Basis basis, Head head) {
     // A head no longer than the log is on another branch, which may part from it anywhere.
-    long held = Need.sizeIn(basis.proof(), head.unit());
+    long held = basis.proof().frontier().sizeOf(head.unit());
     return new Reasons.Range(head.unit(), held < head.size() ? held : 0, head.size());
   }
 }

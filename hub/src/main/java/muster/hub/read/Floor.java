@@ -1,9 +1,11 @@
 package muster.hub.read;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import muster.proof.log.Entry;
+import java.util.Map;
+import java.util.stream.Collectors;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
@@ -23,33 +25,28 @@ final class Floor {
 
   private Floor() {}
 
-  /**
-   * By ordinal. It is never below the last proof's frontier, nor below what a waiting reader needs.
-   */
-  static long[] of(HubView view, Moment now, Frontier last, List<Need> needs) {
+  /** It is never below the last proof's frontier, nor below what a waiting reader needs. */
+  static Sizes of(HubView view, Moment now, Frontier last, List<Need> needs) {
     Holdings held = view.holdings();
     ReceivedInventory own =
         view.witnesses().get(view.hub()).arrivedBy(now.millis() - MOMENT_MILLIS);
     if (own == null || held.records() - own.records() < BUSY_RECORDS) {
       return held.sizes();
     }
-    long[] floor = Arrays.copyOf(own.sizes(), held.count());
+    BitSet newer = held.sizes().above(own.sizes());
     // What the hub held a moment ago, and no peer was known to, is in its answers all the same.
     view.own().stream()
         .filter(made -> made.inventory().counter() == own.inventory().counter())
-        .flatMapToInt(made -> made.shortened().stream())
-        .filter(ordinal -> ordinal < floor.length)
-        .forEach(ordinal -> floor[ordinal] = held.sizeAt(ordinal));
-    for (Entry entry : last.entries()) {
-      raise(floor, held.ordinalOf(entry.unit()), entry.size());
-    }
-    needs.forEach(need -> raise(floor, held.ordinalOf(need.unit()), need.size()));
-    return floor;
-  }
-
-  private static void raise(long[] floor, int ordinal, long size) {
-    if (ordinal >= 0) {
-      floor[ordinal] = Math.max(floor[ordinal], size);
-    }
+        .forEach(made -> newer.andNot(made.shortened()));
+    Map<Long, Long> needed =
+        needs.stream().collect(Collectors.toMap(Need::unit, Need::size, Math::max));
+    return held.sizes()
+        .with(
+            newer,
+            ordinal -> {
+              long unit = held.unitAt(ordinal);
+              return Math.max(
+                  own.sizeAt(ordinal), Math.max(last.sizeOf(unit), needed.getOrDefault(unit, 0L)));
+            });
   }
 }

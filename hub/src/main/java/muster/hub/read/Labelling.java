@@ -55,7 +55,7 @@ record Labelling(
     Reasons found =
         Prover.reasons(view, now, Math.min(basis.maxAgeMillis(), now.millisSince(unmet.since())));
     List<Reasons.Range> missing = new ArrayList<>(found.missing());
-    long held = Need.sizeIn(basis.proof(), unmet.unit());
+    long held = basis.proof().frontier().sizeOf(unmet.unit());
     if (held < unmet.size() && missing.stream().noneMatch(range -> range.unit() == unmet.unit())) {
       missing.add(new Reasons.Range(unmet.unit(), held, unmet.size()));
     }

@@ -1,7 +1,6 @@
 package muster.hub.read;
 
 import muster.proof.crypto.Hash;
-import muster.proof.log.Entry;
 import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
@@ -36,15 +35,6 @@ public record Need(
     Moment asOf = proof.claim().asOf();
     return asOf != null
         && asOf.monotonicNanos() - since.monotonicNanos() >= 0
-        && sizeIn(proof, unit) >= size;
-  }
-
-  /** The size of the longest branch of a log at the proof's frontier. */
-  static long sizeIn(SharedProof proof, long unit) {
-    long longest = 0;
-    for (Entry entry : proof.frontier().entriesOf(unit)) {
-      longest = Math.max(longest, entry.size());
-    }
-    return longest;
+        && proof.frontier().sizeOf(unit) >= size;
   }
 }

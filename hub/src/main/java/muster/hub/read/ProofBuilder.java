@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Proof;
+import muster.proof.log.Sizes;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
@@ -257,7 +258,7 @@ public final class ProofBuilder {
   }
 
   /** An ordinary read after a quiet spell may follow a write, so it gets all that is held. */
-  private long[] floor(HubView view, Moment now) {
+  private Sizes floor(HubView view, Moment now) {
     SharedProof last = latest;
     List<Need> needs = waiters.stream().map(Waiter::need).toList();
     return last == null || (needs.isEmpty() && now.millisSince(last.builtAt()) > QUIET_MILLIS)

@@ -59,7 +59,7 @@ final class Queries {
             new Query.Unit(names.idOf(unit), from, page);
         case Question.UnitTail(String unit, long last) -> {
           long id = names.idOf(unit);
-          yield new Query.Unit(id, Math.max(0, Need.sizeIn(proof, id) - last), page);
+          yield new Query.Unit(id, Math.max(0, proof.frontier().sizeOf(id) - last), page);
         }
       };
     } catch (IllegalArgumentException e) {

@@ -27,6 +27,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.DoubtRules;
@@ -235,7 +236,7 @@ public final class RandomLogs {
     }
     List<Integer> forked =
         IntStream.rangeClosed(1, UNITS).filter(i -> logs.get(i).size() > 1).boxed().toList();
-    return new Holdings(ROSTER, List.of(ROSTER), false, logs, sizes, forked, 0);
+    return new Holdings(ROSTER, List.of(ROSTER), false, logs, Sizes.of(sizes), forked, 0);
   }
 
   private Branch branchOf(Roster roster) {

@@ -14,6 +14,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.Genesis;
@@ -41,13 +42,13 @@ class FloorTest {
 
   @Test
   void aQuietHubLeavesNothingOut() {
-    assertThat(Floor.of(holding(2, 41, 51, 61), at(1_000), nothing, List.of()))
+    assertThat(Floor.of(holding(2, 41, 51, 61), at(1_000), nothing, List.of()).toArray())
         .containsExactly(2, 41, 51, 61);
   }
 
   @Test
   void aBusyHubKeepsWhatItHeldAMomentAgo() {
-    assertThat(Floor.of(holding(2, 900, 900, 900), at(1_000), nothing, List.of()))
+    assertThat(Floor.of(holding(2, 900, 900, 900), at(1_000), nothing, List.of()).toArray())
         .containsExactly(2, 10, 20, 30);
   }
 
@@ -56,7 +57,7 @@ class FloorTest {
     Frontier last = Frontier.of(List.of(entry(0, 77), entry(2, 8)));
     List<Need> needs = List.of(new Need(at(0), roster.units().get(1).id(), 800, null));
 
-    assertThat(Floor.of(holding(2, 900, 900, 900), at(1_000), last, needs))
+    assertThat(Floor.of(holding(2, 900, 900, 900), at(1_000), last, needs).toArray())
         .containsExactly(2, 77, 800, 30);
   }
 
@@ -67,7 +68,9 @@ class FloorTest {
     shortened.set(2);
     var made = new OwnInventory(aged.inventory(), aged.arrivedAt(), List.of(), shortened);
 
-    assertThat(Floor.of(holding(List.of(made), 2, 900, 900, 900), at(1_000), nothing, List.of()))
+    assertThat(
+            Floor.of(holding(List.of(made), 2, 900, 900, 900), at(1_000), nothing, List.of())
+                .toArray())
         .containsExactly(2, 10, 900, 30);
   }
 
@@ -81,7 +84,13 @@ class FloorTest {
     var statement =
         new Statement(Inventory.sign(none, SigningKey.generate(random), fields), standing);
     return new ReceivedInventory(
-        statement, sizes, Map.of(), new Echo(0, List.of(), 0, true), null, null, at(millis));
+        statement,
+        Sizes.of(sizes),
+        Map.of(),
+        new Echo(0, List.of(), 0, true),
+        null,
+        null,
+        at(millis));
   }
 
   private HubView holding(long... sizes) {
@@ -89,7 +98,8 @@ class FloorTest {
   }
 
   private HubView holding(List<OwnInventory> made, long... sizes) {
-    var held = new Holdings(roster, List.of(roster), false, List.of(), sizes, List.of(), 0);
+    var held =
+        new Holdings(roster, List.of(roster), false, List.of(), Sizes.of(sizes), List.of(), 0);
     var sync = new SyncStatus(List.of(), 0, null, 0, false, 0, 0, 0, SyncStatus.Refusing.NOBODY);
     return new HubView(0, true, false, held, standing, true, List.of(own), made, Map.of(), sync);
   }

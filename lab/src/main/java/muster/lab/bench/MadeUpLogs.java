@@ -19,6 +19,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -73,7 +74,7 @@ final class MadeUpLogs {
       logs.set(1 + writer, List.of(new Log(this, unit, ++sizes[1 + writer])));
     }
     return new Holdings(
-        roster, List.of(roster), false, List.copyOf(logs), sizes.clone(), List.of(), 0);
+        roster, List.of(roster), false, List.copyOf(logs), Sizes.of(sizes.clone()), List.of(), 0);
   }
 
   private List<FieldRecord> read(long unit, long from, long to) {

@@ -14,6 +14,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
@@ -79,7 +80,7 @@ final class FrozenLogs {
         held.rosterBranches(),
         held.rosterForked(),
         logs,
-        sizes,
+        Sizes.of(sizes),
         forked,
         held.version());
   }

@@ -15,6 +15,7 @@ import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
@@ -120,8 +121,10 @@ final class Judge {
     Moment now = hub.now();
     long maxAgeMillis = view.roster().maxAgeMillis();
     // Every other proof leaves out all that it may.
-    long[] floor =
-        proved.size() % 2 == 0 ? view.holdings().sizes() : new long[view.holdings().count()];
+    Sizes floor =
+        proved.size() % 2 == 0
+            ? view.holdings().sizes()
+            : Sizes.of(new long[view.holdings().count()]);
     Claim claim = Prover.proveOver(view, now, maxAgeMillis, floor);
     boolean complete = claim.completeAt(now, maxAgeMillis, view);
     world.marks.reach(complete ? "a complete read" : "a provisional read");

@@ -23,7 +23,7 @@ final class ShownRecords {
     for (int ordinal = 1; ordinal < held.count(); ordinal++) {
       long unit = held.unitAt(ordinal);
       long least = held.sizeAt(ordinal);
-      if (own != null && own.comparable(held) && ordinal < own.sizes().length) {
+      if (own != null && own.comparable(held) && ordinal < own.sizes().count()) {
         least = Math.min(least, own.sizeAt(ordinal));
       }
       if (least < beforeStart.getOrDefault(unit, 0L)) {

@@ -263,7 +263,7 @@ public final class ExtremeMessages {
 
   private Bytes growth() {
     Holdings held = view.get().holdings();
-    long[] sizes = Arrays.copyOf(held.sizes(), Math.max(held.count(), length()));
+    long[] sizes = Arrays.copyOf(held.sizes().toArray(), Math.max(held.count(), length()));
     sizes[random.nextInt(sizes.length)] = Math.max(0, number());
     Encoder out = new Encoder();
     Deltas.write(out, sizes);

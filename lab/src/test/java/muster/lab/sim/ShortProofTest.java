@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.protocol.Moment;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
@@ -67,7 +68,7 @@ class ShortProofTest {
   }
 
   private ReceivedInventory understated(ReceivedInventory honest) {
-    long[] sizes = honest.sizes().clone();
+    long[] sizes = honest.sizes().toArray();
     sizes[1] = 1;
     OwnInventory echoed =
         withTwo.own().stream()
@@ -77,7 +78,7 @@ class ShortProofTest {
     Map<Integer, List<Entry>> spelled = Map.of(1, withTwo.holdings().entriesAt(1));
     return new ReceivedInventory(
         honest.statement(),
-        sizes,
+        Sizes.of(sizes),
         spelled,
         honest.echo(),
         echoed,
@@ -101,7 +102,8 @@ class ShortProofTest {
             withTwo.sync());
     long[] floor = new long[view.holdings().count()];
     floor[1] = floorSize;
-    Claim claim = Prover.proveOver(view, stage.hub(0).now(), ScriptedCluster.MAX_AGE_MILLIS, floor);
+    Claim claim =
+        Prover.proveOver(view, stage.hub(0).now(), ScriptedCluster.MAX_AGE_MILLIS, Sizes.of(floor));
 
     assertThat(claim.asOf()).isNotNull();
     return claim.proof().frontier().entriesOf(view.holdings().unitAt(1)).getFirst().size();

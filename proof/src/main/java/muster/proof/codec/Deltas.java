@@ -1,5 +1,8 @@
 package muster.proof.codec;
 
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+
 /**
  * Packs a vector of mostly small, non-negative numbers. After the count come Elias gamma codes, in
  * turn: one more than the length of a run of zeros, then the value that ends the run.
@@ -8,55 +11,79 @@ public final class Deltas {
   private Deltas() {}
 
   public static void write(Encoder out, long[] values) {
-    out.varint(values.length);
+    BitSet all = new BitSet();
+    all.set(0, values.length);
+    write(out, values.length, all, index -> values[index]);
+  }
+
+  /** Writes a vector that is zero but at those indexes. */
+  public static void write(Encoder out, int count, BitSet indexes, IntToLongFunction valueAt) {
+    out.varint(count);
     BitWriter bits = new BitWriter(out);
-    int zeros = 0;
-    for (long value : values) {
+    int written = 0;
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      long value = valueAt.applyAsLong(index);
       if (value < 0) {
         throw new IllegalArgumentException("a delta cannot be negative: " + value);
-      } else if (value == 0) {
-        zeros++;
-      } else {
-        bits.gamma(zeros + 1L);
+      } else if (value > 0) {
+        bits.gamma(index + 1L - written);
         bits.gamma(value);
-        zeros = 0;
+        written = index + 1;
       }
     }
-    if (zeros > 0) {
-      bits.gamma(zeros + 1L);
+    if (written < count) {
+      bits.gamma(count + 1L - written);
     }
     bits.finish();
   }
 
   public static long[] read(Decoder in, int maxCount) {
-    long[] values = new long[in.count(maxCount)];
-    addBits(in, values);
+    Cursor cursor = new Cursor(in, maxCount);
+    long[] values = new long[cursor.count()];
+    for (; cursor.index() < values.length; cursor.next()) {
+      values[cursor.index()] = cursor.value();
+    }
     return values;
   }
 
-  /**
-   * Adds the deltas to {@code values}, and touches only those that grow.
-   *
-   * @throws MalformedException if their counts differ, or a sum passes 63 bits
-   */
-  public static void addTo(long[] values, Decoder in) {
-    MalformedException.require(in.varint() == values.length, "deltas do not fit their base");
-    addBits(in, values);
-  }
+  /** Steps through the values that are not zero. It starts at the first. */
+  public static final class Cursor {
+    private final int count;
+    private final BitReader bits;
+    private int index = -1;
+    private long value;
 
-  private static void addBits(Decoder in, long[] values) {
-    BitReader bits = new BitReader(in);
-    int next = 0;
-    while (next < values.length) {
-      long zeros = bits.gamma() - 1;
-      MalformedException.require(zeros <= values.length - next, "a run of zeros is too long");
-      next += (int) zeros;
-      if (next < values.length) {
-        values[next] += bits.gamma();
-        MalformedException.require(values[next++] >= 0, "a sum of deltas has more than 63 bits");
+    public Cursor(Decoder in, int maxCount) {
+      count = in.count(maxCount);
+      bits = new BitReader(in);
+      next();
+    }
+
+    public int count() {
+      return count;
+    }
+
+    /** It is the count once all has been read. */
+    public int index() {
+      return index;
+    }
+
+    public long value() {
+      return value;
+    }
+
+    public void next() {
+      if (++index < count) {
+        long zeros = bits.gamma() - 1;
+        MalformedException.require(zeros <= count - index, "a run of zeros is too long");
+        index += (int) zeros;
+      }
+      if (index < count) {
+        value = bits.gamma();
+      } else {
+        bits.finish();
       }
     }
-    bits.finish();
   }
 
   private static final class BitWriter {

@@ -53,12 +53,32 @@ public final class Frontier {
 
   /** The unit's branches; none if the frontier does not know the unit. */
   public List<Entry> entriesOf(long unit) {
-    int from = -Collections.binarySearch(entries, new Entry(unit, -1, Hash.ZERO)) - 1;
+    int from = placeOf(unit);
     int to = from;
     while (to < entries.size() && entries.get(to).unit() == unit) {
       to++;
     }
     return entries.subList(from, to);
+  }
+
+  /** The size of the unit's longest branch, or 0. */
+  public long sizeOf(long unit) {
+    long longest = 0;
+    for (int at = placeOf(unit); at < entries.size() && entries.get(at).unit() == unit; at++) {
+      longest = Math.max(longest, entries.get(at).size());
+    }
+    return longest;
+  }
+
+  /** Where the unit's entries begin, or would. Until a log forks, that is at its ordinal. */
+  private int placeOf(long unit) {
+    int guess = UnitId.ordinal(unit);
+    return guess > 0
+            && guess < entries.size()
+            && entries.get(guess).unit() == unit
+            && entries.get(guess - 1).unit() != unit
+        ? guess
+        : -Collections.binarySearch(entries, new Entry(unit, -1, Hash.ZERO)) - 1;
   }
 
   /**

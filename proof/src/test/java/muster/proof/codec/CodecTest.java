@@ -97,18 +97,6 @@ class CodecTest {
     assertThat(passed).isGreaterThan(1_000);
   }
 
-  @Test
-  void deltasAreAddedOnlyToAsManyValuesThatHaveRoomForThem() {
-    long[] values = {7, 7, 7, 7, 7};
-    Deltas.addTo(values, hex("057950"));
-
-    assertThat(values).containsExactly(7, 7, 8, 12, 7);
-    assertThatThrownBy(() -> Deltas.addTo(new long[4], hex("057950")))
-        .isInstanceOf(MalformedException.class);
-    assertThatThrownBy(() -> Deltas.addTo(new long[] {0, 0, Long.MAX_VALUE, 0, 0}, hex("057950")))
-        .isInstanceOf(MalformedException.class);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"057951", "0160", "010000000000000000ff", "02c0"})
   void deltasRefusePaddingOverrunsAndTruncation(String bytes) {

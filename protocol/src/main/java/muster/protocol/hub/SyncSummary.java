@@ -34,7 +34,7 @@ final class SyncSummary {
               reach,
               newest,
               peer.roundTripMillis(),
-              newest == null ? 0 : excess(held.sizes(), newest.sizes()),
+              newest == null ? 0 : held.sizes().excessOver(newest.sizes()),
               newest != null && newest.standing().lost(),
               newest == null || newest.echo().writable(),
               newest != null
@@ -68,17 +68,9 @@ final class SyncSummary {
     List<Long> beyond = new ArrayList<>(List.of(0L));
     for (WitnessLog log : logs) {
       ReceivedInventory newest = log.newest();
-      beyond.add(newest == null ? 0 : excess(newest.sizes(), held.sizes()));
+      beyond.add(newest == null ? 0 : newest.sizes().excessOver(held.sizes()));
     }
     beyond.sort(Comparator.reverseOrder());
     return beyond.get(Math.min(held.roster().quorum().liars(), beyond.size() - 1));
-  }
-
-  static long excess(long[] sizes, long[] others) {
-    long excess = 0;
-    for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
-      excess += Math.max(0, sizes[ordinal] - (ordinal < others.length ? others[ordinal] : 0));
-    }
-    return excess;
   }
 }

@@ -22,6 +22,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -396,7 +397,7 @@ public final class Ledger {
     long[] sizes = logs.stream().mapToLong(Branch::longest).toArray();
     List<Integer> forked =
         IntStream.range(0, sizes.length).filter(i -> logs.get(i).size() > 1).boxed().toList();
-    return new Holdings(roster, branches, chosen == null, logs, sizes, forked, ++changes);
+    return new Holdings(roster, branches, chosen == null, logs, Sizes.of(sizes), forked, ++changes);
   }
 
   /** While the authority has not chosen, keeps to the branch in force, so no unit drops out. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
@@ -28,7 +29,7 @@ final class ExplicitEntries {
    * unless their sizes now say enough.
    */
   static Map<Integer, List<Entry>> of(
-      Holdings held, @Nullable ReceivedInventory base, long[] sizes, List<Entry> told) {
+      Holdings held, @Nullable ReceivedInventory base, Sizes sizes, List<Entry> told) {
     if (told.isEmpty() && (base == null || base.spelled().isEmpty())) {
       return Map.of();
     }
@@ -36,14 +37,14 @@ final class ExplicitEntries {
     for (Entry entry : told) {
       int ordinal = UnitId.ordinal(entry.unit());
       MalformedException.require(
-          ordinal >= 0 && ordinal < sizes.length, "a report's log is unknown");
+          ordinal >= 0 && ordinal < sizes.count(), "a report's log is unknown");
       spelled.computeIfAbsent(ordinal, _ -> new ArrayList<>()).add(entry);
     }
     spelled.values().forEach(Collections::sort);
     if (base != null) {
       base.spelled()
           .forEach((ordinal, entries) -> {
-            if (base.sizeAt(ordinal) == sizes[ordinal]) {
+            if (base.sizeAt(ordinal) == sizes.get(ordinal)) {
               spelled.putIfAbsent(ordinal, entries);
             }
           });

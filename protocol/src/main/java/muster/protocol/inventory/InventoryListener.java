@@ -1,7 +1,6 @@
 package muster.protocol.inventory;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,6 +14,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Deltas;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
@@ -147,10 +147,10 @@ public final class InventoryListener {
       return;
     }
     ReceivedInventory base = report.base() == 0 ? null : last;
-    long[] sizes = sizes(base, report.growth());
-    share.charge(sizes.length / SIZES_READ_IN_A_MICRO);
     Holdings held = ledger.holdings();
-    if (sizes.length > held.count() + MAX_UNKNOWN_LOGS) {
+    Sizes sizes = sizes(base, report.growth(), held);
+    share.charge(sizes.count() / SIZES_READ_IN_A_MICRO);
+    if (sizes.count() > held.count() + MAX_UNKNOWN_LOGS) {
       // One at a time is kept, and for long enough that the roster is pulled on its word.
       if (last != null && turn.millis() - last.arrivedAt().millis() < AUDIT_EVERY_MILLIS) {
         return;
@@ -268,7 +268,7 @@ public final class InventoryListener {
    * catching up is the cure.
    */
   private void askAboutStuckLogs() {
-    Holdings held = ledger.holdings();
+    Holdings held = ledger.stored();
     int[] listing = new int[held.count()];
     Map<Peer, List<Long>> asks = new LinkedHashMap<>();
     for (Peer peer : peers.all()) {
@@ -301,12 +301,9 @@ public final class InventoryListener {
    */
   private static List<Long> stuckLogs(ReceivedInventory aged, Holdings held, int[] listing) {
     List<Long> stuck = new ArrayList<>();
-    long[] sizes = aged.sizes();
-    for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
-      if (sizes[ordinal] > held.sizeAt(ordinal)) {
-        stuck.add(held.unitAt(ordinal));
-        listing[ordinal]++;
-      }
+    for (int ordinal : aged.sizes().above(held.sizes()).stream().toArray()) {
+      stuck.add(held.unitAt(ordinal));
+      listing[ordinal]++;
     }
     for (int ordinal : held.forked()) {
       List<Entry> spelled = aged.spelled().get(ordinal);
@@ -337,16 +334,15 @@ public final class InventoryListener {
     return true;
   }
 
-  private static long[] sizes(@Nullable ReceivedInventory base, Bytes growth) {
-    if (base == null) {
-      return Decoder.whole(growth.toArray(), in -> Deltas.read(in, Roster.MAX_UNITS + 1));
-    }
-    long[] sizes = base.sizes().clone();
-    Decoder in = new Decoder(growth.toArray());
-    Deltas.addTo(sizes, in);
-    in.end();
-    // An idle hub's inventories then share one array.
-    return Arrays.equals(sizes, base.sizes()) ? base.sizes() : sizes;
+  private Sizes sizes(@Nullable ReceivedInventory base, Bytes growth, Holdings held) {
+    ReceivedInventory own = witnesses.of(peers.self()).newest();
+    Sizes near = own == null ? held.sizes() : own.sizes();
+    return Decoder.whole(
+        growth.toArray(),
+        in ->
+            base == null
+                ? Sizes.of(Deltas.read(in, Roster.MAX_UNITS + 1))
+                : base.sizes().grown(in, near));
   }
 
   private PeerState stateOf(Peer peer) {

@@ -1,7 +1,6 @@
 package muster.protocol.inventory;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,9 +10,9 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import muster.proof.claim.Inventory;
 import muster.proof.codec.Bytes;
-import muster.proof.codec.Deltas;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.protocol.link.Peer;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.Echo;
@@ -66,7 +65,7 @@ final class ReportStream {
       counter = 0;
       spelled.clear();
     }
-    long[] before = from == null ? new long[held.count()] : from.sizes();
+    Sizes before = from == null ? Sizes.of(new long[held.count()]) : from.sizes();
     Bytes growth = growths.computeIfAbsent(counter, _ -> growth(before, held.sizes()));
     PeerMessage.Report report =
         new PeerMessage.Report(inventory, counter, growth, toSpell(held, nowMillis), echo);
@@ -100,11 +99,9 @@ final class ReportStream {
     return entries;
   }
 
-  private static Bytes growth(long[] before, long[] after) {
-    long[] growth = new long[after.length];
-    Arrays.setAll(growth, ordinal -> after[ordinal] - before[ordinal]);
+  private static Bytes growth(Sizes before, Sizes after) {
     Encoder out = new Encoder();
-    Deltas.write(out, growth);
+    after.writeGrowth(before, out);
     return Bytes.of(out.toByteArray());
   }
 }

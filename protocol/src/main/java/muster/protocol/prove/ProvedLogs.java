@@ -9,6 +9,7 @@ import muster.proof.file.ProvedLog;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -40,10 +41,10 @@ final class ProvedLogs {
    *
    * @param floor by ordinal, sizes that the frontier must reach too, as far as they are held
    */
-  static List<ProvedLog> over(Holdings held, List<ReceivedInventory> inventories, long[] floor) {
-    long[] least = floor.clone();
+  static List<ProvedLog> over(Holdings held, List<ReceivedInventory> inventories, Sizes floor) {
+    long[] least = floor.toArray();
     for (ReceivedInventory inventory : inventories) {
-      long[] listed = inventory.sizes();
+      long[] listed = inventory.sizes().toArray();
       for (int ordinal = 0; ordinal < Math.min(least.length, listed.length); ordinal++) {
         least[ordinal] = Math.max(least[ordinal], listed[ordinal]);
       }

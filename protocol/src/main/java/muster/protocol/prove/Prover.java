@@ -14,6 +14,7 @@ import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
@@ -83,7 +84,7 @@ public final class Prover {
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
    */
-  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, long[] floor) {
+  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     return claim(
         view, now, ageMillis, CurrencyEvidence.freshest(view, now, ageMillis), null, floor);
@@ -92,7 +93,7 @@ public final class Prover {
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis, Hash challenge) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
-    long[] floor = view.holdings().sizes();
+    Sizes floor = view.holdings().sizes();
     List<OwnInventory> chain = chainFrom(view, challenge);
     CurrencyEvidence currency =
         chain.isEmpty()
@@ -236,7 +237,7 @@ public final class Prover {
       long maxAgeMillis,
       @Nullable CurrencyEvidence currency,
       @Nullable Anchor anchor,
-      long[] floor) {
+      Sizes floor) {
     Holdings held = view.holdings();
     Shortfall shortfall = new Shortfall(view, now);
     if (currency == null || !shortfall.faults().isEmpty()) {

@@ -52,8 +52,11 @@ final class Needs {
 
   private double recordBytes = 700;
 
-  /** By ordinal, how far each log is known in this round to be held, parked or asked for. */
+  /** By ordinal, how far some logs are known in this round to be held, parked or asked for. */
   private long[] coveredUpTo = new long[0];
+
+  /** The ordinals of those logs. */
+  private final BitSet looked = new BitSet();
 
   Needs(Replica replica, Ledger ledger, Intake intake, ForkQuota forks) {
     this.forks = forks;
@@ -64,32 +67,32 @@ final class Needs {
 
   /** Starts a round of asking. */
   void begin() {
-    coveredUpTo = ledger.holdings().sizes().clone();
+    looked.clear();
+    if (coveredUpTo.length != ledger.stored().count()) {
+      coveredUpTo = new long[ledger.stored().count()];
+    }
   }
 
   /** The ordinals of the logs in which an inventory lists what nothing covers yet. */
   BitSet lacking(ReceivedInventory offer) {
-    BitSet lacking = new BitSet();
-    Holdings held = ledger.holdings();
+    Holdings held = ledger.stored();
     if (offer.equals(heldWhole.get(offer.hub())) || !offer.comparable(held)) {
-      return lacking;
+      return new BitSet();
     }
-    long[] theirs = offer.sizes();
-    long[] ours = held.sizes();
-    boolean whole = true;
-    for (int ordinal = 0; ordinal < theirs.length; ordinal++) {
-      if (theirs[ordinal] > ours[ordinal]) {
-        whole = false;
-        if (theirs[ordinal] > coveredUpTo[ordinal]
-            && forks.hasRoom(offer.hub(), held.unitAt(ordinal))) {
-          lacking.set(ordinal);
-        }
-      }
-    }
-    if (whole) {
+    BitSet lacking = offer.sizes().above(held.sizes());
+    if (lacking.isEmpty()) {
       heldWhole.put(offer.hub(), offer);
     }
+    for (int at = lacking.nextSetBit(0); at >= 0; at = lacking.nextSetBit(at + 1)) {
+      if (offer.sizeAt(at) <= coveredUpTo(at) || !forks.hasRoom(offer.hub(), held.unitAt(at))) {
+        lacking.clear(at);
+      }
+    }
     return lacking;
+  }
+
+  private long coveredUpTo(int ordinal) {
+    return looked.get(ordinal) ? coveredUpTo[ordinal] : ledger.stored().sizeAt(ordinal);
   }
 
   /**
@@ -101,7 +104,7 @@ final class Needs {
     long[] draws = new long[lacking.cardinality()];
     int count = 0;
     for (int ordinal = lacking.nextSetBit(0); ordinal >= 0; ) {
-      long missing = offer.sizeAt(ordinal) - coveredUpTo[ordinal];
+      long missing = offer.sizeAt(ordinal) - coveredUpTo(ordinal);
       double rank = awaited.get(ordinal) ? FIRST * missing : random.nextExponential() / missing;
       // Positive floats sort as their bits do.
       draws[count++] = (long) Float.floatToIntBits((float) rank) << Integer.SIZE | ordinal;
@@ -170,6 +173,7 @@ final class Needs {
       from = Math.max(from, span.to());
     }
     coveredUpTo[UnitId.ordinal(unit)] = from;
+    looked.set(UnitId.ordinal(unit));
     // A want for a single record passes for an audit, which no donor declines.
     long most = Math.max(2, (long) (maxBytes / recordBytes));
     boolean fits = (from - ledger.writtenSize(unit)) * recordBytes < MAX_AHEAD_BYTES;

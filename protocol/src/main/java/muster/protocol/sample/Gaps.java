@@ -33,16 +33,16 @@ final class Gaps {
               true,
               prefixWith(range, sampleContext.held())));
     }
-    long[] held = sampleContext.held().sizes();
+    long[] held = sampleContext.held().sizes().toArray();
     int[] listers = new int[held.length];
     long[] least = new long[held.length];
     for (int hub : sampleContext.neighbours()) {
       ReceivedInventory old = sampleContext.inventory(hub, GRACE_MILLIS);
-      long[] listed = old != null ? old.sizes() : new long[0];
-      for (int ordinal = 0; ordinal < listed.length; ordinal++) {
-        if (listed[ordinal] > held[ordinal]) {
+      if (old != null) {
+        for (int ordinal : old.sizes().above(sampleContext.held().sizes()).stream().toArray()) {
           boolean first = listers[ordinal]++ == 0;
-          least[ordinal] = first ? listed[ordinal] : Math.min(least[ordinal], listed[ordinal]);
+          least[ordinal] =
+              first ? old.sizeAt(ordinal) : Math.min(least[ordinal], old.sizeAt(ordinal));
         }
       }
     }

@@ -118,10 +118,7 @@ final class PeerAuditor {
 
   void tick(long elapsedMillis) {
     List.copyOf(cases.keySet()).forEach(this::review);
-    long total = 0;
-    for (long size : sampleContext.held().sizes()) {
-      total += size;
-    }
+    long total = sampleContext.held().records();
     double added = records < 0 ? 0 : Math.max(0, total - records) * 1000.0 / elapsedMillis;
     records = total;
     budget.setPerSecond(
@@ -177,7 +174,7 @@ final class PeerAuditor {
     Holdings held = sampleContext.held();
     List<Integer> ahead = new ArrayList<>();
     List<Integer> any = new ArrayList<>();
-    for (int ordinal = 1; ordinal < listed.sizes().length; ordinal++) {
+    for (int ordinal = 1; ordinal < listed.sizes().count(); ordinal++) {
       if (listed.sizeAt(ordinal) > 0 && !listed.standing().isDamaged(held.unitAt(ordinal))) {
         (listed.sizeAt(ordinal) > held.sizeAt(ordinal) ? ahead : any).add(ordinal);
       }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -33,7 +34,7 @@ public final class Holdings {
   private final List<Roster> rosterBranches;
   private final boolean rosterForked;
   private final SharedArray<List<Branch>> logs;
-  private final long[] sizes;
+  private final Sizes sizes;
   private final List<Integer> forked;
   private final long version;
   private final Map<Integer, List<Entry>> forkedEntries = new ConcurrentHashMap<>();
@@ -53,7 +54,7 @@ public final class Holdings {
       List<Roster> rosterBranches,
       boolean rosterForked,
       List<List<Branch>> logs,
-      long[] sizes,
+      Sizes sizes,
       List<Integer> forked,
       long version) {
     this.roster = roster;
@@ -90,8 +91,7 @@ public final class Holdings {
       return this;
     }
     SharedArray<List<Branch>> otherLogs = logs.with(ordinals, logAt);
-    long[] otherSizes = sizes.clone();
-    ordinals.stream().forEach(at -> otherSizes[at] = Branch.longest(otherLogs.get(at)));
+    Sizes otherSizes = sizes.with(ordinals, at -> Branch.longest(otherLogs.get(at)));
     List<Integer> otherForked =
         IntStream.concat(forked.stream().mapToInt(Integer::intValue), ordinals.stream())
             .filter(ordinal -> otherLogs.get(ordinal).size() > 1)
@@ -117,7 +117,7 @@ public final class Holdings {
 
   /** The number of logs, the roster's included. */
   public int count() {
-    return sizes.length;
+    return sizes.count();
   }
 
   public long unitAt(int ordinal) {
@@ -132,17 +132,16 @@ public final class Holdings {
 
   /** The size of a log's longest branch. */
   public long sizeAt(int ordinal) {
-    return sizes[ordinal];
+    return sizes.get(ordinal);
   }
 
-  /** The sizes by ordinal. The array is shared, and must not be changed. */
-  public long[] sizes() {
+  public Sizes sizes() {
     return sizes;
   }
 
   /** About how many records it has. */
   public long records() {
-    return ReceivedInventory.sum(sizes);
+    return sizes.sum();
   }
 
   /** The ordinals of logs with several branches. */
@@ -195,7 +194,7 @@ public final class Holdings {
   /** A branch of which the entry is a prefix. */
   public @Nullable Branch branchWith(Entry entry) {
     int ordinal = ordinalOf(entry.unit());
-    if (ordinal < 0 || entry.size() > sizes[ordinal]) {
+    if (ordinal < 0 || entry.size() > sizes.get(ordinal)) {
       return null;
     }
     Branch whole = logs.get(ordinal).size() > 1 ? forkedTips().get(entry) : null;

@@ -1,7 +1,6 @@
 package muster.protocol.view;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,7 @@ final class InventoryVerifier {
       }
       if (!isPlausible(received)) {
         received.judge(false);
-      } else if (Arrays.equals(received.sizes(), held.sizes())
+      } else if (received.sizes().differences(held.sizes()).isEmpty()
           && frontierOf(received).equals(held.frontier())) {
         judge(received, held.frontier().root());
       } else {

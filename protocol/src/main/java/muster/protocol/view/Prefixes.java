@@ -21,7 +21,7 @@ final class Prefixes {
 
   Prefixes(Holdings held) {
     this.held = held;
-    this.heldSizes = held.sizes();
+    this.heldSizes = held.sizes().toArray();
     this.whole = new Entry[held.count()];
     this.byOrdinal = new Known[held.count()];
   }

@@ -5,12 +5,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
@@ -32,8 +32,7 @@ public final class ReceivedInventory {
   }
 
   private final Statement statement;
-  private final long[] sizes;
-  private final long records;
+  private final Sizes sizes;
   private final Map<Integer, List<Entry>> spelled;
   private final Echo echo;
   private final @Nullable OwnInventory echoed;
@@ -57,7 +56,7 @@ public final class ReceivedInventory {
    */
   public ReceivedInventory(
       Statement statement,
-      long[] sizes,
+      Sizes sizes,
       Map<Integer, List<Entry>> spelled,
       Echo echo,
       @Nullable OwnInventory echoed,
@@ -65,7 +64,6 @@ public final class ReceivedInventory {
       Moment arrivedAt) {
     this.statement = statement;
     this.sizes = sizes;
-    this.records = sum(sizes);
     this.spelled = spelled;
     this.echo = echo;
     this.echoed = echoed;
@@ -89,18 +87,17 @@ public final class ReceivedInventory {
     return inventory().hub();
   }
 
-  /** The sizes by ordinal. The array is shared, and must not be changed. */
-  public long[] sizes() {
+  public Sizes sizes() {
     return sizes;
   }
 
   public long sizeAt(int ordinal) {
-    return ordinal < sizes.length ? sizes[ordinal] : 0;
+    return sizes.get(ordinal);
   }
 
   /** About how many records it lists. */
   public long records() {
-    return records;
+    return sizes.sum();
   }
 
   public Map<Integer, List<Entry>> spelled() {
@@ -137,7 +134,7 @@ public final class ReceivedInventory {
 
   /** Whether its ordinals mean the same units as ours. */
   public boolean comparable(Holdings held) {
-    return sizes.length <= held.count() && held.roster().hasPrefix(standing().roster());
+    return sizes.count() <= held.count() && held.roster().hasPrefix(standing().roster());
   }
 
   /**
@@ -145,18 +142,15 @@ public final class ReceivedInventory {
    * damaged there. Null if its frontier cannot be worked out at all.
    */
   public @Nullable BitSet gaps(Holdings held) {
-    long[] heldSizes = held.sizes();
     int last = lastLacking;
-    if (refuted()
-        || (last >= 0 && last < heldSizes.length && sizes[last] > heldSizes[last])
-        || !comparable(held)) {
+    if (refuted() || (last >= 0 && sizes.get(last) > held.sizeAt(last)) || !comparable(held)) {
       return null;
     }
-    for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
-      if (sizes[ordinal] > heldSizes[ordinal] && !spelled.containsKey(ordinal)) {
-        lastLacking = ordinal;
-        return null;
-      }
+    BitSet lacking = sizes.above(held.sizes());
+    spelled.keySet().forEach(lacking::clear);
+    if (!lacking.isEmpty()) {
+      lastLacking = lacking.nextSetBit(0);
+      return null;
     }
     for (int ordinal : held.forked()) {
       if (!spelled.containsKey(ordinal) && held.prefixAt(ordinal, sizeAt(ordinal)) == null) {
@@ -179,7 +173,7 @@ public final class ReceivedInventory {
 
   /** About how many records it lists that we lack. Sizes can hide a fork, so 0 is checked. */
   long aheadOf(Holdings held) {
-    long ahead = IntStream.range(0, sizes.length).mapToLong(log -> aheadAt(held, log)).sum();
+    long ahead = ahead(held).stream().mapToLong(log -> aheadAt(held, log)).sum();
     if (ahead > 0) {
       return ahead;
     }
@@ -187,6 +181,13 @@ public final class ReceivedInventory {
     boolean allHeld =
         comparable(held) ? gaps(held) != null && confirm(held) : held.holds(standing().roster());
     return allHeld ? 0 : 1;
+  }
+
+  /** The ordinals of the logs in which it lists what we lack. */
+  public BitSet ahead(Holdings held) {
+    BitSet ahead = sizes.above(held.sizes());
+    spelled.keySet().forEach(ordinal -> ahead.set(ordinal, aheadAt(held, ordinal) > 0));
+    return ahead;
   }
 
   /** About how many records of a log it lists that we lack. Another branch counts whole. */
@@ -214,22 +215,27 @@ public final class ReceivedInventory {
     List<Entry> entries = new ArrayList<>();
     spelled.values().forEach(entries::addAll);
     for (int ordinal : held.forked()) {
-      if (ordinal < sizes.length && !spelled.containsKey(ordinal)) {
-        entries.add(Objects.requireNonNull(held.prefixAt(ordinal, sizes[ordinal])));
+      if (ordinal < sizes.count() && !spelled.containsKey(ordinal)) {
+        entries.add(Objects.requireNonNull(held.prefixAt(ordinal, sizes.get(ordinal))));
       }
     }
     return new SizedWitness(
-        inventory(), standing(), sizes, Frontier.of(entries), echo.counter(), echo.path());
+        inventory(),
+        standing(),
+        sizes.toArray(),
+        Frontier.of(entries),
+        echo.counter(),
+        echo.path());
   }
 
   Frontier frontier(Prefixes held) {
-    List<Entry> entries = new ArrayList<>(sizes.length);
-    for (int ordinal = 0; ordinal < sizes.length; ordinal++) {
+    List<Entry> entries = new ArrayList<>(sizes.count());
+    for (int ordinal = 0; ordinal < sizes.count(); ordinal++) {
       List<Entry> whole = spelled.isEmpty() ? null : spelled.get(ordinal);
       if (whole != null) {
         entries.addAll(whole);
       } else {
-        entries.add(held.at(ordinal, sizes[ordinal]));
+        entries.add(held.at(ordinal, sizes.get(ordinal)));
       }
     }
     return Frontier.of(entries);
@@ -256,7 +262,7 @@ public final class ReceivedInventory {
 
   /** Checks all but the state root, given the frontier that it seems to list. */
   boolean plausible(Roster roster, Frontier listed) {
-    return sizes.length == roster.unitCountAt(standing().roster().size()) + 1
+    return sizes.count() == roster.unitCountAt(standing().roster().size()) + 1
         && listed.entriesOf(UnitId.ROSTER).contains(standing().roster())
         && echoHolds()
         && statement.verifies(roster);
@@ -270,14 +276,6 @@ public final class ReceivedInventory {
     return echoed == null
         || (echo.direct() != null && echo.path().isEmpty())
         || inventory().echoes(echoed.inventory().hub(), echoed.inventory().hash(), echo.path());
-  }
-
-  static long sum(long[] sizes) {
-    long sum = 0;
-    for (long size : sizes) {
-      sum += size;
-    }
-    return sum;
   }
 
   /** A checker wants each entry on a branch of its own, and only a liar lists them otherwise. */

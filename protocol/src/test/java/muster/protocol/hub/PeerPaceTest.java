@@ -2,6 +2,7 @@ package muster.protocol.hub;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.proof.log.Sizes;
 import org.junit.jupiter.api.Test;
 
 class PeerPaceTest {
@@ -9,22 +10,20 @@ class PeerPaceTest {
 
   @Test
   void aPeerThatIsAlwaysASecondBehindKeepsUpUntilItStops() {
-    pace.keepsUp(new long[] {100}, new long[] {0}, 0);
+    pace.keepsUp(Sizes.of(100), Sizes.of(0), 0);
     for (long second = 1; second < 20; second++) {
-      assertThat(
-              pace.keepsUp(
-                  new long[] {100 * second + 100}, new long[] {100 * second}, 1000 * second))
+      assertThat(pace.keepsUp(Sizes.of(100 * second + 100), Sizes.of(100 * second), 1000 * second))
           .isTrue();
     }
-    assertThat(pace.keepsUp(new long[] {2600}, new long[] {1900}, 25_000)).isFalse();
+    assertThat(pace.keepsUp(Sizes.of(2600), Sizes.of(1900), 25_000)).isFalse();
   }
 
   @Test
   void aPeerThatReturnsMustFirstCatchUp() {
-    assertThat(pace.keepsUp(new long[] {5}, new long[] {5}, 0)).isTrue();
-    assertThat(pace.keepsUp(new long[] {5}, null, 500)).isFalse();
-    assertThat(pace.keepsUp(new long[] {45}, new long[] {5}, 1_000)).isFalse();
-    assertThat(pace.keepsUp(new long[] {45}, new long[] {44}, 1_500)).isFalse();
-    assertThat(pace.keepsUp(new long[] {45}, new long[] {45}, 2_000)).isTrue();
+    assertThat(pace.keepsUp(Sizes.of(5), Sizes.of(5), 0)).isTrue();
+    assertThat(pace.keepsUp(Sizes.of(5), null, 500)).isFalse();
+    assertThat(pace.keepsUp(Sizes.of(45), Sizes.of(5), 1_000)).isFalse();
+    assertThat(pace.keepsUp(Sizes.of(45), Sizes.of(44), 1_500)).isFalse();
+    assertThat(pace.keepsUp(Sizes.of(45), Sizes.of(45), 2_000)).isTrue();
   }
 }

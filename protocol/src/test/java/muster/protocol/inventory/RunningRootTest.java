@@ -13,6 +13,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
@@ -52,7 +53,13 @@ class RunningRootTest {
     IntStream.range(0, logs.size()).filter(i -> logs.get(i).size() > 1).forEach(forked::add);
     Collections.shuffle(forked, random);
     return new Holdings(
-        roster, List.of(roster), false, List.copyOf(logs), new long[logs.size()], forked, 0);
+        roster,
+        List.of(roster),
+        false,
+        List.copyOf(logs),
+        Sizes.of(new long[logs.size()]),
+        forked,
+        0);
   }
 
   private Roster genesis() {
