@@ -30,6 +30,7 @@ public final class LinkFigures {
     figures.put("resent_bytes", use.resentBytes());
     figures.put("repeated_bytes", use.repeatedBytes());
     figures.put("repeated_record_bytes", use.repeatedRecordBytes());
+    figures.put("sent_packets", packets.packetsSent());
     figures.put("lost_packets", packets.packetsLost());
     figures.put("dropped_messages", packets.messagesDropped());
     figures.put("uplink_bytes_per_s", use.uplinkBytesPerSecond());
