@@ -1,5 +1,7 @@
 package muster.lab.standin;
 
+import muster.proof.tree.HashTree;
+import muster.proof.tree.TreeNodes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +43,8 @@ final class BundlePlan {
   /** By unit id, and then by where each run ends. */
   private final Map<Long, NavigableMap<Long, Run>> logs = new ConcurrentHashMap<>();
 
-  private final List<Due> bundles;
+  private final Map<Long, HashTree> trees = new ConcurrentHashMap<>();
+private final List<Due> bundles;
 
   BundlePlan(Script script, ClusterPlan cluster, Roster roster, int realHub, int everyMillis) {
     this.script = script;
@@ -66,29 +69,30 @@ final class BundlePlan {
     return bundles;
   }
 
-  /** Each answer goes on to the end of a run that was planned, since only those have heads. */
+  /** Safe on any thread. */
   PeerMessage.Pulled answer(PeerMessage.Pull pull) {
     List<Run> runs = new ArrayList<>();
     long bytes = 0;
     for (Want want : pull.wants()) {
+      NavigableMap<Long, Run> log = logs.getOrDefault(want.unit(), Collections.emptyNavigableMap());
       List<FieldRecord> records = new ArrayList<>();
-      Seal seal = null;
-      for (Run run :
-          logs.getOrDefault(want.unit(), Collections.emptyNavigableMap())
-              .tailMap(want.from(), false)
-              .values()) {
-        if (run.start() >= want.size() || bytes >= pull.maxBytes()) {
-          break;
-        }
-        run.records().stream().skip(Math.max(0, want.from() - run.start())).forEach(records::add);
-        seal = run.seal();
-        bytes += run.byteSize();
+      long end = want.from();
+      for (; end < want.size() && bytes < pull.maxBytes() && log.higherKey(end) != null; end++) {
+        Run run = log.higherEntry(end).getValue();
+        records.add(run.records().get((int) (end - run.start())));
+        bytes += records.getLast().encodedSize();
       }
-      if (seal != null) {
-        runs.add(new Run(want.from(), null, records, seal));
+      if (!records.isEmpty()) {
+        TreeNodes nodes = (level, index) -> trees.computeIfAbsent(want.unit(), _ -> treeOf(log)).node(level, index);
+        runs.add(new Run(want.from(), null, records, log.ceilingEntry(end).getValue().seal().at(nodes, end)));
       }
     }
     return new PeerMessage.Pulled(pull.id(), runs);
+  }
+
+  private static HashTree treeOf(Map<Long, Run> log) {
+    return HashTree.of(
+        log.values().stream().flatMap(run -> FieldRecord.leafHashes(run.records()).stream()).toList());
   }
 
   private List<Due> bundlesOf(int origin, List<Integer> units) {

@@ -40,7 +40,9 @@ final class StandIn implements AutoCloseable {
   /** A loss may leave a gap in a log for this long. */
   private static final long GAP_NANOS = 300_000_000;
 
-  final PathToHub path;
+  private static final int PINGED_HUBS = 2;
+
+final PathToHub path;
 
   private final StandIns all;
   private final int id;
@@ -121,6 +123,13 @@ final class StandIn implements AutoCloseable {
             List.of(),
             echo(echoes)));
     told = listed.sizes();
+  }
+
+  /** With no other path in use, its pacer would take the real hub's pauses for a full uplink. */
+  void pingOthers() {
+    for (int step = 1; step <= PINGED_HUBS; step++) {
+      network.toPeer((id + step) % all.roster.hubs().size(), new Message.Ping());
+    }
   }
 
   private void handle(Event event) {
