@@ -42,10 +42,8 @@ public final class Port implements AutoCloseable {
    * While there is traffic the thread works in rounds, since waking it and those it feeds for each
    * packet would cost more than the packet does. On few cores each round also displaces a thread.
    */
-  private static final long ROUND_NANOS = Math.max(1_500_000, 4_000_000 / ProcessCpu.CORES);
-
-  /** The system counts processor time no more finely. */
-  private static final long CPU_EVERY_MICROS = 20_000;
+  private static final long ROUND_NANOS =
+      Math.max(1_500_000, 4_000_000 / Runtime.getRuntime().availableProcessors());
 
   /**
    * Past this the socket is not read, and the TLS connections' packets are dropped. It is two
@@ -96,7 +94,6 @@ public final class Port implements AutoCloseable {
   private volatile LinkState state = LinkState.UNMEASURED;
   private volatile UdpSockets sockets;
   private volatile boolean closed;
-  private long cpuDueAtMicros = Long.MIN_VALUE;
 
   /** Opens the socket. Nothing can be sent or received before {@link #bind}. */
   public Port(DatagramHooks hooks, Thread.UncaughtExceptionHandler failed) throws IOException {
@@ -321,10 +318,7 @@ public final class Port implements AutoCloseable {
     runAll(handovers);
     busy |= isBehind() || reads > 0;
     mesh.waited(leastWaitMicros.getAndSet(Long.MAX_VALUE));
-    if (nowMicros() >= cpuDueAtMicros) {
-      cpuDueAtMicros = nowMicros() + CPU_EVERY_MICROS;
-      mesh.usedCpu(ProcessCpu.nanosForEachCore(), nowMicros());
-    }
+
     busy |= unsent.retry();
     long dueAtMicros = mesh.poll(nowMicros());
     state = mesh.state();

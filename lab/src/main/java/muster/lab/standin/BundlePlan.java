@@ -1,7 +1,5 @@
 package muster.lab.standin;
 
-import muster.proof.tree.HashTree;
-import muster.proof.tree.TreeNodes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +22,9 @@ import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
+import muster.proof.tree.HashTree;
 import muster.proof.tree.Peaks;
+import muster.proof.tree.TreeNodes;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.Want;
@@ -44,7 +44,7 @@ final class BundlePlan {
   private final Map<Long, NavigableMap<Long, Run>> logs = new ConcurrentHashMap<>();
 
   private final Map<Long, HashTree> trees = new ConcurrentHashMap<>();
-private final List<Due> bundles;
+  private final List<Due> bundles;
 
   BundlePlan(Script script, ClusterPlan cluster, Roster roster, int realHub, int everyMillis) {
     this.script = script;
@@ -83,8 +83,15 @@ private final List<Due> bundles;
         bytes += records.getLast().encodedSize();
       }
       if (!records.isEmpty()) {
-        TreeNodes nodes = (level, index) -> trees.computeIfAbsent(want.unit(), _ -> treeOf(log)).node(level, index);
-        runs.add(new Run(want.from(), null, records, log.ceilingEntry(end).getValue().seal().at(nodes, end)));
+        TreeNodes nodes =
+            (level, index) ->
+                trees.computeIfAbsent(want.unit(), _ -> treeOf(log)).node(level, index);
+        runs.add(
+            new Run(
+                want.from(),
+                null,
+                records,
+                log.ceilingEntry(end).getValue().seal().at(nodes, end)));
       }
     }
     return new PeerMessage.Pulled(pull.id(), runs);
@@ -92,7 +99,9 @@ private final List<Due> bundles;
 
   private static HashTree treeOf(Map<Long, Run> log) {
     return HashTree.of(
-        log.values().stream().flatMap(run -> FieldRecord.leafHashes(run.records()).stream()).toList());
+        log.values().stream()
+            .flatMap(run -> FieldRecord.leafHashes(run.records()).stream())
+            .toList());
   }
 
   private List<Due> bundlesOf(int origin, List<Integer> units) {

@@ -42,7 +42,7 @@ final class StandIn implements AutoCloseable {
 
   private static final int PINGED_HUBS = 2;
 
-final PathToHub path;
+  final PathToHub path;
 
   private final StandIns all;
   private final int id;

@@ -27,7 +27,7 @@ import muster.protocol.wire.PeerMessage;
 public final class StandIns implements AutoCloseable {
   private static final Duration LINK_LIMIT = Duration.ofMinutes(2);
   private static final int PING_MILLIS = 30;
-private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration POLL = Duration.ofMillis(100);
 
   /** Held, since a logger that nobody refers to forgets its level. */
   private static final Logger LINK_LOG = Logger.getLogger("muster.hub.net");
@@ -74,7 +74,7 @@ private static final Duration POLL = Duration.ofMillis(100);
     }
     for (StandIn member : members) {
       threads.onLoop(member::dial);
-repeat(member::pingOthers, random.nextInt(PING_MILLIS), PING_MILLIS);
+      repeat(member::pingOthers, random.nextInt(PING_MILLIS), PING_MILLIS);
       repeat(member::report, random.nextInt(periods.reportMillis()), periods.reportMillis());
     }
     Instant deadline = Instant.now().plus(LINK_LIMIT);

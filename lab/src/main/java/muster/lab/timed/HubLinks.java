@@ -103,7 +103,7 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
 
   @Override
   public long poll(long nowMicros) {
-    mesh.usedCpu(computer.processor.usedNanos() / computer.processor.cores(), nowMicros);
+
     return mesh.poll(nowMicros);
   }
 
@@ -127,9 +127,9 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
       if (site.setting.messages().decode(frame) instanceof PeerMessage.Bundle bundle
           && bundle.origin() == origin) {
         site.trace.received(bundle.runs());
- site.trace.count("bundles_in", 1);
- site.trace.count("runs_in", bundle.runs().size());
- site.trace.count("relayed_bytes", neighbour == origin ? 0 : frame.length);
+        site.trace.count("bundles_in", 1);
+        site.trace.count("runs_in", bundle.runs().size());
+        site.trace.count("relayed_bytes", neighbour == origin ? 0 : frame.length);
         port.heldBytes += frame.length;
         long arrivedAtMicros = port.micros();
         program.loop.run(() -> {
@@ -207,8 +207,8 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
       site.trace.received(pulled.runs());
       checked(checkers.getLast(), pulled.runs(), () -> fromPeer(conduit, message));
     } else {
- site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
- program.loop.run(() -> fromPeer(conduit, message));
+      site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
+      program.loop.run(() -> fromPeer(conduit, message));
     }
   }
 

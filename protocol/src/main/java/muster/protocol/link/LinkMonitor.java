@@ -21,6 +21,9 @@ public final class LinkMonitor {
   /** The lag that sets batching is slow to move, since it is the batching that keeps it short. */
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
+  /** In that time. So a stall, however deep, lengthens batches only if it lasts. */
+  private static final double MAX_LAG_RISE_MILLIS = 15;
+
   /** The least round trip is forgotten at 1% a second, since paths change. */
   private static final double LENGTHENING_PER_MILLI = 1e-5;
 
@@ -109,7 +112,7 @@ public final class LinkMonitor {
                 LEAST_DISTANCE * roundTripMillis,
                 (double) roundTripMillis);
     usualLagMillis +=
-        (links.median(HubLoad::lagMillis) - usualLagMillis)
+        Math.min(MAX_LAG_RISE_MILLIS, links.median(HubLoad::lagMillis) - usualLagMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
     feeding.review(links, liars, roundTripMillis, progress);

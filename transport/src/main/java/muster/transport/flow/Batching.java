@@ -23,10 +23,13 @@ public record Batching(
   private static final long MAX_UNIT_MILLIS = 600;
 
   /** Timers fire this late on a healthy machine. */
-  static final long USUAL_LAG_MILLIS = 4;
+  private static final long USUAL_LAG_MILLIS = 4;
 
-  /** A unit's least wait for each millisecond of lag beyond that. */
-  private static final int UNIT_MILLIS_FOR_LAG = 12;
+  /**
+   * Beyond twice that, units wait this much more for each millisecond. A record meets the lag about
+   * ten times on its way to a proof, so gathering adds no more than the queues that it shortens.
+   */
+  private static final int UNIT_MILLIS_FOR_LAG = 10;
 
   /** Neither inventories nor units' receipts take more of the uplink than this. */
   private static final double CONTROL_SHARE = 0.2;
@@ -83,9 +86,7 @@ public record Batching(
    * @param receiptBytes what it takes to answer one batch of every busy unit
    */
   public long unitMillis(long receiptBytes) {
-    // It grows ever faster, so that busy processors are left time for the query index.
-    long excess = Math.max(0, lagMillis - USUAL_LAG_MILLIS);
-    long strained = excess * (UNIT_MILLIS_FOR_LAG + 2 * excess);
+    long strained = UNIT_MILLIS + UNIT_MILLIS_FOR_LAG * (lagMillis - 2 * USUAL_LAG_MILLIS);
     return Math.clamp(Math.max(strained, toFit(receiptBytes)), UNIT_MILLIS, MAX_UNIT_MILLIS);
   }
 

@@ -16,7 +16,6 @@ import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Endpoint;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
-import muster.transport.flow.CpuUse;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
@@ -95,7 +94,7 @@ public final class Mesh {
   private final RateMeter use;
   private final Tally tally;
   private final RateMeter arriving;
-  private final CpuUse cpu;
+
   private final RateMeter sentPackets;
   private final RateMeter lostPackets;
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
@@ -117,7 +116,7 @@ public final class Mesh {
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
     this.tally = tally;
     this.arriving = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
-    this.cpu = new CpuUse(nowMicros / 1000);
+
     this.sentPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
     this.lostPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
     this.tickAtMicros = nowMicros;
@@ -174,11 +173,6 @@ public final class Mesh {
   /** A broadcast message has waited this long between its arrival and the protocol. */
   public void waited(long micros) {
     leastWaitMicros = Math.min(leastWaitMicros, micros);
-  }
-
-  /** As {@link CpuUse#follow}. */
-  public void usedCpu(long nanosForEachCore, long nowMicros) {
-    cpu.follow(nanosForEachCore, nowMicros / 1000);
   }
 
   /** It is replaced some fifty times a second while there is traffic. */
@@ -316,7 +310,7 @@ public final class Mesh {
     double room =
         spare
             * discount(sendWaitMillis + downlinkMillis / 2 + (long) (STRAIN_WEIGHT * strainMillis));
-    int expectedMillis = Math.max(lagMillis, cpu.lagMillis(stream, nowMicros / 1000));
-    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, expectedMillis);
+
+    return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }
 }

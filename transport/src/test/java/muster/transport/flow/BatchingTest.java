@@ -3,6 +3,8 @@ package muster.transport.flow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchingTest {
   private static long bundleMillis(long lagMillis, double recordsPerSecond) {
@@ -29,6 +31,12 @@ class BatchingTest {
 
     assertThat(busy.bundleMillis(2_000)).isGreaterThan(busy.bundleMillis(100_000));
     assertThat(calm.bundleMillis(2_000)).isEqualTo(calm.bundleMillis(100_000));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 20", "8, 20", "19, 130", "40, 340", "1000, 600"})
+  void unitsGatherInProportionToTheLag(long lagMillis, long unitMillis) {
+    assertThat(new Batching(59, 80, lagMillis, 20_000, 30e6).unitMillis(0)).isEqualTo(unitMillis);
   }
 
   @Test

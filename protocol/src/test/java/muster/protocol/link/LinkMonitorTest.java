@@ -1,0 +1,39 @@
+package muster.protocol.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import muster.protocol.Moment;
+import muster.protocol.node.Turn;
+import muster.transport.flow.Batching;
+import muster.transport.flow.Feeding;
+import muster.transport.flow.FeedingChoice;
+import muster.transport.flow.HubLoad;
+import muster.transport.flow.LinkState;
+import org.junit.jupiter.api.Test;
+
+class LinkMonitorTest {
+  private final Turn turn = new Turn(new Moment(0, 0));
+  private final LinkMonitor monitor = new LinkMonitor(new Peers(0, turn), turn);
+
+  @Test
+  void aDeepStallOfHalfASecondDelaysNoUnit() {
+    assertThat(unitMillisAfter(500, 2_000)).isEqualTo(Batching.UNIT_MILLIS);
+  }
+
+  @Test
+  void aLagThatLastsMakesUnitsGatherUntilItHasGone() {
+    assertThat(unitMillisAfter(8_000, 200)).isEqualTo(600);
+    assertThat(unitMillisAfter(4_000, 0)).isEqualTo(Batching.UNIT_MILLIS);
+  }
+
+  private long unitMillisAfter(long millis, int lagMillis) {
+    monitor.measured(
+        new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, lagMillis), Map.of()));
+    for (long end = turn.millis() + millis; turn.millis() < end; ) {
+      turn.begin(new Moment((turn.millis() + 25) * 1_000_000, 0));
+      monitor.tick(0, 0, new FeedingChoice.Progress(0, 0, true, turn.millis()), 0, 0);
+    }
+    return monitor.batching().unitMillis(0);
+  }
+}
