@@ -65,7 +65,7 @@ class IntakeTest {
     Run good = run(0, 1, SMALL);
     intake.push(new Run(1, good.before(), List.of(record(11)), good.seal()));
     intake.push(run(0, 2, SMALL));
-    assertThat(intake.parked(id(0))).hasSize(2);
+    assertThat(intake.parked(id(0))).containsExactly(new Intake.Span(1, 3));
 
     intake.push(run(0, 0, SMALL));
 

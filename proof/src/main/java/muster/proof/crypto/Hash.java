@@ -69,6 +69,14 @@ public record Hash(long w0, long w1, long w2, long w3) implements Digest, Compar
     LONGS.set(target, offset + 24, w3);
   }
 
+  /** Whether {@link #fromBytes} would give this hash. */
+  public boolean isAt(byte[] bytes, int offset) {
+    return w0 == (long) LONGS.get(bytes, offset)
+        && w1 == (long) LONGS.get(bytes, offset + 8)
+        && w2 == (long) LONGS.get(bytes, offset + 16)
+        && w3 == (long) LONGS.get(bytes, offset + 24);
+  }
+
   public byte[] toArray() {
     byte[] bytes = new byte[BYTES];
     copyTo(bytes, 0);

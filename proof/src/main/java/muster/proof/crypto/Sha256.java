@@ -1,19 +1,25 @@
 package muster.proof.crypto;
 
-import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /**
  * This thread's SHA-256 state. Small fields are gathered and digested in one call. A thread has one
- * digest, so compute every input before {@link #begin}.
+ * digest, so compute every input before {@link #begin}. Once finished, it is ready for the next hash.
  */
 public final class Sha256 {
   private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final MessageDigest digest;
-  private final ByteBuffer gathered = ByteBuffer.allocate(256);
+  private final byte[] gathered = new byte[256];
+  private int gatheredBytes;
+  private boolean digesting;
 
   private Sha256() {
     try {
@@ -25,29 +31,32 @@ public final class Sha256 {
 
   public static Sha256 begin() {
     Sha256 state = LOCAL.get();
-    state.digest.reset();
-    state.gathered.clear();
+    if (state.digesting) {
+      state.digest.reset();
+      state.digesting = false;
+    }
+    state.gatheredBytes = 0;
     return state;
   }
 
   public Sha256 u8(int value) {
-    room(1).put((byte) value);
+    gathered[reserve(1)] = (byte) value;
     return this;
   }
 
   public Sha256 i64(long value) {
-    room(Long.BYTES).putLong(value);
+    LONGS.set(gathered, reserve(Long.BYTES), value);
     return this;
   }
 
   public Sha256 add(Hash hash) {
-    room(Hash.BYTES).putLong(hash.w0()).putLong(hash.w1()).putLong(hash.w2()).putLong(hash.w3());
+    hash.copyTo(gathered, reserve(Hash.BYTES));
     return this;
   }
 
   public Sha256 add(byte[] bytes, int offset, int length) {
-    if (length <= gathered.remaining()) {
-      gathered.put(bytes, offset, length);
+    if (length <= gathered.length - gatheredBytes) {
+      System.arraycopy(bytes, offset, gathered, reserve(length), length);
     } else {
       flush();
       digest.update(bytes, offset, length);
@@ -56,24 +65,33 @@ public final class Sha256 {
   }
 
   public Hash finish() {
-    flush();
-    try {
-      digest.digest(gathered.array(), 0, Hash.BYTES);
-    } catch (DigestException e) {
-      throw new IllegalStateException("the buffer always has room for a hash", e);
-    }
-    return Hash.fromBytes(gathered.array(), 0);
+    finishInto(gathered, 0);
+    return Hash.fromBytes(gathered, 0);
   }
 
-  private ByteBuffer room(int bytes) {
-    if (gathered.remaining() < bytes) {
+  /** As {@link #finish}, without allocating. */
+  public void finishInto(byte[] target, int offset) {
+    flush();
+    try {
+      digest.digest(target, offset, Hash.BYTES);
+    } catch (DigestException e) {
+      throw new IllegalArgumentException("there is no room for a hash", e);
+    }
+    digesting = false;
+  }
+
+  /** Returns where so many more bytes go. */
+  private int reserve(int bytes) {
+    if (gatheredBytes + bytes > gathered.length) {
       flush();
     }
-    return gathered;
+    gatheredBytes += bytes;
+    return gatheredBytes - bytes;
   }
 
   private void flush() {
-    digest.update(gathered.array(), 0, gathered.position());
-    gathered.clear();
+    digesting = true;
+    digest.update(gathered, 0, gatheredBytes);
+    gatheredBytes = 0;
   }
 }

@@ -37,6 +37,19 @@ public final class Signature {
     out.raw(bytes);
   }
 
+  public static Signature fromBytes(byte[] bytes, int offset) {
+    return new Signature(Arrays.copyOfRange(bytes, offset, offset + BYTES));
+  }
+
+  /** Whether {@link #fromBytes} would give this signature. */
+  public boolean isAt(byte[] other, int offset) {
+    return Arrays.equals(bytes, 0, BYTES, other, offset, offset + BYTES);
+  }
+
+  public void copyTo(byte[] target, int offset) {
+    System.arraycopy(bytes, 0, target, offset, BYTES);
+  }
+
   public byte[] toArray() {
     return bytes.clone();
   }

@@ -19,6 +19,11 @@ public final class Merkle {
     return Sha256.begin().u8(1).add(left).add(right).finish();
   }
 
+  /** The same within an array, where the right hash follows the left one. */
+  public static void node(byte[] hashes, int leftAt, int parentAt) {
+    Sha256.begin().u8(1).add(hashes, leftAt, 2 * Hash.BYTES).finishInto(hashes, parentAt);
+  }
+
   /** The root over adjacent perfect subtrees that are given largest first. */
   static Hash fold(List<Hash> peaks) {
     Hash root = peaks.isEmpty() ? EMPTY : peaks.getLast();

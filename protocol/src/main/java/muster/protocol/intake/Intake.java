@@ -48,7 +48,7 @@ public final class Intake {
   private final Map<Integer, Heard> heard = new HashMap<>();
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private final Replays replays = new Replays();
-  private final LogBytes logBytes = new LogBytes();
+  private final LogBytes logBytes;
   private boolean writable = true;
   private boolean savingStopped;
   private boolean spareRoomSpent;
@@ -62,6 +62,7 @@ public final class Intake {
     this.replica = replica;
     this.ledger = ledger;
     this.turn = turn;
+    this.logBytes = new LogBytes(ledger);
     this.reorderBuffer = new ReorderBuffer(turn);
     this.kept = new KeptRuns(replica, ledger, turn);
     this.listing = new Listing(ledger, turn);
@@ -180,7 +181,9 @@ public final class Intake {
 
   /** Takes a run that a peer pushed. One that is early waits for those before it. */
   public void push(Run run) {
-    addOrPark(run, true);
+    if (addOrPark(run, true)) {
+      return;
+    }
     // A run that cannot be taken still shows that its unit is alive.
     Heard last = lastHeard(run.unit());
     if (last == null || !last.isRecent(turn.now())) {
@@ -343,8 +346,7 @@ public final class Intake {
 
   /** What waits beyond a gap, in no order. */
   public List<Span> parked(long unit) {
-    List<Span> spans = new ArrayList<>();
-    reorderBuffer.of(unit).forEach(run -> spans.add(new Span(run.start(), run.end())));
+    List<Span> spans = new ArrayList<>(reorderBuffer.spansOf(unit));
     kept.of(unit).forEach(chain -> spans.add(new Span(chain.base().size(), chain.tip().size())));
     return spans;
   }
@@ -361,14 +363,15 @@ public final class Intake {
     resume();
   }
 
-  private void addOrPark(Run run, boolean isNews) {
+  /** Says whether the run was added. */
+  private boolean addOrPark(Run run, boolean isNews) {
     listing.fromElsewhere(run);
     if (pressure() >= 1 || run.records().isEmpty() || isTooNew(run)) {
-      return;
+      return false;
     }
     if (addUnchecked(run, isNews)) {
       unpark(run.unit());
-      return;
+      return true;
     }
     Outcome outcome = addUnasked(run);
     if (outcome == Outcome.GAP) {
@@ -376,11 +379,12 @@ public final class Intake {
     } else if (outcome == Outcome.ADDED && isNews) {
       note(run.head());
     }
+    return outcome == Outcome.ADDED;
   }
 
   /** Kept runs are let go once the log has them, so a log with any takes only checked runs. */
   private boolean addUnchecked(Run run, boolean isNews) {
-    if (!kept.of(run.unit()).isEmpty() || !unchecked.add(run, isNews)) {
+    if (kept.has(run.unit()) || !unchecked.add(run, isNews)) {
       return false;
     }
     addedBytes += run.byteSize();
@@ -413,7 +417,13 @@ public final class Intake {
   /** Hubs of the previous release could not parse it, and may still be needed. */
   private boolean isTooNew(Run run) {
     ReleaseLevel level = ledger.release();
-    return level != ReleaseLevel.NEWEST && !run.records().stream().allMatch(level::admits);
+    List<FieldRecord> records = run.records();
+    for (int i = 0; level != ReleaseLevel.NEWEST && i < records.size(); i++) {
+      if (!level.admits(records.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The authority's own forks are not limited here. */
@@ -482,6 +492,9 @@ public final class Intake {
   }
 
   private void unpark(long unit) {
+    if (!reorderBuffer.has(unit) && !kept.has(unit)) {
+      return;
+    }
     do {
       reorderBuffer.release(unit, () -> ledger.writtenSize(unit), this::addParked);
     } while (kept.joinNext(unit, run -> splice(run, _ -> false)));

@@ -86,6 +86,10 @@ final class KeptRuns {
     return bytes;
   }
 
+  boolean has(long unit) {
+    return chains > 0 && byUnit.containsKey(unit);
+  }
+
   /** A unit's chains, in order of start. */
   List<RunChain> of(long unit) {
     return keptOf(unit).stream().map(kept -> kept.chain).toList();

@@ -1,5 +1,13 @@
 package muster.protocol.intake;
 
+import muster.proof.log.Sizes;
+import muster.proof.roster.UnitInfo;
+import java.util.stream.Stream;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import muster.proof.log.Seal;
+import muster.protocol.replica.LogTable;
+import java.util.LinkedHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,7 +30,6 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
-import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
@@ -42,49 +49,59 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   /** One append, and the log after it. */
   static final class Write {
+    final LogState log;
     final long mark;
-    final long unit;
     final List<Branch> branches;
-    private boolean checked;
 
-    private Write(long mark, long unit, List<Branch> branches, boolean checked) {
-      this.mark = mark;
-      this.unit = unit;
-      this.branches = branches;
-      this.checked = checked;
+    /** The log's last. */
+    Write(LogState log) {
+      this.log = log;
+      this.mark = log.mark;
+      this.branches = log.newest;
     }
 
     /** Of an unchecked one, whose log has one branch. */
     Head head() {
       return branches.getFirst().seal().head();
     }
+
+    /** False once it has been checked or cut off. */
+    boolean isUnchecked() {
+      return !log.tail.isEmpty() && log.tail.markAt(0) <= mark;
+    }
   }
 
   private final Replica replica;
   private final StoredSeals storedSeals;
+  private final LogTable<LogState> logs = new LogTable<>();
   private final Deque<Write> unsynced = new ArrayDeque<>();
-  private final Map<Long, List<Branch>> written = new ConcurrentHashMap<>();
-  private final Map<Long, List<Branch>> durable = new HashMap<>();
 
-  /** Each log's writes since its last checked head, oldest first. */
-  private final Map<Long, List<Write>> tails = new LinkedHashMap<>();
+  /** Those of the unsynced writes whose heads have been checked. */
+  private final Queue<Write> checkedUnsynced =
+      new PriorityQueue<>(Comparator.comparingLong(write -> write.mark));
 
-  /** The logs of which more is synced than {@link #durable} has. */
-  private final Map<Long, Branch> syncedAhead = new HashMap<>();
+  /** The logs that have unchecked runs, in the order of their first. */
+  private final Set<LogState> tails = new LinkedHashSet<>();
 
-  /** The logs whose seal is that of an append since the start, which a later start could find. */
-  private final Set<Long> appended = new HashSet<>();
+  private int uncheckedRuns;
+
+  /** By ordinal on the roster in force. */
+  private List<LogState> onRoster = List.of();
 
   /** The records of the roster's written branches, by root. */
   private final Map<Hash, List<FieldRecord>> rosterRecords = new HashMap<>();
 
   private List<Roster> rosters = List.of();
-  private final List<Long> changed = new ArrayList<>();
+
+  // Each snapshot is brought up to date when it is asked for, at the ordinals that have changed.
   private Holdings holdings;
-  private @Nullable Holdings stored;
+  private Holdings stored;
+  private final BitSet heldChanged = new BitSet();
+  private final BitSet storedChanged = new BitSet();
+
   private ReleaseLevel release = ReleaseLevel.V0_3;
   private long syncedMark;
-  private long changes;
+  private long rosterChanges;
 
   /**
    * Opens a replica whose writes are all durable, and whose roster can be read and is not empty.
@@ -102,29 +119,30 @@ public final class Ledger {
     for (Branch branch : replica.branches(UnitId.ROSTER)) {
       rosterRecords.put(branch.root(), readAll(branch));
     }
-    this.holdings = rebuilt(enrolled);
+    this.holdings = rebuilt(enrolled, 1);
+    this.stored = holdings;
     reach(ReleaseLevel.highestOf(rosters));
   }
 
   /** What is durable, under heads that have been checked. */
   public Holdings holdings() {
-    if (!changed.isEmpty()) {
-      holdings = changed.contains(UnitId.ROSTER) ? rebuilt(roster()) : updated();
-      changed.clear();
-      stored = null;
+    if (heldChanged.get(UnitId.ordinal(UnitId.ROSTER))) {
+      rebuild();
+    } else if (!heldChanged.isEmpty()) {
+      holdings = holdings.with(heldChanged, ordinal -> onRoster.get(ordinal).held);
+      heldChanged.clear();
     }
     return holdings;
   }
 
   /** What is durable, checked or not. */
   public Holdings stored() {
-    Holdings held = holdings();
-    if (stored == null) {
-      stored =
-          held.with(
-              ordinalsOf(syncedAhead.keySet()),
-              at -> List.of(Objects.requireNonNull(syncedAhead.get(held.unitAt(at)))));
+    if (tails.isEmpty() && checkedUnsynced.isEmpty()) {
+      stored = holdings();
+    } else if (!storedChanged.isEmpty()) {
+      stored = stored.with(storedChanged, ordinal -> onRoster.get(ordinal).synced);
     }
+    storedChanged.clear();
     return stored;
   }
 
@@ -132,12 +150,17 @@ public final class Ledger {
     return holdings.roster();
   }
 
+  /** It grows whenever {@link #roster} may have changed. */
+  long rosterChanges() {
+    return rosterChanges;
+  }
+
   /**
    * Whether records of the roster that are written, and not yet durable, end the epoch in force or
    * put its branch in doubt. No quorum of that epoch could show such a change if it was forced.
    */
   public boolean awaitsChangeOfHubs() {
-    if (written(UnitId.ROSTER).equals(durableOf(UnitId.ROSTER))) {
+    if (written(UnitId.ROSTER).equals(heldRosters())) {
       return false;
     }
     List<Roster> branches = written(UnitId.ROSTER).stream().map(this::rosterOf).toList();
@@ -169,22 +192,20 @@ public final class Ledger {
 
   /** A log's branches under checked heads, unsynced records included. Safe on any thread. */
   public List<Branch> written(long unit) {
-    return written.getOrDefault(unit, List.of());
+    LogState log = logs.get(unit);
+    return log == null ? List.of() : log.checked;
   }
 
   /** The size of a log's longest branch, unsynced and unchecked records included. */
   public long writtenSize(long unit) {
-    return Branch.longest(replica.branches(unit));
+    LogState log = logs.get(unit);
+    return log == null ? 0 : log.size;
   }
 
   /** Whether this very head is on the disk, where it stays if it is valid. */
   public boolean hasSyncedUnchecked(Head head) {
-    for (Write write : tail(head.unit()).reversed()) {
-      if (write.head().size() <= head.size()) {
-        return write.mark <= syncedMark && write.head().equals(head);
-      }
-    }
-    return false;
+    LogState log = logs.get(head.unit());
+    return log != null && log.tail.has(head, syncedMark);
   }
 
   public boolean hasWritten(Entry entry) {
@@ -200,9 +221,10 @@ public final class Ledger {
     return entry.size() == 0;
   }
 
-  /** Writes the part of a checked run that the log lacks. The log must have no {@link #tail}. */
+  /** Writes the part of a checked run that the log lacks. The log must have no tail. */
   void append(Run run, Splice splice) {
-    if (tails.containsKey(run.unit())) {
+    LogState log = stateOf(run.unit());
+    if (!log.tail.isEmpty()) {
       throw new IllegalStateException("log " + run.unit() + " has runs that are not checked");
     }
     List<FieldRecord> records = run.records();
@@ -217,110 +239,171 @@ public final class Ledger {
     }
     replica.keepHead(
         replica.append(splice.base(), splice.position(), fresh, run.seal(), splice.after().root()));
-    written.put(run.unit(), noteWrite(run.unit(), true).branches);
-    appended.add(run.unit());
+    log.peaks = null;
+    log.appended = true;
+    noteChecked(noteAppend(log));
   }
 
   /** Writes a run with no check of its head, if it simply extends its log, and says whether. */
-  boolean appendUnchecked(Run run) {
-    List<Branch> branches = replica.branches(run.unit());
-    if (run.unit() == UnitId.ROSTER
-        || !appended.contains(run.unit())
-        || branches.size() != 1
-        || branches.getFirst().size() != run.start()
+  boolean appendUnchecked(LogState log, Run run) {
+    Head head = run.head();
+    if (log.unit == UnitId.ROSTER
+        || !log.appended
+        || log.size != run.start()
+        || log.newest.size() != 1
         || run.records().isEmpty()
-        || run.end() != run.head().size()
-        || run.sealedAfter(branches.getFirst().peaks()) == null) {
+        || run.end() != head.size()) {
       return false;
     }
-    replica.append(branches.getFirst(), run.start(), run.records(), run.seal(), run.head().root());
-    tails.computeIfAbsent(run.unit(), _ -> new ArrayList<>()).add(noteWrite(run.unit(), false));
+    Branch base = log.newest.get(0);
+    if (log.peaks == null) {
+      log.peaks = new RunningPeaks(base.peaks());
+    }
+    log.peaks.append(run.records());
+    if (!log.peaks.hasRoot(head.root())) {
+      log.peaks = null;
+      return false;
+    }
+    replica.append(base, run.start(), run.records(), run.seal(), head.root());
+    if (log.tail.isEmpty()) {
+      tails.add(log);
+    }
+    log.tail.add(head, noteAppend(log).mark);
+    uncheckedRuns++;
     return true;
   }
 
-  private Write noteWrite(long unit, boolean checked) {
-    unsynced.add(new Write(replica.mark(), unit, replica.branches(unit), checked));
-    return unsynced.getLast();
+  private Write noteAppend(LogState log) {
+    follow(log);
+    log.mark = replica.mark();
+    Write write = new Write(log);
+    unsynced.add(write);
+    return write;
   }
 
-  /** A log's unchecked writes, oldest first. */
-  List<Write> tail(long unit) {
-    return tails.getOrDefault(unit, List.of());
+  private void follow(LogState log) {
+    log.newest = replica.branches(log.unit);
+    log.size = Branch.longest(log.newest);
   }
 
-  /** The last write of each tail. */
+  /** Null if nothing is known of that log. */
+  @Nullable LogState find(long unit) {
+    return logs.get(unit);
+  }
+
+  /** For a unit of some roster, since it is never forgotten. */
+  LogState stateOf(long unit) {
+    LogState log = logs.get(unit);
+    if (log == null) {
+      log = new LogState(unit);
+      logs.put(unit, log);
+    }
+    return log;
+  }
+
+  int uncheckedRuns() {
+    return uncheckedRuns;
+  }
+
+  /** The last write of each log that has unchecked runs. */
   List<Write> newestUnchecked() {
-    return tails.values().stream().map(List::getLast).toList();
+    return tails.stream().map(Write::new).toList();
   }
 
-  /** Takes a write of a tail, and all before it, as checked. */
+  /** Takes a write that {@linkplain Write#isUnchecked was not}, and all before it, as checked. */
   void confirm(Write write) {
-    List<Write> tail = tail(write.unit);
-    tail.subList(0, tail.indexOf(write) + 1).clear();
-    if (tail.isEmpty()) {
-      tails.remove(write.unit);
-    }
-    write.checked = true;
-    written.put(write.unit, write.branches);
+    dropHeads(write.log, write.mark);
     replica.keepHead(write.branches.getFirst());
-    if (write.mark <= syncedMark) {
-      makeDurable(write);
+    noteChecked(write);
+  }
+
+  /** Gives up all but the first runs of a log's tail. The last of those has passed its check. */
+  void cutBack(LogState log, int keptRuns) {
+    if (keptRuns == 0) {
+      replica.rewind(log.checked.getFirst().seal());
+      log.mark = log.tail.markAt(0) - 1;
+    } else {
+      replica.rewind(Seal.of(log.tail.headAt(keptRuns - 1, log.unit)));
+      log.mark = log.tail.markAt(keptRuns - 1);
+    }
+    follow(log);
+    log.peaks = null;
+    dropHeads(log, Long.MAX_VALUE);
+    unsynced.removeIf(write -> write.log.equals(log) && write.mark > log.mark);
+    if (log.mark <= syncedMark) {
+      setSynced(log, log.newest);
+    }
+    noteChecked(new Write(log));
+  }
+
+  private void dropHeads(LogState log, long mark) {
+    uncheckedRuns -= log.tail.dropUpTo(mark);
+    if (log.tail.isEmpty()) {
+      tails.remove(log);
     }
   }
 
-  /** Gives up a log's tail, none of whose heads is valid. */
-  void dropTail(long unit) {
-    Branch good = written(unit).getFirst();
-    unsynced.removeAll(new HashSet<>(tail(unit)));
-    tails.remove(unit);
-    syncedAhead.computeIfPresent(unit, (_, ahead) -> ahead.size() > good.size() ? null : ahead);
-    stored = null;
-    replica.rewind(good.seal());
-    written.put(unit, replica.branches(unit));
+  private void noteChecked(Write write) {
+    write.log.checked = write.branches;
+    if (write.mark <= syncedMark) {
+      setHeld(write.log, write.branches);
+    } else {
+      checkedUnsynced.add(write);
+    }
   }
 
   /** Takes note of a sync, and says whether more is {@link #stored}. */
   public boolean synced(long mark) {
     syncedMark = Math.max(syncedMark, mark);
     boolean grown = false;
-    while (!unsynced.isEmpty() && unsynced.getFirst().mark <= mark) {
-      Write write = unsynced.removeFirst();
-      if (write.checked) {
-        makeDurable(write);
-      } else {
-        syncedAhead.put(write.unit, write.branches.getFirst());
-      }
-      stored = null;
+    while (!unsynced.isEmpty() && unsynced.element().mark <= mark) {
+      Write write = unsynced.remove();
+      setSynced(write.log, write.branches);
       grown = true;
+    }
+    while (!checkedUnsynced.isEmpty() && checkedUnsynced.element().mark <= mark) {
+      Write write = checkedUnsynced.remove();
+      setHeld(write.log, write.branches);
     }
     holdings();
     return grown;
   }
 
-  private void makeDurable(Write write) {
-    long size = Branch.longest(write.branches);
-    durable.put(write.unit, write.branches);
-    syncedAhead.computeIfPresent(write.unit, (_, ahead) -> ahead.size() > size ? ahead : null);
-    changed.add(write.unit);
+  private void setSynced(LogState log, List<Branch> branches) {
+    log.synced = branches;
+    if (log.ordinal >= 0) {
+      storedChanged.set(log.ordinal);
+    }
+  }
+
+  private void setHeld(LogState log, List<Branch> branches) {
+    log.held = branches;
+    if (log.ordinal >= 0) {
+      heldChanged.set(log.ordinal);
+    }
   }
 
   /** Cuts a unit's log back to before its damage. That log must be {@link #isSettled settled}. */
   public void forget(Damage damage) {
     replica.forget(damage);
     reload(damage.unit());
-    holdings = rebuilt(roster());
-    stored = null;
+    rebuild();
   }
 
   /** Whether every write of a log is synced and checked. */
   public boolean isSettled(long unit) {
-    return !tails.containsKey(unit) && unsynced.stream().noneMatch(write -> write.unit == unit);
+    LogState log = logs.get(unit);
+    return log == null || (log.tail.isEmpty() && log.mark <= syncedMark);
   }
 
   private void reload(long unit) {
-    written.put(unit, replica.branches(unit));
-    durable.put(unit, written(unit));
-    appended.remove(unit);
+    LogState log = stateOf(unit);
+    follow(log);
+    log.checked = log.newest;
+    log.synced = log.newest;
+    log.held = log.newest;
+    log.peaks = null;
+    log.appended = false;
   }
 
   /** Every record of a branch. */
@@ -364,40 +447,50 @@ public final class Ledger {
 
   private void dropOutgrownRosters() {
     Set<Hash> roots = new HashSet<>();
-    durableOf(UnitId.ROSTER).forEach(branch -> roots.add(branch.root()));
+    heldRosters().forEach(branch -> roots.add(branch.root()));
     for (Write write : unsynced) {
-      if (write.unit == UnitId.ROSTER) {
+      if (write.log.unit == UnitId.ROSTER) {
         write.branches.forEach(branch -> roots.add(branch.root()));
       }
     }
     rosterRecords.keySet().retainAll(roots);
   }
 
-  private Holdings updated() {
-    changes++;
-    return holdings.with(ordinalsOf(changed), ordinal -> durableOf(holdings.unitAt(ordinal)));
+  private void rebuild() {
+    holdings = rebuilt(roster(), holdings.version() + 1);
+    stored = holdings;
   }
 
-  private BitSet ordinalsOf(Collection<Long> units) {
-    BitSet ordinals = new BitSet();
-    units.stream().mapToInt(holdings::ordinalOf).filter(at -> at >= 0).forEach(ordinals::set);
-    return ordinals;
-  }
-
-  private Holdings rebuilt(@Nullable Roster last) {
-    List<Roster> branches = durableOf(UnitId.ROSTER).stream().map(this::rosterOf).toList();
+  private Holdings rebuilt(@Nullable Roster last, long version) {
+    List<Roster> branches = heldRosters().stream().map(this::rosterOf).toList();
     Roster chosen = Roster.choose(branches);
     Roster roster = chosen != null ? chosen : stayingOn(last, branches);
     rosters = branches;
     dropOutgrownRosters();
     storedSeals.check(roster).forEach(this::reload);
-    List<List<Branch>> logs = new ArrayList<>();
-    logs.add(durableOf(UnitId.ROSTER));
-    roster.units().forEach(unit -> logs.add(durableOf(unit.id())));
-    long[] sizes = logs.stream().mapToLong(Branch::longest).toArray();
+    number(roster);
+    List<List<Branch>> held = onRoster.stream().map(log -> log.held).toList();
+    long[] sizes = held.stream().mapToLong(Branch::longest).toArray();
     List<Integer> forked =
-        IntStream.range(0, sizes.length).filter(i -> logs.get(i).size() > 1).boxed().toList();
-    return new Holdings(roster, branches, chosen == null, logs, Sizes.of(sizes), forked, ++changes);
+        IntStream.range(0, sizes.length).filter(i -> held.get(i).size() > 1).boxed().toList();
+    return new Holdings(roster, branches, chosen == null, held, Sizes.of(sizes), forked, version);
+  }
+
+  /** Gives logs their ordinals on a roster, for which both snapshots begin again as what is held. */
+  private void number(Roster roster) {
+    rosterChanges++;
+    onRoster.forEach(log -> log.ordinal = -1);
+    onRoster =
+        Stream.concat(Stream.of(UnitId.ROSTER), roster.units().stream().map(UnitInfo::id))
+            .map(this::stateOf)
+            .toList();
+    heldChanged.clear();
+    storedChanged.clear();
+    for (int ordinal = 0; ordinal < onRoster.size(); ordinal++) {
+      LogState log = onRoster.get(ordinal);
+      log.ordinal = ordinal;
+      storedChanged.set(ordinal, !log.synced.equals(log.held));
+    }
   }
 
   /** While the authority has not chosen, keeps to the branch in force, so no unit drops out. */
@@ -409,7 +502,7 @@ public final class Ledger {
             .thenComparingLong(Roster::size));
   }
 
-  private List<Branch> durableOf(long unit) {
-    return durable.getOrDefault(unit, List.of());
+  private List<Branch> heldRosters() {
+    return stateOf(UnitId.ROSTER).held;
   }
 }

@@ -1,5 +1,7 @@
 package muster.protocol.intake;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,30 +13,47 @@ public final class LogBytes {
   /** What a record takes on disk beyond itself: its hashes, its table entry and its index. */
   private static final int RECORD_OVERHEAD_BYTES = 200;
 
-  private final Map<Long, Long> byUnit = new HashMap<>();
+  private final Ledger ledger;
+  private final List<LogState> takers = new ArrayList<>();
   private long total;
+
+  LogBytes(Ledger ledger) {
+    this.ledger = ledger;
+  }
 
   /** What a run's records from that position on would take. */
   public static long of(Run run, long from) {
     long bytes = 0;
-    for (FieldRecord record :
-        run.records().subList((int) (from - run.start()), run.records().size())) {
-      bytes += record.encodedSize() + RECORD_OVERHEAD_BYTES;
+    List<FieldRecord> records = run.records();
+    for (int i = (int) (from - run.start()); i < records.size(); i++) {
+      bytes += records.get(i).encodedSize() + RECORD_OVERHEAD_BYTES;
     }
     return bytes;
   }
 
   public void add(long unit, long bytes) {
-    byUnit.merge(unit, bytes, Long::sum);
+    LogState log = ledger.stateOf(unit);
+    if (log.diskBytes == 0 && bytes > 0) {
+      takers.add(log);
+    }
+    log.diskBytes += bytes;
     total += bytes;
   }
 
   public long takenBy(long unit) {
-    return byUnit.getOrDefault(unit, 0L);
+    LogState log = ledger.find(unit);
+    return log == null ? 0 : log.diskBytes;
+  }
+
+  /** How many logs have taken any. */
+  public int logs() {
+    return takers.size();
   }
 
   public Map<Long, Long> byUnit() {
-    return Collections.unmodifiableMap(byUnit);
+    Map<Long, Long> byUnit = new HashMap<>();
+    takers.forEach(log -> byUnit.put(log.unit, log.diskBytes));
+    return byUnit;
   }
 
   public long total() {

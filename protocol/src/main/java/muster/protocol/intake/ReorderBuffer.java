@@ -1,5 +1,6 @@
 package muster.protocol.intake;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,18 +49,34 @@ final class ReorderBuffer {
   /** For each unit, in order of start. */
   private final Map<Long, List<Parked>> byUnit = new LinkedHashMap<>();
 
+  /** By unit, until its runs change. The puller asks for each peer that lists the log. */
+  private final Map<Long, List<Intake.Span>> spans = new HashMap<>();
+
   private long bytes;
 
   ReorderBuffer(Turn turn) {
     this.turn = turn;
   }
 
-  /** Those that need not be pulled. */
-  List<Run> of(long unit) {
-    return byUnit.getOrDefault(unit, List.of()).stream()
-        .filter(each -> !each.doubted)
-        .map(each -> each.run)
-        .toList();
+  boolean has(long unit) {
+    return bytes > 0 && byUnit.containsKey(unit);
+  }
+
+  /** What need not be pulled, in order, with runs that meet joined. */
+  List<Intake.Span> spansOf(long unit) {
+    return has(unit) ? spans.computeIfAbsent(unit, this::join) : List.of();
+  }
+
+  private List<Intake.Span> join(long unit) {
+    List<Intake.Span> joined = new ArrayList<>();
+    for (Parked each : byUnit.getOrDefault(unit, List.of())) {
+      if (!each.doubted) {
+        boolean meets = !joined.isEmpty() && joined.getLast().to() == each.run.start();
+        long from = meets ? joined.removeLast().from() : each.run.start();
+        joined.add(new Intake.Span(from, each.run.end()));
+      }
+    }
+    return joined;
   }
 
   /** Pushed runs get half the room, so that a hub far behind still has room for what it pulls. */
@@ -77,6 +94,7 @@ final class ReorderBuffer {
     }
     waiting.add(index, new Parked(run, size, pulled, turn.millis()));
     bytes += size;
+    spans.remove(run.unit());
   }
 
   /**
@@ -94,6 +112,7 @@ final class ReorderBuffer {
         refused |= !logTakes.test(parked.run);
       }
       waiting.subList(0, reached).clear();
+      spans.remove(unit);
       if (refused) {
         waiting.forEach(each -> each.doubted = true);
       }
@@ -113,5 +132,6 @@ final class ReorderBuffer {
       waiting.removeIf(stale);
     }
     byUnit.values().removeIf(List::isEmpty);
+    spans.clear();
   }
 }

@@ -28,20 +28,11 @@ final class UncheckedRuns {
   /** After a bad head, so long with none unchecked. A liar can then disturb proofs only seldom. */
   static final long WARY_MILLIS = 600_000;
 
-  /** The key is kept, since the roster may move to a branch that lacks it while a tail waits. */
-  private record LastCheck(VerifyingKey key, long atMillis) {}
-
   private final Ledger ledger;
   private final Turn turn;
   private final Consumer<Head> heard;
-  private final Map<Long, LastCheck> lastChecks = new HashMap<>();
-
-  /** The logs whose tails show that their units are alive. */
-  private final Set<Long> news = new HashSet<>();
-
   private long waryUntilMillis = Long.MIN_VALUE;
   private boolean cutBack;
-  private int runs;
 
   UncheckedRuns(Ledger ledger, Turn turn, Consumer<Head> heard) {
     this.ledger = ledger;
@@ -50,7 +41,7 @@ final class UncheckedRuns {
   }
 
   int runs() {
-    return runs;
+    return ledger.uncheckedRuns();
   }
 
   boolean isWary() {
@@ -66,77 +57,92 @@ final class UncheckedRuns {
 
   /** A log has grown under a head that was checked. */
   void grewChecked(long unit) {
-    VerifyingKey key = Objects.requireNonNull(ledger.roster().keyOf(unit));
-    lastChecks.put(unit, new LastCheck(key, turn.millis()));
+    LogState log = ledger.stateOf(unit);
+    log.key = Objects.requireNonNull(ledger.roster().keyOf(unit));
+    log.checkedAtMillis = turn.millis();
   }
 
   /** Stores a run unchecked if that is allowed, and says whether it has. */
   boolean add(Run run, boolean isNews) {
-    LastCheck last = lastChecks.get(run.unit());
+    LogState log = ledger.find(run.unit());
     if (isWary()
-        || runs == MAX_RUNS
-        || last == null
-        || turn.millis() - last.atMillis() > RECENT_MILLIS
-        || !last.key().equals(ledger.roster().keyOf(run.unit()))
-        || !ledger.appendUnchecked(run)) {
+        || runs() == MAX_RUNS
+        || log == null
+        || turn.millis() - log.checkedAtMillis > RECENT_MILLIS
+        || !hasKeyInForce(log)
+        || !ledger.appendUnchecked(log, run)) {
       return false;
     }
-    runs++;
-    if (isNews) {
-      news.add(run.unit());
-    }
+    log.news |= isNews;
     return true;
+  }
+
+  private boolean hasKeyInForce(LogState log) {
+    if (log.keySeenAt != ledger.rosterChanges()
+        && log.key != null
+        && log.key.equals(ledger.roster().keyOf(log.unit))) {
+      log.keySeenAt = ledger.rosterChanges();
+    }
+    return log.keySeenAt == ledger.rosterChanges();
   }
 
   /** Checks the head of one write, unless its log has been settled since. */
   void check(Write write) {
-    if (ledger.tail(write.unit).contains(write) && !confirmIfSigned(write)) {
-      settle(write.unit);
+    if (!write.isUnchecked()) {
+      return;
+    }
+    if (passes(write.log, write.head())) {
+      ledger.confirm(write);
+    } else {
+      settle(write.log.unit);
     }
   }
 
   /** Keeps a log as far as its newest valid head, and says whether it had any to check. */
   boolean settle(long unit) {
-    List<Write> tail = List.copyOf(ledger.tail(unit));
-    for (Write write : tail.reversed()) {
-      if (confirmIfSigned(write)) {
-        break;
-      }
-    }
-    if (!ledger.tail(unit).isEmpty()) {
-      dropTail(unit);
-    }
-    return !tail.isEmpty();
-  }
-
-  void settleAll() {
-    ledger.newestUnchecked().forEach(write -> settle(write.unit));
-  }
-
-  private boolean confirmIfSigned(Write write) {
-    VerifyingKey key = Objects.requireNonNull(lastChecks.get(write.unit)).key();
-    if (!write.head().verifies(ledger.roster().cluster(), key)) {
+    LogState log = ledger.find(unit);
+    if (log == null || log.tail.isEmpty()) {
       return false;
     }
-    runs -= ledger.tail(write.unit).indexOf(write) + 1;
-    ledger.confirm(write);
-    lastChecks.put(write.unit, new LastCheck(key, turn.millis()));
-    if (news.remove(write.unit)) {
-      heard.accept(write.head());
+    Write newest = new Write(log);
+    if (passes(log, newest.head())) {
+      ledger.confirm(newest);
+    } else {
+      cutBack(log);
     }
     return true;
   }
 
-  private void dropTail(long unit) {
+  void settleAll() {
+    ledger.newestUnchecked().forEach(write -> settle(write.log.unit));
+  }
+
+  private boolean passes(LogState log, Head head) {
+    if (!head.verifies(ledger.roster().cluster(), Objects.requireNonNull(log.key))) {
+      return false;
+    }
+    log.checkedAtMillis = turn.millis();
+    if (log.news) {
+      log.news = false;
+      heard.accept(head);
+    }
+    return true;
+  }
+
+  /** For a log whose newest head is bad. */
+  private void cutBack(LogState log) {
+    int keptRuns = log.tail.count() - 1;
+    while (keptRuns > 0 && !passes(log, log.tail.headAt(keptRuns - 1, log.unit))) {
+      keptRuns--;
+    }
     if (!isWary()) {
       turn.warn(
           ("a hub has passed on a head that the unit of log %d did not sign; its records are"
                   + " dropped, and every head will be checked on arrival for ten minutes")
-              .formatted(unit));
+              .formatted(log.unit));
     }
-    runs -= ledger.tail(unit).size();
-    ledger.dropTail(unit);
-    news.remove(unit);
+    ledger.cutBack(log, keptRuns);
+    log.news = false;
     waryUntilMillis = turn.millis() + WARY_MILLIS;
     cutBack = true;
   }

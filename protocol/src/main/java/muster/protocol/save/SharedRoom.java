@@ -144,7 +144,7 @@ public final class SharedRoom {
    * Keeps the counts across a restart, closely enough that restarts gain a unit next to nothing.
    */
   public void save() {
-    long noteBytes = 16L * (logBytes.byUnit().size() + heard.size());
+    long noteBytes = 16L * (logBytes.logs() + heard.size());
     long dueBytes =
         Math.max(STEPS * noteBytes, Math.min(roomFor(0, _ -> 0) / STEPS, MAX_UNNOTED_BYTES));
     if (!isUnlimited() && intake.writable() && logBytes.total() - notedTotal > dueBytes) {
