@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
@@ -16,44 +15,71 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes that become durable together. Its place is fixed when it begins, so a record has its
- * address at once, and a commit that fails is repeated byte for byte.
+ * address at once, and a commit that fails is repeated byte for byte. Records are copied to their
+ * places as they are added, while they are still in the processor's cache.
  */
 final class Batch {
+  /** The memory of a batch, which a later one may use again. */
+  static final class Buffers {
+    private final Encoder table = new Encoder();
+    private final int usualBytes;
+    private byte[] bytes = {};
+
+    /** It grows past {@code usualBytes} only as far as it must. */
+    Buffers(int usualBytes) {
+      this.usualBytes = usualBytes;
+    }
+
+    boolean isOutsize() {
+      return bytes.length > usualBytes;
+    }
+
+    void reserve(int size) {
+      if (size > bytes.length) {
+        bytes = Arrays.copyOf(bytes, Math.max(size, Math.min(2 * size, usualBytes)));
+      }
+    }
+  }
+
   final long address;
 
-  private final Encoder table = new Encoder(2048);
-  private final List<FieldRecord> records = new ArrayList<>();
+  private final Buffers buffers;
   private final List<Consumer<Contents>> effects = new ArrayList<>();
   private final List<Long> restored = new ArrayList<>();
   private final SequencedMap<Extent, Bytes> extents = new LinkedHashMap<>();
-  private int[] offsets = new int[16];
+  private boolean released;
+  private int tableBytes;
   private int dataBytes;
   private int version;
   private long mark;
   private long pageCount;
 
-  Batch(long address) {
+  Batch(long address, Buffers buffers) {
     this.address = address;
+    this.buffers = buffers;
+    buffers.table.clear();
   }
 
-  synchronized long nextRecordAddress() {
+  long nextRecordAddress() {
     return address + BatchHeader.HEADER_BYTES + dataBytes;
   }
 
   synchronized void add(Write write, List<FieldRecord> added, Consumer<Contents> effect) {
+    Encoder table = buffers.table;
     write.write(table);
+    tableBytes = table.size() + 1;
     if (write instanceof Write.Note(String name, Bytes value)
         && value != null
         && name.equals(Write.EXTENT_NAME)) {
       extents.put(new Extent(address, table.size() - value.length(), value.length()), value);
     }
     effects.add(effect);
-    for (FieldRecord record : added) {
-      if (records.size() == offsets.length) {
-        offsets = Arrays.copyOf(offsets, 2 * offsets.length);
-      }
-      offsets[records.size()] = BatchHeader.HEADER_BYTES + dataBytes;
-      records.add(record);
+    buffers.reserve(byteSize() + (int) write.dataBytes());
+    for (int i = 0; i < added.size(); i++) {
+      FieldRecord record = added.get(i);
+      int offset = BatchHeader.HEADER_BYTES + dataBytes;
+      record.copyTo(buffers.bytes, offset);
+      Checksum.endBlock(buffers.bytes, offset, record.encodedSize(), address + offset);
       dataBytes += record.encodedSize() + Checksum.BYTES;
     }
   }
@@ -64,18 +90,26 @@ final class Batch {
   }
 
   /** Notes how far the store has come with the last write added. */
-  synchronized void reach(int lastVersion, long lastMark, long fullPages) {
+  void reach(int lastVersion, long lastMark, long fullPages) {
     version = lastVersion;
     mark = lastMark;
     pageCount = fullPages;
   }
 
-  synchronized @Nullable FieldRecord recordAt(long recordAddress) {
-    if (recordAddress >= nextRecordAddress()) {
-      return null;
-    }
-    int index = Arrays.binarySearch(offsets, 0, records.size(), (int) (recordAddress - address));
-    return index < 0 ? null : records.get(index);
+  /** For a location that is not before the batch. */
+  synchronized @Nullable FieldRecord recordAt(long location) {
+    return released || Location.end(location) > nextRecordAddress()
+        ? null
+        : FieldRecord.fromBytes(
+            buffers.bytes,
+            (int) (Location.address(location) - address),
+            Location.blockBytes(location) - Checksum.BYTES);
+  }
+
+  /** Gives up its records, which are now on the disk. */
+  synchronized Buffers release() {
+    released = true;
+    return buffers;
   }
 
   synchronized Extent lastExtent() {
@@ -86,8 +120,8 @@ final class Batch {
     return extents.get(extent);
   }
 
-  synchronized int byteSize() {
-    return BatchHeader.HEADER_BYTES + dataBytes + table.size() + 1;
+  int byteSize() {
+    return BatchHeader.HEADER_BYTES + dataBytes + tableBytes;
   }
 
   // What follows is for the committer, once the batch takes no more writes. It holds no lock, so
@@ -105,24 +139,23 @@ final class Batch {
     effects.forEach(effect -> effect.accept(contents));
   }
 
-  /** Puts the batch's {@link #byteSize} bytes at the start of {@code bytes}. */
-  BatchHeader encode(byte[] bytes) {
-    // Each block is added to the sum of all while it is still in the processor's cache.
-    CRC32C data = new CRC32C();
-    for (int i = 0; i < records.size(); i++) {
-      records.get(i).copyTo(bytes, offsets[i]);
-      Checksum.endBlock(bytes, offsets[i], records.get(i).encodedSize(), address + offsets[i]);
-      data.update(bytes, offsets[i], records.get(i).encodedSize() + Checksum.BYTES);
-    }
+  /** It has the batch's {@link #byteSize} bytes at its start, once they are {@link #finish}ed. */
+  byte[] bytes() {
+    return buffers.bytes;
+  }
+
+  /** Puts the header and the table around the records. */
+  BatchHeader finish() {
+    byte[] bytes = buffers.bytes;
     int tableStart = BatchHeader.HEADER_BYTES + dataBytes;
-    ByteBuffer out = ByteBuffer.wrap(bytes).position(tableStart);
-    int tableBytes = out.put(table.toByteArray()).put((byte) Write.END).position() - tableStart;
-    int dataChecksum = (int) data.getValue();
+    buffers.table.copyTo(bytes, tableStart);
+    bytes[byteSize() - 1] = (byte) Write.END;
+    int dataChecksum = Checksum.of(bytes, BatchHeader.HEADER_BYTES, dataBytes);
     int tableChecksum = Checksum.of(bytes, tableStart, tableBytes);
     BatchHeader frame =
         new BatchHeader(version, address, mark, dataBytes, tableBytes, dataChecksum, tableChecksum);
     byte[] copy = frame.toCopy();
-    out.position(0).put(copy).put(copy);
+    ByteBuffer.wrap(bytes).put(copy).put(copy);
     return frame;
   }
 }

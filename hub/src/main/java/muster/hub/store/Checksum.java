@@ -1,12 +1,17 @@
 package muster.hub.store;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /** CRC-32C. A <i>block</i> is some bytes and then their checksum, which also binds their place. */
 final class Checksum {
   static final int BYTES = Integer.BYTES;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private Checksum() {}
 
@@ -26,15 +31,14 @@ final class Checksum {
    * Makes a block of content that already lies in {@code bytes}, by putting its checksum after it.
    */
   static void endBlock(byte[] bytes, int offset, int contentBytes, long place) {
-    ByteBuffer.wrap(bytes)
-        .putInt(offset + contentBytes, placed(bytes, offset, contentBytes, place));
+    INTS.set(bytes, offset + contentBytes, placed(bytes, offset, contentBytes, place));
   }
 
   /** Whether these bytes are a block that was made for this place. */
   static boolean isBlock(byte[] bytes, int offset, int length, long place) {
     int content = length - BYTES;
     return content >= 0
-        && ByteBuffer.wrap(bytes).getInt(offset + content) == placed(bytes, offset, content, place);
+        && (int) INTS.get(bytes, offset + content) == placed(bytes, offset, content, place);
   }
 
   private static int placed(byte[] bytes, int offset, int length, long place) {

@@ -15,7 +15,6 @@ final class Committer {
   private final WriteQueue queue;
   private final Durable durable;
   private final Reserve reserve;
-  private byte[] buffer = new byte[0];
   private long bytesSinceSpaceCheck;
 
   /** What recovery left to be done before the first batch. */
@@ -39,10 +38,9 @@ final class Committer {
     if (batch == null) {
       return false;
     }
-    ByteBuffer bytes = ByteBuffer.wrap(bufferFor(batch.byteSize()), 0, batch.byteSize());
-    BatchHeader frame = batch.encode(bytes.array());
+    BatchHeader frame = batch.finish();
     try {
-      writeMakingRoom(batch, bytes);
+      writeMakingRoom(batch, ByteBuffer.wrap(batch.bytes(), 0, batch.byteSize()));
     } catch (IOException failure) {
       refused(failure);
       return false;
@@ -51,7 +49,8 @@ final class Committer {
     queue.committed(batch);
     parts.health.synced(frame.mark());
     parts.health.clear(Health.Trouble.COMMIT);
-    parts.cache.committed(batch, bytes.array());
+    parts.cache.committed(batch);
+    queue.reuse(batch.release());
     return true;
   }
 
@@ -100,17 +99,5 @@ final class Committer {
     }
     parts.segments.append(batch.address, bytes);
     parts.syncedEnd.advanceTo(batch.address + batch.byteSize());
-  }
-
-  /** Reuses one buffer for all but outsize batches. */
-  private byte[] bufferFor(int bytes) {
-    int maxKept = 2 * parts.limits.batchBytes();
-    if (bytes > maxKept) {
-      return new byte[bytes];
-    }
-    if (bytes > buffer.length) {
-      buffer = new byte[Math.min(2 * bytes, maxKept)];
-    }
-    return buffer;
   }
 }

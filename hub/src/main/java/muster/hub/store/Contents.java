@@ -1,13 +1,14 @@
 package muster.hub.store;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.protocol.replica.LogTable;
 import org.jspecify.annotations.Nullable;
 
 /** What the writes up to some mark add up to. One thread changes it, and any may read. */
@@ -15,26 +16,29 @@ final class Contents {
   /** Any odd number would do; a large one spreads nearby addresses apart. */
   private static final long DOUBT_MIXER = 0x9e3779b97f4a7c15L;
 
-  private final Map<Long, List<StoredBranch>> logs = new ConcurrentHashMap<>();
+  private final LogTable<List<StoredBranch>> logs = new LogTable<>();
   private final Map<String, Bytes> notes = new TreeMap<>();
   private long notesBytes;
   private long doubt;
   private long clearedDoubt;
 
   List<Long> units() {
-    return logs.keySet().stream().sorted().toList();
+    List<Long> units = new ArrayList<>();
+    logs.forEach((unit, log) -> {
+      if (!log.isEmpty()) {
+        units.add(unit);
+      }
+    });
+    return units.stream().sorted().toList();
   }
 
   List<StoredBranch> log(long unit) {
-    return logs.getOrDefault(unit, List.of());
+    List<StoredBranch> log = logs.get(unit);
+    return log == null ? List.of() : log;
   }
 
   void setLog(long unit, List<StoredBranch> log) {
-    if (log.isEmpty()) {
-      logs.remove(unit);
-    } else {
-      logs.put(unit, log);
-    }
+    logs.put(unit, log);
   }
 
   synchronized Map<String, Bytes> notes() {
@@ -78,7 +82,7 @@ final class Contents {
 
   synchronized Contents copy() {
     Contents copy = new Contents();
-    copy.logs.putAll(logs);
+    logs.forEach(copy.logs::put);
     copy.notes.putAll(notes);
     copy.notesBytes = notesBytes;
     copy.doubt = doubt;
@@ -87,8 +91,9 @@ final class Contents {
   }
 
   synchronized void write(Encoder out) {
-    out.i64(doubt).i64(clearedDoubt).varint(logs.size());
-    for (long unit : units()) {
+    List<Long> units = units();
+    out.i64(doubt).i64(clearedDoubt).varint(units.size());
+    for (long unit : units) {
       out.i64(unit).list(log(unit), Forest::write);
     }
     out.varint(notes.size());

@@ -38,7 +38,12 @@ record Forest(Pages pages, RecordReader reader) {
   }
 
   List<StoredBranch> append(
-      List<StoredBranch> log, Write.Append write, Subtrees nodes, long address, Hash root) {
+      List<StoredBranch> log,
+      Write.Append write,
+      Subtrees nodes,
+      long address,
+      Hash root,
+      Seal seal) {
     boolean grows = write.branch() < log.size();
     Lineage lineage;
     Tree before;
@@ -55,9 +60,12 @@ record Forest(Pages pages, RecordReader reader) {
     }
     Tree tree = before.append(write.leaves(), nodes, address);
     lineage.reached().put(tree.size(), root);
-    Seal seal = write.seal().unpack(write.unit(), tree.size(), root);
+    StoredBranch grown = new StoredBranch(lineage, tree, root, seal);
+    if (grows && log.size() == 1) {
+      return List.of(grown);
+    }
     StoredBranch[] after = log.toArray(new StoredBranch[grows ? log.size() : log.size() + 1]);
-    after[write.branch()] = new StoredBranch(lineage, tree, root, seal);
+    after[write.branch()] = grown;
     return List.of(after);
   }
 

@@ -93,6 +93,24 @@ final class PageFile implements Closeable {
     }
   }
 
+  /** The page as it is written, or null if it cannot be read just now. It takes no hashing. */
+  byte @Nullable [] block(long number) {
+    TreePage page = unsynced.get(number);
+    if (page == null) {
+      byte[] stored = tryRead(number);
+      return isIntact(stored, number) ? stored : null;
+    }
+    byte[] block = new byte[PAGE_BYTES];
+    encode(page, number, new Encoder(PAGE_BYTES), block, 0);
+    return block;
+  }
+
+  private static void encode(TreePage page, long number, Encoder scratch, byte[] out, int offset) {
+    page.write(scratch.clear().u8(VERSION), TreePage.SLOTS);
+    scratch.copyTo(out, offset);
+    Checksum.endBlock(out, offset, scratch.size(), number);
+  }
+
   CacheSweep sweep() {
     return new CacheSweep(file::dropCached);
   }
@@ -136,11 +154,11 @@ final class PageFile implements Closeable {
 
   private void write(List<Map.Entry<Long, TreePage>> due) throws IOException {
     ByteBuffer stretch = ByteBuffer.allocate(Math.min(due.size(), PAGES_PER_WRITE) * PAGE_BYTES);
+    Encoder scratch = new Encoder(PAGE_BYTES);
     for (int i = 0; i < due.size(); i++) {
       long number = due.get(i).getKey();
-      Encoder content = new Encoder(PAGE_BYTES).u8(VERSION);
-      due.get(i).getValue().write(content, TreePage.SLOTS);
-      stretch.put(Checksum.block(content.toByteArray(), number));
+      encode(due.get(i).getValue(), number, scratch, stretch.array(), stretch.position());
+      stretch.position(stretch.position() + PAGE_BYTES);
       if (!stretch.hasRemaining() || i + 1 == due.size() || due.get(i + 1).getKey() != number + 1) {
         badSectors.write(file, (number + 1) * PAGE_BYTES - stretch.position(), stretch.flip());
         stretch.clear();

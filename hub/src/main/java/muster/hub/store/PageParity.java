@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;
 import muster.proof.codec.Decoder;
-import muster.proof.codec.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,15 +83,12 @@ final class PageParity {
   private boolean addPages(byte[] block, long place, long except) {
     long start = place / GROUPS * SPAN_PAGES;
     for (long number = start + place % GROUPS; number < start + SPAN_PAGES; number += GROUPS) {
-      TreePage page = number == except ? new TreePage() : pages.get(number);
+      byte[] page = number == except ? new byte[CONTENT_BYTES] : pages.block(number);
       if (page == null) {
         return false;
       }
-      Encoder out = new Encoder(CONTENT_BYTES);
-      page.write(out, TreePage.SLOTS);
-      byte[] slots = out.toByteArray();
-      for (int i = 0; i < slots.length; i++) {
-        block[1 + i] ^= slots[i];
+      for (int i = 1; i < CONTENT_BYTES; i++) {
+        block[i] ^= page[i];
       }
     }
     return true;

@@ -22,7 +22,7 @@ final class RecentHeads {
   synchronized void put(Head head) {
     int at = next * HEAD_BYTES;
     ring.putLong(at, head.size()).putLong(at + TIME_AT, head.timeMillis());
-    ring.put(at + SIGNATURE_AT, head.signature().toArray());
+    head.signature().copyTo(ring.array(), at + SIGNATURE_AT);
     next = (next + 1) % MAX_HEADS;
   }
 

@@ -44,7 +44,7 @@ final class RecordCache {
     }
     long address = Location.address(location);
     Map.Entry<Long, Batch> batch = batches.floorEntry(address);
-    FieldRecord record = batch == null ? null : batch.getValue().recordAt(address);
+    FieldRecord record = batch == null ? null : batch.getValue().recordAt(location);
     return record == null ? restored(address) : record;
   }
 
@@ -59,8 +59,8 @@ final class RecordCache {
   }
 
   /** Lets go of what a batch has made durable, and keeps the bytes that it was written as. */
-  void committed(Batch batch, byte[] bytes) {
-    committed.add(batch.address, bytes, batch.byteSize());
+  void committed(Batch batch) {
+    committed.add(batch.address, batch.bytes(), batch.byteSize());
     for (long address : batch.restored()) {
       FieldRecord record = restored.remove(address);
       restoredBytes.addAndGet(record == null ? 0 : -record.encodedSize());

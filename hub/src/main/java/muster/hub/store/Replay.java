@@ -5,6 +5,7 @@ import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
 import muster.proof.tree.Subtrees;
 import org.jspecify.annotations.Nullable;
@@ -171,11 +172,11 @@ final class Replay {
         new Subtrees(write.start(), write.leaves().stream().map(Write.Leaf::hash).toList());
     Peaks peaks = nodes.after(base == null ? Peaks.EMPTY : Peaks.of(base, write.start()));
     Hash root = peaks.root();
-    if (root.w0() != write.rootWord()
-        || write.seal().unpack(write.unit(), peaks.size(), root).size() != peaks.size()) {
+    Seal seal = write.seal().unpack(write.unit(), peaks.size(), root);
+    if (root.w0() != write.rootWord() || seal.size() != peaks.size()) {
       return false;
     }
-    contents.setLog(write.unit(), forest.append(log, write, nodes, recordAddress, root));
+    contents.setLog(write.unit(), forest.append(log, write, nodes, recordAddress, root, seal));
     return true;
   }
 

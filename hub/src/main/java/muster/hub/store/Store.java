@@ -217,19 +217,22 @@ public final class Store implements Replica, Closeable {
     require(!records.isEmpty(), "there are no records");
     require(seal.size() == start + records.size(), "the seal does not end with the records");
     List<Write.Leaf> leaves = new ArrayList<>(records.size());
-    for (FieldRecord record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      FieldRecord record = records.get(i);
       leaves.add(new Write.Leaf(record.leafHash(), record.encodedSize()));
     }
     int id = Forest.target(log, baseId, start);
     Write.Append write =
         new Write.Append(unit, id, baseId, start, root.w0(), PackedSeal.of(seal), leaves);
     require(write.dataBytes() <= MAX_RUN_BYTES, "one append holds at most 64 MiB");
-    Subtrees nodes = RecordRange.of(start, records).subtrees();
+    Subtrees nodes = RecordRange.of(start, records).knownSubtrees();
     queue.add(
         write,
         records,
         batch ->
-            setting(unit, parts.forest.append(log, write, nodes, batch.nextRecordAddress(), root)));
+            setting(
+                unit,
+                parts.forest.append(log, write, nodes, batch.nextRecordAddress(), root, seal)));
     return live.log(unit).get(id);
   }
 

@@ -1,6 +1,8 @@
 package muster.hub.store;
 
-import java.util.List;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -19,23 +21,24 @@ final class TreePage {
   static final int SLOTS = 1 << LEVELS;
   static final int SLOT_BYTES = Hash.BYTES + Long.BYTES;
 
-  private static final Subtrees NONE = new Subtrees(0, List.of());
+  private static final int NODES_AT = SLOTS * Long.BYTES;
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-  // Words rather than objects: the right edges of all logs stay in memory for good.
-  private final long[] words = new long[4 * (2 * SLOTS - 1)];
-  private final long[] references = new long[SLOTS];
+  /** The references, and then each level's nodes, which are hashed where they lie. */
+  private final byte[] bytes = new byte[NODES_AT + (2 * SLOTS - 1) * Hash.BYTES];
 
   static TreePage read(Decoder in, int slots) {
     TreePage page = new TreePage();
     for (int slot = 0; slot < slots; slot++) {
-      page.fill(0, slot, Hash.read(in), in.i64(), NONE);
+      page.fill(0, slot, Hash.read(in), in.i64(), Subtrees.NONE);
     }
     return page;
   }
 
   void write(Encoder out, int slots) {
     for (int slot = 0; slot < slots; slot++) {
-      out.hash(node(0, slot)).i64(references[slot]);
+      out.raw(bytes, offset(0, slot), Hash.BYTES).i64(reference(slot));
     }
   }
 
@@ -47,41 +50,32 @@ final class TreePage {
    */
   void fill(int treeLevel, long treeIndex, Hash hash, long reference, Subtrees known) {
     int slot = (int) (treeIndex & (SLOTS - 1));
-    references[slot] = reference;
-    Hash node = hash;
-    for (int level = 0, index = slot; ; level++, index >>= 1) {
-      int at = offset(level, index);
-      words[at] = node.w0();
-      words[at + 1] = node.w1();
-      words[at + 2] = node.w2();
-      words[at + 3] = node.w3();
-      if ((index & 1) == 0) {
-        return;
+    LONGS.set(bytes, slot * Long.BYTES, reference);
+    hash.copyTo(bytes, offset(0, slot));
+    for (int level = 1; ((slot >> (level - 1)) & 1) == 1; level++) {
+      int at = offset(level, slot >> level);
+      if (known.has(treeLevel + level, treeIndex >> level)) {
+        known.node(treeLevel + level, treeIndex >> level).copyTo(bytes, at);
+      } else {
+        Merkle.node(bytes, offset(level - 1, 2 * (slot >> level)), at);
       }
-      int parentLevel = treeLevel + level + 1;
-      long parentIndex = treeIndex >> (level + 1);
-      node =
-          known.has(parentLevel, parentIndex)
-              ? known.node(parentLevel, parentIndex)
-              : Merkle.node(node(level, index - 1), node);
     }
   }
 
   TreePage copyOfFirst(int slots) {
     TreePage copy = new TreePage();
     for (int slot = 0; slot < slots; slot++) {
-      copy.fill(0, slot, node(0, slot), references[slot], NONE);
+      copy.fill(0, slot, node(0, slot), reference(slot), Subtrees.NONE);
     }
     return copy;
   }
 
   Hash node(int level, int index) {
-    int at = offset(level, index);
-    return new Hash(words[at], words[at + 1], words[at + 2], words[at + 3]);
+    return Hash.fromBytes(bytes, offset(level, index));
   }
 
   long reference(int slot) {
-    return references[slot];
+    return (long) LONGS.get(bytes, slot * Long.BYTES);
   }
 
   /** Only for a full page. */
@@ -90,6 +84,6 @@ final class TreePage {
   }
 
   private static int offset(int level, int index) {
-    return 4 * (2 * SLOTS - ((2 * SLOTS) >> level) + index);
+    return NODES_AT + Hash.BYTES * (2 * SLOTS - ((2 * SLOTS) >> level) + index);
   }
 }

@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The batches that are not yet durable, between the thread that writes and the committer. */
 final class WriteQueue {
+  /** One batch fills while another is committed. */
+  private static final int MAX_SPARE_BUFFERS = 2;
+
   private final Contents live;
   private final PageFile pages;
   private final RecordCache cache;
   private final int batchBytes;
   private final Deque<Batch> closed = new ArrayDeque<>();
+  private final Deque<Batch.Buffers> spare = new ArrayDeque<>();
   private @Nullable Batch open;
   private volatile Runnable onNewBatch = () -> {};
   private int version = BatchHeader.versionAt(ReleaseLevel.V0_3);
@@ -66,7 +70,7 @@ final class WriteQueue {
     Batch batch;
     synchronized (this) {
       begins = open == null;
-      batch = open == null ? new Batch(endAddress) : open;
+      batch = open == null ? new Batch(endAddress, buffers()) : open;
       Consumer<Contents> effect = effectIn.apply(batch);
       batch.add(write, records, effect);
       batch.reach(version, ++mark, pages.count());
@@ -102,6 +106,17 @@ final class WriteQueue {
   synchronized void committed(Batch batch) {
     closed.removeFirst();
     syncedAddress = batch.address + batch.byteSize();
+  }
+
+  synchronized void reuse(Batch.Buffers buffers) {
+    if (spare.size() < MAX_SPARE_BUFFERS && !buffers.isOutsize()) {
+      spare.push(buffers);
+    }
+  }
+
+  /** The last write of a full batch passes its limit. */
+  private Batch.Buffers buffers() {
+    return spare.isEmpty() ? new Batch.Buffers(batchBytes + batchBytes / 4) : spare.pop();
   }
 
   private void closeBatch() {

@@ -103,8 +103,16 @@ public final class Decoder {
     return raw(count(maxBytes));
   }
 
+  /** The array that is read, which must not be changed. */
+  public byte[] source() {
+    return source;
+  }
+
   public String text(int maxBytes) {
     int length = count(maxBytes);
+    if (length == 0) {
+      return "";
+    }
     int start = skip(length);
     String text = new String(source, start, length, StandardCharsets.UTF_8);
     // Decoding turns each invalid sequence into U+FFFD, so only such text needs a second look.

@@ -113,6 +113,17 @@ public final class Encoder {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Copies what {@link #toByteArray} gives, without allocating. */
+  public void copyTo(byte[] target, int offset) {
+    System.arraycopy(buffer, 0, target, offset, size);
+  }
+
+  /** Begins again, in the same buffer. */
+  public Encoder clear() {
+    size = 0;
+    return this;
+  }
+
   private void reserve(int bytes) {
     if (bytes > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));

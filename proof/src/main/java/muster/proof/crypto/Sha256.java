@@ -1,15 +1,16 @@
 package muster.proof.crypto;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 
 /**
  * This thread's SHA-256 state. Small fields are gathered and digested in one call. A thread has one
- * digest, so compute every input before {@link #begin}. Once finished, it is ready for the next hash.
+ * digest, so compute every input before {@link #begin}. Once finished, it is ready for the next
+ * hash.
  */
 public final class Sha256 {
   private static final ThreadLocal<Sha256> LOCAL = ThreadLocal.withInitial(Sha256::new);

@@ -34,7 +34,11 @@ public final class FieldRecord {
 
   private static final int KIND_START = 2;
 
+  /** The record is the bytes {@code [start, end)} of it. */
   private final byte[] encoded;
+
+  private final int start;
+  private final int end;
   private final Op op;
   private final int keyStart;
   private final long timeMillis;
@@ -45,9 +49,15 @@ public final class FieldRecord {
   private volatile @Nullable Hash leafHash;
 
   private FieldRecord(byte[] encoded) {
+    this(encoded, 0, encoded.length);
+  }
+
+  private FieldRecord(byte[] encoded, int start, int length) {
     this.encoded = encoded;
-    Decoder in = new Decoder(encoded);
-    in.version(encoded.length > 0 && encoded[0] == 1 ? 1 : 2, "a record");
+    this.start = start;
+    this.end = start + length;
+    Decoder in = new Decoder(encoded, start, length);
+    in.version(length > 0 && encoded[start] == 1 ? 1 : 2, "a record");
     op = Op.read(in);
     // Most records are only passed on and stored, so texts are made when they are asked for.
     in.skipText(MAX_KIND_BYTES);
@@ -61,8 +71,7 @@ public final class FieldRecord {
     details.requireFits(op, !listedIds.isEmpty());
     int limit = version() == 1 ? MEBIBYTE : MEBIBYTE + ROLE_AND_END_BYTES;
     MalformedException.require(
-        encoded.length <= (details.origin() == null ? limit : MAX_BYTES),
-        "a record may be at most 1 MiB");
+        length <= (details.origin() == null ? limit : MAX_BYTES), "a record may be at most 1 MiB");
     bodyStart = in.position();
     int valueStart = in.skip(in.count(MAX_BYTES));
     MalformedException.require(
@@ -127,26 +136,40 @@ public final class FieldRecord {
     return new FieldRecord(in.bytes(MAX_BYTES));
   }
 
+  /**
+   * The same with no copy. The record keeps all of the decoder's array in memory, so one that is to
+   * live long must be {@link #detached}.
+   */
+  public static FieldRecord readInPlace(Decoder in) {
+    int length = in.count(MAX_BYTES);
+    return new FieldRecord(in.source(), in.skip(length), length);
+  }
+
+  /** The same record in an array of its own. */
+  public FieldRecord detached() {
+    return encodedSize() == encoded.length ? this : new FieldRecord(toArray());
+  }
+
   /** Writes {@link #encodedSize} as a varint, then the record. */
   public void write(Encoder out) {
-    out.bytes(encoded);
+    out.varint(encodedSize()).raw(encoded, start, encodedSize());
   }
 
   public byte[] toArray() {
-    return encoded.clone();
+    return Arrays.copyOfRange(encoded, start, end);
   }
 
   /** Copies what {@link #toArray} gives, without allocating. */
   public void copyTo(byte[] target, int offset) {
-    System.arraycopy(encoded, 0, target, offset, encoded.length);
+    System.arraycopy(encoded, start, target, offset, encodedSize());
   }
 
   public int encodedSize() {
-    return encoded.length;
+    return end - start;
   }
 
   public int version() {
-    return encoded[0];
+    return encoded[start];
   }
 
   /** {@link Details#NONE} in version 1. */
@@ -194,7 +217,7 @@ public final class FieldRecord {
   }
 
   public String kind() {
-    return from(KIND_START).text(MAX_KIND_BYTES);
+    return from(start + KIND_START).text(MAX_KIND_BYTES);
   }
 
   public String key() {
@@ -255,8 +278,8 @@ public final class FieldRecord {
   public Hash leafHash() {
     Hash leaf = leafHash;
     if (leaf == null) {
-      Hash body = Hash.of(encoded, bodyStart, encoded.length - bodyStart);
-      leaf = Sha256.begin().u8(0).add(encoded, 0, bodyStart).add(body).finish();
+      Hash body = Hash.of(encoded, bodyStart, end - bodyStart);
+      leaf = Sha256.begin().u8(0).add(encoded, start, bodyStart - start).add(body).finish();
       leafHash = leaf;
     }
     return leaf;
@@ -275,7 +298,7 @@ public final class FieldRecord {
   }
 
   private Decoder from(int offset) {
-    return new Decoder(encoded, offset, encoded.length - offset);
+    return new Decoder(encoded, offset, end - offset);
   }
 
   static byte[] utf8(String name, String text, int maxBytes) {
@@ -306,7 +329,8 @@ public final class FieldRecord {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof FieldRecord that && Arrays.equals(encoded, that.encoded);
+    return other instanceof FieldRecord that
+        && Arrays.equals(encoded, start, end, that.encoded, that.start, that.end);
   }
 
   @Override
@@ -323,7 +347,7 @@ public final class FieldRecord {
         + ":"
         + key()
         + ", "
-        + encoded.length
+        + encodedSize()
         + " bytes]";
   }
 }

@@ -42,6 +42,12 @@ public final class RecordRange extends AbstractList<FieldRecord> implements Rand
     return known;
   }
 
+  /** The {@link #subtrees} if some thread has worked them out, and otherwise none. */
+  public Subtrees knownSubtrees() {
+    Subtrees known = subtrees;
+    return known == null ? Subtrees.NONE : known;
+  }
+
   int recordBytes() {
     return recordBytes;
   }

@@ -1,6 +1,7 @@
 package muster.proof.log;
 
 import java.util.List;
+import java.util.function.Function;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -33,9 +34,18 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
   }
 
   public static Run read(Decoder in) {
+    return read(in, FieldRecord::read);
+  }
+
+  /** See {@link FieldRecord#readInPlace}. */
+  public static Run readInPlace(Decoder in) {
+    return read(in, FieldRecord::readInPlace);
+  }
+
+  private static Run read(Decoder in, Function<Decoder, FieldRecord> record) {
     Seal seal = Seal.read(in);
     Peaks before = in.optional(Peaks::read);
-    List<FieldRecord> records = in.list(MAX_RECORDS, FieldRecord::read);
+    List<FieldRecord> records = in.list(MAX_RECORDS, record);
     return new Run(seal.size() - records.size(), before, records, seal);
   }
 
@@ -54,6 +64,12 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
 
   public Head head() {
     return seal.head();
+  }
+
+  /** The same run, taking no more than its {@link #heapBytes}. */
+  public Run detached() {
+    List<FieldRecord> own = records.stream().map(FieldRecord::detached).toList();
+    return new Run(start, before, own, seal);
   }
 
   public Run withBefore(@Nullable Peaks peaks) {

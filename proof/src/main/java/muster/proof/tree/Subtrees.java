@@ -5,6 +5,8 @@ import muster.proof.crypto.Hash;
 
 /** Every perfect subtree that lies wholly within one range of a log's leaves. Immutable. */
 public final class Subtrees implements TreeNodes {
+  public static final Subtrees NONE = new Subtrees(0, List.of());
+
   private final long from;
   private final long to;
 

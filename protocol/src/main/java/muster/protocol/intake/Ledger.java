@@ -1,40 +1,37 @@
 package muster.protocol.intake;
 
-import muster.proof.log.Sizes;
-import muster.proof.roster.UnitInfo;
-import java.util.stream.Stream;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import muster.proof.log.Seal;
-import muster.protocol.replica.LogTable;
-import java.util.LinkedHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
+import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
+import muster.protocol.replica.LogTable;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.Wire;
@@ -420,7 +417,7 @@ public final class Ledger {
     if (splice.base() != null) {
       records.addAll(recordsOf(splice.base()).subList(0, (int) splice.position()));
     }
-    records.addAll(fresh);
+    fresh.forEach(record -> records.add(record.detached()));
     return records;
   }
 
@@ -476,7 +473,9 @@ public final class Ledger {
     return new Holdings(roster, branches, chosen == null, held, Sizes.of(sizes), forked, version);
   }
 
-  /** Gives logs their ordinals on a roster, for which both snapshots begin again as what is held. */
+  /**
+   * Gives logs their ordinals on a roster, for which both snapshots begin again as what is held.
+   */
   private void number(Roster roster) {
     rosterChanges++;
     onRoster.forEach(log -> log.ordinal = -1);

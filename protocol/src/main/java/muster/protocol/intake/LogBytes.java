@@ -1,9 +1,8 @@
 package muster.protocol.intake;
 
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;

@@ -40,7 +40,9 @@ final class LogState {
 
   final UncheckedHeads tail = new UncheckedHeads();
 
-  /** Whether its checked seal is that of an append since the start, which a later start can find. */
+  /**
+   * Whether its checked seal is that of an append since the start, which a later start can find.
+   */
   boolean appended;
 
   // Those of UncheckedRuns.

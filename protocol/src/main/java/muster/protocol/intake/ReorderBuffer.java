@@ -1,7 +1,7 @@
 package muster.protocol.intake;
 
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +92,7 @@ final class ReorderBuffer {
     while (index > 0 && waiting.get(index - 1).run.start() > run.start()) {
       index--;
     }
-    waiting.add(index, new Parked(run, size, pulled, turn.millis()));
+    waiting.add(index, new Parked(pulled ? run : run.detached(), size, pulled, turn.millis()));
     bytes += size;
     spans.remove(run.unit());
   }

@@ -1,13 +1,7 @@
 package muster.protocol.intake;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
-import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.protocol.intake.Ledger.Write;

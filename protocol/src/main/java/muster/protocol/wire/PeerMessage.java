@@ -114,7 +114,7 @@ public sealed interface PeerMessage extends Message {
       return new Bundle(
           in.count(Wire.MAX_HUBS),
           in.varint(),
-          in.list(MAX_ENTRIES, Run::read),
+          in.list(MAX_ENTRIES, Run::readInPlace),
           in.list(MAX_ENTRIES, Entry::read),
           in.list(MAX_ENTRIES, Head::read));
     }
