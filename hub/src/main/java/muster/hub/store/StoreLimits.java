@@ -25,7 +25,7 @@ public record StoreLimits(
     long startScrubBytes) {
   public static final StoreLimits DEFAULT =
       new StoreLimits(
-          8 << 20, 256 << 20, 256 << 20, 12_000_000, 2048, 128, 4 << 20, 32 << 20, 32 << 20);
+          8 << 20, 256 << 20, 256 << 20, 24_000_000, 2048, 128, 4 << 20, 32 << 20, 32 << 20);
 
   /** So small that a few dozen records reach every limit. For tests and simulation. */
   public static final StoreLimits SMALL =

@@ -19,8 +19,14 @@ import org.jspecify.annotations.Nullable;
  * bad head keeps bundles back until a round has checked them.
  */
 public final class HeadChecks {
-  /** How far readers may lag behind the disk. Twice this would save under 2 µs a record more. */
-  private static final long MAX_PERIOD_MILLIS = 250;
+  /**
+   * How far readers may lag behind the disk of a busy hub, unless one of them waits. Between these
+   * it grows with the number of logs that a round must check. journal/flat-path.md has the gains.
+   */
+  private static final long FEW_LOGS_PERIOD_MILLIS = 250;
+
+  private static final long MAX_PERIOD_MILLIS = 750;
+  private static final double MILLIS_FOR_A_LOG = 0.6;
 
   /** About one commit, before which no reader could use the records anyway. */
   private static final long LEAST_PERIOD_MILLIS = 5;
@@ -94,7 +100,7 @@ public final class HeadChecks {
     if (round != null || (waiting.isEmpty() && unchecked.runs() == 0)) {
       return Long.MAX_VALUE;
     }
-    boolean urgent = unchecked.isWary() || unchecked.runs() >= UncheckedRuns.MAX_RUNS / 2;
+    boolean urgent = unchecked.isWary() || unchecked.runs() >= UncheckedRuns.MAX_RUNS * 3 / 4;
     return urgent || !waiting.isEmpty() ? begunAtMillis : begunAtMillis + periodMillis();
   }
 
@@ -136,6 +142,9 @@ public final class HeadChecks {
 
   private long periodMillis() {
     double share = readWaits ? 0 : recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
-    return Math.clamp((long) (share * MAX_PERIOD_MILLIS), LEAST_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
+    long busyMillis =
+        Math.clamp(
+            (long) (MILLIS_FOR_A_LOG * ledger.uncheckedLogs()), FEW_LOGS_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
+    return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }
 }

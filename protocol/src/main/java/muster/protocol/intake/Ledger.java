@@ -298,6 +298,10 @@ public final class Ledger {
     return log;
   }
 
+  int uncheckedLogs() {
+    return tails.size();
+  }
+
   int uncheckedRuns() {
     return uncheckedRuns;
   }

@@ -13,8 +13,8 @@ import muster.protocol.node.Turn;
  * first. journal/lazy-checks.md has the argument, and {@code LazyCheckModel} checks it.
  */
 final class UncheckedRuns {
-  /** If all were bad, finding that out would take the protocol's thread a third of a second. */
-  static final int MAX_RUNS = 8_192;
+  /** If all were bad, finding that out would take the protocol's thread 0.7 s. */
+  static final int MAX_RUNS = 16_384;
 
   /** A log's last valid head is then never further back on the disk for a start to find. */
   private static final long RECENT_MILLIS = 60_000;
