@@ -1,5 +1,7 @@
 package muster.hub.index;
 
+import java.util.BitSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,10 +61,13 @@ final class Follower {
   /** Strands from the store that have not yet been matched against the replica. */
   private final Map<Long, List<Strand>> unmatched;
 
-  /** By ordinal on {@link #roster}: the branches, if they were wholly indexed at the last look. */
-  private List<@Nullable List<Branch>> finished = List.of();
+  /** The ordinals of the logs of {@link #seen} that may have more to index. */
+  private final BitSet unfinished = new BitSet();
 
-  private @Nullable Entry roster;
+  /** For the records of the batch in hand, when this thread reads them itself. */
+  private final ByteBuffer scratch = ByteBuffer.allocate(MAX_BATCH_BYTES);
+
+  private @Nullable Holdings seen;
   private int strandCount;
   private int lastOrdinal;
 
@@ -87,31 +92,42 @@ final class Follower {
 
   /** Returns whether another step could index more of these holdings. */
   boolean step(Holdings holdings) {
-    if (!holdings.roster().entry().equals(roster)) {
-      roster = holdings.roster().entry();
-      finished = new ArrayList<>(Collections.nCopies(holdings.count(), null));
+    if (seen == null) {
+      unfinished.set(0, holdings.count());
+    } else {
+      unfinished.clear(Math.min(holdings.count(), seen.count()), seen.count());
+      unfinished.or(holdings.changedSince(seen));
     }
-    int units = holdings.count() - 1;
+    unfinished.clear(0);
+    seen = holdings;
+
+    int stoppedAt = Math.min(lastOrdinal, holdings.count() - 1);
     List<Visit> visits = new ArrayList<>();
-    int records = 0;
-    int visited = 0;
-    boolean more = false;
-    for (; visited < units && records < FULL_STEP_RECORDS; visited++) {
-      lastOrdinal = lastOrdinal % units + 1;
-      if (lastOrdinal == 1) {
-        more |= index(visits, holdings);
-        visits.clear();
-        longestGap = longestGapThisRound;
-        longestGapThisRound = 0;
-      }
-      List<Branch> branches = holdings.branchesAt(lastOrdinal);
-      if (!branches.equals(finished.get(lastOrdinal))) {
-        visits.add(plan(lastOrdinal, matched(holdings.unitAt(lastOrdinal), branches)));
-        records += visits.getLast().records();
-      }
+    int room = planUpTo(holdings.count() - 1, FULL_STEP_RECORDS, holdings, visits);
+    boolean more = index(visits, holdings);
+    if (room > 0) {
+      longestGap = longestGapThisRound;
+      longestGapThisRound = 0;
+      lastOrdinal = 0;
+      visits.clear();
+      room = planUpTo(stoppedAt, room, holdings, visits);
+      more |= index(visits, holdings);
     }
-    behind = index(visits, holdings) || more || visited < units;
+    behind = more || (room <= 0 && !unfinished.isEmpty());
     return behind;
+  }
+
+  /** Adds visits to the next logs while there is room for records, and returns what is left. */
+  private int planUpTo(int last, int room, Holdings holdings, List<Visit> visits) {
+    int left = room;
+    for (int next = unfinished.nextSetBit(lastOrdinal + 1);
+        left > 0 && next >= 0 && next <= last;
+        next = unfinished.nextSetBit(next + 1)) {
+      lastOrdinal = next;
+      visits.add(plan(next, matched(holdings.unitAt(next), holdings.branchesAt(next))));
+      left -= visits.getLast().records();
+    }
+    return left;
   }
 
   Pair progress(long nextEpoch) {
@@ -130,26 +146,29 @@ final class Follower {
   /** Returns whether these logs have more that can be indexed. */
   private boolean index(List<Visit> visits, Holdings holdings) {
     List<List<Visit>> batches = batches(visits);
-    Executor reader =
-        batches.size() >= MIN_SHARED_BATCHES && isFarBehind(holdings)
-            ? helpers.readers()
-            : Runnable::run;
     List<CompletableFuture<List<Visited>>> reads =
-        batches.stream()
-            .map(batch -> CompletableFuture.supplyAsync(() -> read(batch), reader))
-            .toList();
+        batches.size() >= MIN_SHARED_BATCHES && isFarBehind(holdings)
+            ? batches.stream().map(this::readElsewhere).toList()
+            : List.of();
     boolean more = false;
-    for (CompletableFuture<List<Visited>> read : reads) {
-      for (Visited visited : read.join()) {
+    for (int i = 0; i < batches.size(); i++) {
+      for (Visited visited :
+          reads.isEmpty() ? read(batches.get(i), scratch.clear()) : reads.get(i).join()) {
         more |= finish(visited, holdings);
       }
     }
     return more;
   }
 
+  private CompletableFuture<List<Visited>> readElsewhere(List<Visit> batch) {
+    return CompletableFuture.supplyAsync(
+        () -> read(batch, ByteBuffer.allocate(0)), helpers.readers());
+  }
+
   private boolean isFarBehind(Holdings holdings) {
+    IndexCoverage coverage = new IndexCoverage(holdings, logs);
     return behind
-        && new IndexCoverage(holdings, logs).backlogRecords() > helpers.maxUnhelpedRecords();
+        && unfinished.stream().mapToLong(coverage::backlogAt).sum() > helpers.maxUnhelpedRecords();
   }
 
   private static List<List<Visit>> batches(List<Visit> visits) {
@@ -166,23 +185,23 @@ final class Follower {
     return batches;
   }
 
-  private static List<Visited> read(List<Visit> batch) {
+  private static List<Visited> read(List<Visit> batch, ByteBuffer scratch) {
     List<Visited> read = new ArrayList<>(batch.size());
     long bytes = 0;
     for (Visit visit : batch) {
-      Visited visited = bytes < MAX_BATCH_BYTES ? read(visit) : new Visited(visit, null, true);
+      Visited visited = bytes < MAX_BATCH_BYTES ? read(visit, scratch) : new Visited(visit, null, true);
       bytes += visited.run() == null ? 0 : visited.run().bytes();
       read.add(visited);
     }
     return read;
   }
 
-  private static Visited read(Visit visit) {
+  private static Visited read(Visit visit, ByteBuffer scratch) {
     boolean deferred = false;
     for (Share share : visit.shares()) {
       try {
         if (share.records() > 0) {
-          return new Visited(visit, ReadRun.of(share.gap(), share.records()), deferred);
+          return new Visited(visit, ReadRun.of(share.gap(), share.records(), scratch), deferred);
         }
         deferred = true;
       } catch (DamagedException _) {
@@ -202,7 +221,7 @@ final class Follower {
       longestGapThisRound = Math.max(longestGapThisRound, left);
     }
     boolean done = added ? visit.shares().size() == 1 && left == 0 : visit.shares().isEmpty();
-    finished.set(visit.ordinal(), done ? visit.log().branches() : null);
+    unfinished.set(visit.ordinal(), !done);
     return added ? !done : visited.deferred();
   }
 

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,14 +15,16 @@ import muster.protocol.view.Holdings;
 record IndexCoverage(Holdings holdings, Map<Long, IndexedLog> logs) {
   /** How many records of each log's longest branch are not indexed. */
   long backlogRecords() {
-    long backlog = 0;
-    for (int ordinal = 1; ordinal < holdings.count(); ordinal++) {
-      IndexedLog log = logs.get(holdings.unitAt(ordinal));
-      long indexed =
-          log == null ? 0 : log.strands().stream().mapToLong(Strand::end).max().orElse(0);
-      backlog += Math.max(0, holdings.sizeAt(ordinal) - indexed);
+    return IntStream.range(1, holdings.count()).mapToLong(this::backlogAt).sum();
+  }
+
+  long backlogAt(int ordinal) {
+    IndexedLog log = logs.get(holdings.unitAt(ordinal));
+    long indexed = 0;
+    for (int i = 0; log != null && i < log.strands().size(); i++) {
+      indexed = Math.max(indexed, log.strands().get(i).end());
     }
-    return backlog;
+    return Math.max(0, holdings.sizeAt(ordinal) - indexed);
   }
 
   /** A frontier's roster, with each of its records that is both held and indexed. */

@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import java.nio.ByteBuffer;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,11 +36,11 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
       @Nullable ImportBatch batch,
       @Nullable String oldTakeId) {}
 
-  /** Reads one record at least, or throws {@link DamagedException}. */
-  static ReadRun of(IndexedLog.Gap gap, int maxRecords) {
+  /** Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code scratch}, so nothing may keep them once the run is indexed. */
+  static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch) {
     Branch branch = gap.branch();
     long position = gap.strand().end();
-    List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES);
+    List<FieldRecord> records = branch.read(position, position + maxRecords, MAX_BYTES, scratch);
     List<Item> items = new ArrayList<>(records.size());
     OldTakes oldTakes =
         OldTakes.from(

@@ -50,7 +50,7 @@ enum Trait {
     Details details = record.details();
     int traits = details.name().isEmpty() ? 0 : NAMED.bit();
     traits |= record.requestId().isEmpty() ? 0 : HAS_ID.bit();
-    traits |= details.name().isEmpty() || record.blob().length == 0 ? 0 : NAME_AND_BLOB.bit();
+    traits |= details.name().isEmpty() || record.blobLength() == 0 ? 0 : NAME_AND_BLOB.bit();
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
     Count count = details.count();
@@ -64,7 +64,7 @@ enum Trait {
     BatchName.Role spelled = batch == null ? null : batch.role();
     boolean take = oldTake || details.role() == RecordRole.TAKE || spelled == BatchName.Role.TAKE;
     return traits
-        | (new BigInteger(record.valueText()).signum() == 0 ? ZERO.bit() : 0)
+        | (record.valueText().equals("0") ? ZERO.bit() : 0)
         | (oldTake ? OLD_TAKE.bit() : 0)
         | (take ? TAKE.bit() : 0)
         | (details.role() == RecordRole.CANCEL ? CANCEL.bit() : 0)

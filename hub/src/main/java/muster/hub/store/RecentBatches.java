@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
 import muster.proof.codec.MalformedException;
@@ -48,8 +49,9 @@ final class RecentBatches {
     }
   }
 
-  /** Null if it is not here, or a batch is being added just now. */
-  @Nullable FieldRecord find(long location) {
+  /** Null if it is not here, or a batch is being added just now. It is put in {@code scratch} if it fits. */
+  @SuppressWarnings("ByteBufferBackingArray")
+  @Nullable FieldRecord find(long location, ByteBuffer scratch) {
     long stamp = lock.tryOptimisticRead();
     byte[] bytes = ring;
     int at = offsetOf(Location.address(location));
@@ -58,25 +60,17 @@ final class RecentBatches {
         || !lock.validate(stamp)) {
       return null;
     }
-    try {
-      FieldRecord record = parse(bytes, at, Location.blockBytes(location) - Checksum.BYTES);
-      return lock.validate(stamp) ? record : null;
-    } catch (MalformedException _) {
-      return null;
-    }
+    int length = Location.blockBytes(location) - Checksum.BYTES;
+    ByteBuffer into = length <= scratch.remaining() ? scratch : ByteBuffer.allocate(length);
+    int beforeEnd = Math.min(length, bytes.length - at);
+    into.put(bytes, at, beforeEnd).put(bytes, 0, length - beforeEnd);
+    return lock.validate(stamp)
+        ? FieldRecord.inPlace(into.array(), into.position() - length, length)
+        : null;
   }
 
   private int offsetOf(long address) {
     return (int) ((address - origin) % maxBytes);
   }
 
-  private static FieldRecord parse(byte[] ring, int at, int length) {
-    int wrapped = at + length - ring.length;
-    if (wrapped <= 0) {
-      return FieldRecord.fromBytes(ring, at, length);
-    }
-    byte[] joined = Arrays.copyOfRange(ring, at, at + length);
-    System.arraycopy(ring, 0, joined, length - wrapped, wrapped);
-    return FieldRecord.fromBytes(joined);
-  }
 }

@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * The records that are read from memory: all that are not yet durable, and those last committed.
  */
 final class RecordCache {
+  static final ByteBuffer NO_SCRATCH = ByteBuffer.allocate(0);
+
   private final NavigableMap<Long, Batch> batches = new ConcurrentSkipListMap<>();
   private final Map<Long, FieldRecord> restored = new ConcurrentHashMap<>();
   private final AtomicLong restoredBytes = new AtomicLong();
@@ -37,8 +40,8 @@ final class RecordCache {
     return restoredBytes.get();
   }
 
-  @Nullable FieldRecord find(long location) {
-    FieldRecord recent = committed.find(location);
+  @Nullable FieldRecord find(long location, ByteBuffer scratch) {
+    FieldRecord recent = committed.find(location, scratch);
     if (recent != null) {
       return recent;
     }

@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,12 +31,12 @@ final class RecordReader {
     this.damage = damage;
   }
 
-  List<FieldRecord> read(StoredBranch branch, long from, long to, int maxBytes) {
+  List<FieldRecord> read(StoredBranch branch, long from, long to, int maxBytes, ByteBuffer scratch) {
     long[] locations = locate(branch.tree(), from, to, maxBytes);
     List<FieldRecord> records = new ArrayList<>(locations.length);
     while (records.size() < locations.length) {
       int before = records.size();
-      FieldRecord cached = cache.find(locations[before]);
+      FieldRecord cached = cache.find(locations[before], scratch);
       if (cached != null) {
         records.add(cached);
         continue;
@@ -148,7 +149,7 @@ final class RecordReader {
   }
 
   private boolean isUnreadable(long location) {
-    return cache.find(location) == null && readAlone(location) == null;
+    return cache.find(location, RecordCache.NO_SCRATCH) == null && readAlone(location) == null;
   }
 
   private long endOfDamage(StoredBranch branch, long from, long limit) {

@@ -1,5 +1,6 @@
 package muster.hub.store;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import muster.proof.crypto.Hash;
@@ -100,7 +101,12 @@ record StoredBranch(Lineage lineage, Tree tree, Hash root, Seal seal) implements
 
   @Override
   public List<FieldRecord> read(long from, long to, int maxBytes) {
-    return lineage.reader().read(this, from, Math.min(to, size()), maxBytes);
+    return read(from, to, maxBytes, RecordCache.NO_SCRATCH);
+  }
+
+  @Override
+  public List<FieldRecord> read(long from, long to, int maxBytes, ByteBuffer scratch) {
+    return lineage.reader().read(this, from, Math.min(to, size()), maxBytes, scratch);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package muster.hub.store;
 
+import java.util.stream.Stream;
+import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -24,6 +26,16 @@ class RecentBatchesTest {
         assertThat(find(i)).isEqualTo(i >= end - 3 && i < end ? record(i) : null);
       }
     }
+  }
+
+  @Test
+  void recordsFillTheScratchBufferAndThenGetArraysOfTheirOwn() {
+    add(0, 5);
+    ByteBuffer scratch = ByteBuffer.allocate(2 * BLOCK_BYTES);
+
+    assertThat(Stream.of(2, 3, 4).map(index -> find(index, scratch)))
+        .containsExactly(record(2), record(3), record(4));
+    assertThat(scratch.position()).isEqualTo(2 * record(2).encodedSize());
   }
 
   @Test
@@ -60,7 +72,11 @@ class RecentBatchesTest {
   }
 
   private FieldRecord find(int number) {
-    return recent.find(Location.of((long) number * BLOCK_BYTES, BLOCK_BYTES - Checksum.BYTES));
+ return find(number, RecordCache.NO_SCRATCH);
+}
+
+  private FieldRecord find(int number, ByteBuffer scratch) {
+ return recent.find(Location.of((long) number * BLOCK_BYTES, BLOCK_BYTES - Checksum.BYTES), scratch);
   }
 
   private static FieldRecord record(int number) {

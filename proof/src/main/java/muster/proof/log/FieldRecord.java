@@ -46,6 +46,7 @@ public final class FieldRecord {
   private final List<RecordId> listedIds;
   private final Details details;
   private final int bodyStart;
+  private final int blobStart;
   private volatile @Nullable Hash leafHash;
 
   private FieldRecord(byte[] encoded) {
@@ -77,7 +78,7 @@ public final class FieldRecord {
     MalformedException.require(
         op.series() != Op.ADD || isInteger(encoded, valueStart, in.position()),
         "the value of an add must be a whole number of at most " + MAX_ADD_DIGITS + " digits");
-    in.skip(in.count(MAX_BYTES));
+    blobStart = in.skip(in.count(MAX_BYTES));
     in.end();
   }
 
@@ -142,7 +143,12 @@ public final class FieldRecord {
    */
   public static FieldRecord readInPlace(Decoder in) {
     int length = in.count(MAX_BYTES);
-    return new FieldRecord(in.source(), in.skip(length), length);
+    return inPlace(in.source(), in.skip(length), length);
+  }
+
+  /** As {@link #fromBytes} with no copy. The bytes must not change while the record is in use. */
+  public static FieldRecord inPlace(byte[] bytes, int offset, int length) {
+    return new FieldRecord(bytes, offset, length);
   }
 
   /** The same record in an array of its own. */
@@ -234,7 +240,7 @@ public final class FieldRecord {
 
   /** Empty if the record has none. */
   public String requestId() {
-    return from(requestIdStart).text(MAX_REQUEST_ID_BYTES);
+    return encoded[requestIdStart] == 0 ? "" : from(requestIdStart).text(MAX_REQUEST_ID_BYTES);
   }
 
   /** The text by which a count includes it. Empty if it has neither. */
@@ -269,9 +275,15 @@ public final class FieldRecord {
   }
 
   public byte[] blob() {
-    Decoder in = from(bodyStart);
-    in.skip(in.count(MAX_BYTES));
-    return in.bytes(MAX_BYTES);
+    return Arrays.copyOfRange(encoded, blobStart, end);
+  }
+
+  public int blobLength() {
+    return end - blobStart;
+  }
+
+  public Hash blobHash() {
+    return Hash.of(encoded, blobStart, blobLength());
   }
 
   /** The RFC 6962 leaf hash of the header followed by the hash of the body. */

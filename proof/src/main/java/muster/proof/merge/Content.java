@@ -17,12 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Content(Bytes value, int blobLength, Hash blobHash, @Nullable Bytes blob) {
   public static Content of(FieldRecord record, boolean withBlob) {
-    byte[] blob = record.blob();
     return new Content(
         Bytes.of(record.value()),
-        blob.length,
-        blob.length == 0 ? Hash.ZERO : Hash.of(blob),
-        withBlob ? Bytes.of(blob) : null);
+        record.blobLength(),
+        record.blobLength() == 0 ? Hash.ZERO : record.blobHash(),
+        withBlob ? Bytes.of(record.blob()) : null);
   }
 
   public String valueText() {

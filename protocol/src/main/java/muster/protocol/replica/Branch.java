@@ -1,5 +1,6 @@
 package muster.protocol.replica;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -65,6 +66,14 @@ public interface Branch extends TreeNodes {
    *     Either way the store adds it to {@link Replica#damage}.
    */
   List<FieldRecord> read(long from, long to, int maxBytes);
+
+  /**
+   * The same, but records may be put in what remains of {@code scratch}, which is a whole array.
+   * They are good only until that part of it is used again.
+   */
+  default List<FieldRecord> read(long from, long to, int maxBytes, ByteBuffer scratch) {
+    return read(from, to, maxBytes);
+  }
 
   /** The encoded size of one record. A store knows it without reading the record. */
   default int recordBytes(long position) {
