@@ -1,5 +1,8 @@
 package muster.hub.intake;
 
+import muster.proof.crypto.Signature;
+import java.util.Arrays;
+import muster.protocol.wire.Wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -146,6 +149,37 @@ class UncheckedRunsTest {
     pushAndSync(spoiled(2, 3));
 
     assertThat(listed()).isEqualTo(2);
+  }
+
+  @Test
+  void aRunThatWaitsBeyondAGapKeepsNothingOfItsBundle() {
+    byte[] frame = Wire.encode(bundle(valid(2, 3)));
+    ((Bundle) Wire.decode(frame)).runs().forEach(intake::push);
+    Arrays.fill(frame, (byte) 0);
+
+    pushAndSync(valid(1, 2));
+
+    assertThat(listed()).isEqualTo(3);
+  }
+
+  @Test
+  void aRunThatFailsItsRootLeavesThePeaksFitForTheTrueOne() {
+    pushAndSync(valid(1, 2), new Run(2, null, records(7, 9), valid(2, 4).seal()), valid(2, 4));
+
+    assertThat(List.of(shown(), listed())).containsExactly(2L, 4L);
+  }
+
+  @Test
+  void whenNoRoundEndsTheUncheckedRunsStayBounded() {
+    Peaks peaks = store.branches(UNIT).getFirst().peaks();
+    Signature noise = Signature.of(new byte[Signature.BYTES]);
+    for (int size = 1; size < 25_000 && ledger.writtenSize(UNIT) == size; size++) {
+      List<FieldRecord> next = records(size, size + 1);
+      peaks = peaks.append(next.getFirst().leafHash());
+      intake.push(new Run(size, null, next, Seal.of(new Head(UNIT, size + 1, peaks.root(), 0, noise))));
+    }
+
+    assertThat(ledger.writtenSize(UNIT)).isEqualTo(1);
   }
 
   @Test

@@ -100,7 +100,7 @@ public final class HeadChecks {
     if (round != null || (waiting.isEmpty() && unchecked.runs() == 0)) {
       return Long.MAX_VALUE;
     }
-    boolean urgent = unchecked.isWary() || unchecked.runs() >= UncheckedRuns.MAX_RUNS * 3 / 4;
+    boolean urgent = unchecked.isWary() || unchecked.runs() >= UncheckedRuns.MAX_RUNS / 2;
     return urgent || !waiting.isEmpty() ? begunAtMillis : begunAtMillis + periodMillis();
   }
 

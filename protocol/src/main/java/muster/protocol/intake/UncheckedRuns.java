@@ -13,8 +13,8 @@ import muster.protocol.node.Turn;
  * first. journal/lazy-checks.md has the argument, and {@code LazyCheckModel} checks it.
  */
 final class UncheckedRuns {
-  /** If all were bad, finding that out would take the protocol's thread 0.7 s. */
-  static final int MAX_RUNS = 16_384;
+  /** If all were bad, finding that out would take the protocol's thread a second. */
+  static final int MAX_RUNS = 24_576;
 
   /** A log's last valid head is then never further back on the disk for a start to find. */
   private static final long RECENT_MILLIS = 60_000;
@@ -60,7 +60,6 @@ final class UncheckedRuns {
   boolean add(Run run, boolean isNews) {
     LogState log = ledger.find(run.unit());
     if (isWary()
-        || runs() == MAX_RUNS
         || log == null
         || turn.millis() - log.checkedAtMillis > RECENT_MILLIS
         || !hasKeyInForce(log)
@@ -68,6 +67,9 @@ final class UncheckedRuns {
       return false;
     }
     log.news |= isNews;
+    if (runs() > MAX_RUNS) {
+      settle(log.unit);
+    }
     return true;
   }
 
