@@ -252,6 +252,11 @@ public final class Store implements Replica, Closeable {
   }
 
   @Override
+  public List<Long> withBadSeals(List<Long> units, Predicate<Seal> valid) {
+    return units.parallelStream().filter(unit -> Replica.hasBadSeal(branches(unit), valid)).toList();
+  }
+
+  @Override
   public FoundSeals findSeals(Set<Long> units, Predicate<Seal> wanted) {
     return new SealSearch(parts.segments, live, units, wanted).before(durable.point().address());
   }

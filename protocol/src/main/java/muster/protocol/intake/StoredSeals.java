@@ -30,21 +30,12 @@ final class StoredSeals {
 
   /** Checks the logs that a roster is the first to name, and returns those that were cut back. */
   List<Long> check(Roster roster) {
-    List<Long> bad = new ArrayList<>();
-    Set<Long> unforked = new TreeSet<>();
-    for (long unit : List.copyOf(unchecked)) {
-      if (roster.keyOf(unit) != null) {
-        unchecked.remove(unit);
-        List<Branch> branches = replica.branches(unit);
-        if (!branches.stream().allMatch(branch -> roster.signed(branch.seal().head()))) {
-          bad.add(unit);
-          if (branches.size() == 1) {
-            unforked.add(unit);
-          }
-        }
-      }
-    }
+    List<Long> named = unchecked.stream().filter(unit -> roster.keyOf(unit) != null).toList();
+    named.forEach(unchecked::remove);
+    List<Long> bad = replica.withBadSeals(named, seal -> roster.signed(seal.head()));
     if (!bad.isEmpty()) {
+      Set<Long> unforked = new TreeSet<>(bad);
+      unforked.removeIf(unit -> replica.branches(unit).size() > 1);
       cutBack(bad, replica.findSeals(unforked, seal -> roster.signed(seal.head())));
     }
     return bad;

@@ -50,6 +50,15 @@ public interface Replica {
    */
   void rewind(Seal seal);
 
+  /** Those of these logs that have a seal which is not valid. It may use several threads. */
+  default List<Long> withBadSeals(List<Long> units, Predicate<Seal> valid) {
+    return units.stream().filter(unit -> hasBadSeal(branches(unit), valid)).toList();
+  }
+
+  static boolean hasBadSeal(List<Branch> log, Predicate<Seal> valid) {
+    return !log.stream().map(Branch::seal).allMatch(valid);
+  }
+
   /**
    * What {@link #findSeals} found.
    *
