@@ -1,17 +1,14 @@
 package muster.hub.index;
 
-import java.util.BitSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import muster.hub.index.kv.OrderedStore.Pair;
-import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -189,7 +186,8 @@ final class Follower {
     List<Visited> read = new ArrayList<>(batch.size());
     long bytes = 0;
     for (Visit visit : batch) {
-      Visited visited = bytes < MAX_BATCH_BYTES ? read(visit, scratch) : new Visited(visit, null, true);
+      Visited visited =
+          bytes < MAX_BATCH_BYTES ? read(visit, scratch) : new Visited(visit, null, true);
       bytes += visited.run() == null ? 0 : visited.run().bytes();
       read.add(visited);
     }

@@ -1,10 +1,10 @@
 package muster.hub.index;
 
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;

@@ -1,7 +1,7 @@
 package muster.hub.index;
 
-import java.nio.ByteBuffer;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.crypto.Hash;
@@ -36,7 +36,10 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
       @Nullable ImportBatch batch,
       @Nullable String oldTakeId) {}
 
-  /** Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code scratch}, so nothing may keep them once the run is indexed. */
+  /**
+   * Reads one record at least, or throws {@link DamagedException}. The records may lie in {@code
+   * scratch}, so nothing may keep them once the run is indexed.
+   */
   static ReadRun of(IndexedLog.Gap gap, int maxRecords, ByteBuffer scratch) {
     Branch branch = gap.branch();
     long position = gap.strand().end();

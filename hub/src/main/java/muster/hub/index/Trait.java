@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import java.math.BigInteger;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;

@@ -3,7 +3,6 @@ package muster.hub.store;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.locks.StampedLock;
-import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +48,10 @@ final class RecentBatches {
     }
   }
 
-  /** Null if it is not here, or a batch is being added just now. It is put in {@code scratch} if it fits. */
+  /**
+   * Null if it is not here, or a batch is being added just now. It is put in {@code scratch} if it
+   * fits.
+   */
   @SuppressWarnings("ByteBufferBackingArray")
   @Nullable FieldRecord find(long location, ByteBuffer scratch) {
     long stamp = lock.tryOptimisticRead();
@@ -72,5 +74,4 @@ final class RecentBatches {
   private int offsetOf(long address) {
     return (int) ((address - origin) % maxBytes);
   }
-
 }

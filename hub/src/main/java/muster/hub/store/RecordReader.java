@@ -31,7 +31,8 @@ final class RecordReader {
     this.damage = damage;
   }
 
-  List<FieldRecord> read(StoredBranch branch, long from, long to, int maxBytes, ByteBuffer scratch) {
+  List<FieldRecord> read(
+      StoredBranch branch, long from, long to, int maxBytes, ByteBuffer scratch) {
     long[] locations = locate(branch.tree(), from, to, maxBytes);
     List<FieldRecord> records = new ArrayList<>(locations.length);
     while (records.size() < locations.length) {

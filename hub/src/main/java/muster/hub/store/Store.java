@@ -253,7 +253,9 @@ public final class Store implements Replica, Closeable {
 
   @Override
   public List<Long> withBadSeals(List<Long> units, Predicate<Seal> valid) {
-    return units.parallelStream().filter(unit -> Replica.hasBadSeal(branches(unit), valid)).toList();
+    return units.parallelStream()
+        .filter(unit -> Replica.hasBadSeal(branches(unit), valid))
+        .toList();
   }
 
   @Override

@@ -29,6 +29,7 @@ import muster.protocol.Moment;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
+import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.Wire;
@@ -83,6 +84,33 @@ class LivePathTest {
     }
     assertThat(Hash.of(seen).hex())
         .isEqualTo("588f9fb4060126f84f0a1bfaf84abeeef9a3017c438054efe038eddef8322379");
+  }
+
+  @Test
+  void betweenTheRoundsOfABusyHubAnAskHasItsOwnLogCheckedAndAWaitingReadAll() throws IOException {
+    Authors authors = new Authors(new SplittableRandom(1));
+    OneHub hub = new OneHub();
+    hub.checks.begin();
+    hub.checks.finish();
+    for (int i = 0; i < 200; i++) {
+      hub.push(authors.next());
+    }
+    hub.sync();
+    Entry asked = hub.ledger.stored().entriesAt(1).getFirst();
+    Entry other = hub.ledger.stored().entriesAt(2).getFirst();
+
+    hub.checks.arrived(
+        new Bundle(0, 1, List.of(), List.of(asked), List.of()), new WorkShare(1, hub.turn));
+    assertThat(hub.checks.dueAtMillis()).isZero();
+    hub.checks.begin();
+    hub.checks.finish();
+
+    assertThat(List.of(asked, other))
+        .map(hub.ledger.holdings()::holds)
+        .containsExactly(true, false);
+    assertThat(hub.checks.dueAtMillis()).isEqualTo(250);
+    hub.checks.setReadWaits(true);
+    assertThat(hub.checks.dueAtMillis()).isEqualTo(5);
   }
 
   private static void disturb(OneHub hub, Authors authors, SplittableRandom random) {
@@ -164,7 +192,7 @@ class LivePathTest {
       store.commit();
       ledger = new Ledger(store, store.mark(), null, Assertions::fail);
       intake = new Intake(store, ledger, turn);
-      checks = new HeadChecks(ledger, intake, () -> 0, (_, _) -> {}, turn);
+      checks = new HeadChecks(ledger, intake, () -> 20_000, (_, _) -> {}, turn);
     }
 
     void push(Run run) {

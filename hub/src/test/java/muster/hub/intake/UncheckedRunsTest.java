@@ -1,17 +1,16 @@
 package muster.hub.intake;
 
-import muster.proof.crypto.Signature;
-import java.util.Arrays;
-import muster.protocol.wire.Wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.folder.ClusterPlan;
+import muster.proof.crypto.Signature;
 import muster.proof.crypto.SignatureMemo;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -32,6 +31,7 @@ import muster.protocol.node.Turn;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.Wire;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 
@@ -176,7 +176,8 @@ class UncheckedRunsTest {
     for (int size = 1; size < 25_000 && ledger.writtenSize(UNIT) == size; size++) {
       List<FieldRecord> next = records(size, size + 1);
       peaks = peaks.append(next.getFirst().leafHash());
-      intake.push(new Run(size, null, next, Seal.of(new Head(UNIT, size + 1, peaks.root(), 0, noise))));
+      intake.push(
+          new Run(size, null, next, Seal.of(new Head(UNIT, size + 1, peaks.root(), 0, noise))));
     }
 
     assertThat(ledger.writtenSize(UNIT)).isEqualTo(1);

@@ -1,12 +1,12 @@
 package muster.hub.store;
 
-import java.util.stream.Stream;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.junit.jupiter.api.Test;
@@ -72,11 +72,12 @@ class RecentBatchesTest {
   }
 
   private FieldRecord find(int number) {
- return find(number, RecordCache.NO_SCRATCH);
-}
+    return find(number, RecordCache.NO_SCRATCH);
+  }
 
   private FieldRecord find(int number, ByteBuffer scratch) {
- return recent.find(Location.of((long) number * BLOCK_BYTES, BLOCK_BYTES - Checksum.BYTES), scratch);
+    return recent.find(
+        Location.of((long) number * BLOCK_BYTES, BLOCK_BYTES - Checksum.BYTES), scratch);
   }
 
   private static FieldRecord record(int number) {

@@ -3,13 +3,17 @@ package muster.protocol.intake;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.DoubleSupplier;
+import muster.proof.log.Entry;
 import muster.proof.log.Head;
 import muster.protocol.intake.Ledger.Write;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
+import muster.protocol.replica.Branch;
 import muster.protocol.wire.PeerMessage.Bundle;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +60,10 @@ public final class HeadChecks {
   private final BiConsumer<Bundle, WorkShare> take;
   private final Turn turn;
   private final Deque<Arrival> waiting = new ArrayDeque<>();
+
+  /** Logs for which a receipt waits. They get a round of their own, if no whole one is due. */
+  private final Set<LogState> asked = new LinkedHashSet<>();
+
   private @Nullable Round round;
   private long waitingBytes;
   private long begunAtMillis = Long.MIN_VALUE / 2;
@@ -84,6 +92,15 @@ public final class HeadChecks {
       waitingBytes += bytes;
     } else {
       take.accept(bundle, share);
+      bundle.asks().forEach(this::hurry);
+    }
+  }
+
+  /** An ask is answered only from checked records. */
+  private void hurry(Entry ask) {
+    LogState log = ledger.find(ask.unit());
+    if (log != null && ask.size() <= log.size && ask.size() > Branch.longest(log.checked)) {
+      asked.add(log);
     }
   }
 
@@ -100,6 +117,10 @@ public final class HeadChecks {
     if (round != null || (waiting.isEmpty() && unchecked.runs() == 0)) {
       return Long.MAX_VALUE;
     }
+    return asked.isEmpty() ? wholeRoundAtMillis() : begunAtMillis;
+  }
+
+  private long wholeRoundAtMillis() {
     boolean urgent = unchecked.isWary() || unchecked.runs() >= UncheckedRuns.MAX_RUNS / 2;
     return urgent || !waiting.isEmpty() ? begunAtMillis : begunAtMillis + periodMillis();
   }
@@ -111,7 +132,12 @@ public final class HeadChecks {
       runs += arrivals.getLast().bundle().runs().size();
     }
     List<Bundle> joined = NewestHeads.join(arrivals.stream().map(Arrival::bundle).toList());
-    List<Write> writes = ledger.newestUnchecked();
+    boolean whole = asked.isEmpty() || turn.millis() >= wholeRoundAtMillis();
+    List<Write> writes =
+        whole
+            ? ledger.newestUnchecked()
+            : asked.stream().map(Write::new).filter(Write::isUnchecked).toList();
+    asked.clear();
     List<Head> heads = new ArrayList<>();
     writes.forEach(write -> heads.add(write.head()));
     joined.stream()
@@ -119,7 +145,7 @@ public final class HeadChecks {
         .filter(run -> !run.records().isEmpty())
         .forEach(run -> heads.add(run.head()));
     round = new Round(writes, arrivals, joined);
-    begunAtMillis = turn.millis();
+    begunAtMillis = whole ? turn.millis() : begunAtMillis;
     turn.emit(new Effect.Check(ledger.roster(), heads));
   }
 
@@ -144,7 +170,9 @@ public final class HeadChecks {
     double share = readWaits ? 0 : recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
     long busyMillis =
         Math.clamp(
-            (long) (MILLIS_FOR_A_LOG * ledger.uncheckedLogs()), FEW_LOGS_PERIOD_MILLIS, MAX_PERIOD_MILLIS);
+            (long) (MILLIS_FOR_A_LOG * ledger.uncheckedLogs()),
+            FEW_LOGS_PERIOD_MILLIS,
+            MAX_PERIOD_MILLIS);
     return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }
 }

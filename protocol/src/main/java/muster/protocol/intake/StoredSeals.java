@@ -1,6 +1,5 @@
 package muster.protocol.intake;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -8,7 +7,6 @@ import java.util.function.Consumer;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
-import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
 
