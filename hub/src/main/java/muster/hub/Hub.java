@@ -40,7 +40,6 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
 import muster.protocol.node.Effect;
-import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.replica.Donor;
 import muster.protocol.save.RoomRule;
@@ -129,7 +128,7 @@ public final class Hub implements AutoCloseable {
                 parts.clock(),
                 own(PauseWatch.ofThisMachine(parts.clock())),
                 index,
-                nonce -> loop.post(new Event.Challenge(nonce)),
+                loop::post,
                 loop::confirm,
                 this::gauges));
     Rechecker rechecker = own(new Rechecker(index));

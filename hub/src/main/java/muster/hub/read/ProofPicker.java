@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.protocol.node.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -56,7 +57,7 @@ final class ProofPicker {
   private final ProofService desk;
   private final CommonProof common;
   private final Supplier<Moment> clock;
-  private final Consumer<Hash> challenges;
+  private final Consumer<Event> node;
   private final BoundedCache<SharedProof.Name, SharedProof> cited =
       new BoundedCache<>(24 << 20, SharedProof::heldBytes);
 
@@ -76,11 +77,11 @@ final class ProofPicker {
   private @Nullable Substitute lastIndexed;
 
   ProofPicker(
-      ProofService desk, CommonProof common, Supplier<Moment> clock, Consumer<Hash> challenges) {
+      ProofService desk, CommonProof common, Supplier<Moment> clock, Consumer<Event> node) {
     this.desk = desk;
     this.common = common;
     this.clock = clock;
-    this.challenges = challenges;
+    this.node = node;
   }
 
   /** A fresh read must be current as of {@code asked}. */
@@ -209,8 +210,9 @@ final class ProofPicker {
 
   private Basis fresh(Need need, Duration wait, long maxAgeMillis) throws InterruptedException {
     if (need.challenge() != null) {
-      challenges.accept(need.challenge());
-    }
+      node.accept(new Event.Challenge(need.challenge()));
+}
+node.accept(new Event.FreshRead());
     SharedProof proof = desk.await(need, wait);
     return proof != null
         ? new Basis(proof, maxAgeMillis, null)

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.protocol.node.Event;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -57,7 +58,7 @@ public final class ReadService implements Reads, AutoCloseable {
    * Starts the thread that builds proofs.
    *
    * @param clock the same clock as the protocol's
-   * @param challenges hands a checker's nonce to the protocol, for its next inventory
+   * @param node tells the protocol of a fresh read, and of a checker's nonce
    * @param confirmations has the protocol ask other hubs
    */
   public ReadService(
@@ -65,7 +66,7 @@ public final class ReadService implements Reads, AutoCloseable {
       Supplier<Moment> clock,
       PauseWatch pauses,
       QueryIndex index,
-      Consumer<Hash> challenges,
+      Consumer<Event> node,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
     this.clock = clock;
@@ -76,7 +77,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.desk = new ProofService(clock, index::expectQuery);
     this.answerer = new Answerer(index);
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
-    this.picker = new ProofPicker(desk, common, clock, challenges);
+    this.picker = new ProofPicker(desk, common, clock, node);
     this.confirming = new Confirming(index, confirmations);
     this.attester = new Attester(key, pauses);
     this.overview = new Overview(this, picker, answerer, index, clock);

@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import muster.protocol.node.Event;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -117,6 +118,9 @@ final class Judge {
     HubView view = hub.view();
     if (view == null || !hub.responsive() || view.damaged() || !view.enrolled()) {
       return false;
+    }
+    if (proved.size() % 3 == 0) {
+      hub.post(new Event.FreshRead());
     }
     Moment now = hub.now();
     long maxAgeMillis = view.roster().maxAgeMillis();

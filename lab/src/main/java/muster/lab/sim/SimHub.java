@@ -272,6 +272,11 @@ final class SimHub extends Machine {
     }
   }
 
+  /** Gives the node an event a moment from now. */
+  void post(Event event) {
+    later(1, () -> handle(event));
+  }
+
   void handle(Event event) {
     guard(live -> live.node().handle(event, now()).forEach(effect -> carryOut(effect, live)));
     if (program != null && !committing && program.store().unsyncedBytes() > 0) {

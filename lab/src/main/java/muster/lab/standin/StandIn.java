@@ -142,6 +142,7 @@ final class StandIn implements AutoCloseable {
         case BundleReceipt signed -> time(signed);
         case PeerMessage.Pull pull -> network.serve(all.realHub, pull);
         case PeerMessage.Resync _ -> told = null;
+        case PeerMessage.ReportWanted _ -> report();
         case Report report
             when heard == null || report.inventory().counter() > heard.inventory().counter() -> {
           heard = report;

@@ -69,6 +69,7 @@ final class VirtualProver {
       if (challenge != null) {
         node.accept(new Event.Challenge(challenge));
       }
+      node.accept(new Event.FreshRead());
       var met = builder.meeting(new Need(computer.now(), unit, size, challenge));
       answer(met, true, true, reader);
       computer.later(

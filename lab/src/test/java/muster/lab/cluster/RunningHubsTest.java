@@ -156,7 +156,7 @@ class RunningHubsTest {
 
   /** With the clocks stopped no timer sends anything, so any message would be a read's doing. */
   @Test
-  void readsSendNothingBetweenHubs() throws Exception {
+  void plainReadsSendNothingBetweenHubs() throws Exception {
     AtomicReference<Moment> stopped = new AtomicReference<>();
     for (int hub = 0; hub < 4; hub++) {
       start(hub, parts -> parts.withClock(unless(stopped, parts.clock())));
@@ -175,10 +175,9 @@ class RunningHubsTest {
       assertThat(client.query(Question.ofKey("road", "R12"), ReadOptions.RECENT).complete())
           .isTrue();
     }
-    assertThat(muster("query", cluster.hub(0), "--kind=road", "--fresh=200ms").out())
-        .contains("R12");
+    assertThat(muster("query", cluster.hub(0), "--kind=road").out()).contains("R12");
 
-    assertThat(messagesSent()).isEqualTo(before);
+ assertThat(messagesSent()).isEqualTo(before);
   }
 
   @Test

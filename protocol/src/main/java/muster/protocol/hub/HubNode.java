@@ -217,6 +217,7 @@ public final class HubNode implements Node {
       case Event.DiskState(boolean writable) -> diskState(writable);
       case Event.DamageFound _ -> damageFound();
       case Event.Challenge(Hash nonce) -> announcer.challenge(nonce);
+      case Event.FreshRead _ -> announcer.requests().readBegun();
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
       case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
           confirmations.seek(ticket, wanted);
@@ -271,6 +272,7 @@ public final class HubNode implements Node {
       case Pulled pulled -> puller.receive(peer, pulled);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
+      case PeerMessage.ReportWanted wanted -> announcer.requests().receive(peer, wanted);
       case Greeting greeting -> {
         greetedBy(peer, greeting);
         greetings.greeted(peer, greeting);

@@ -52,6 +52,7 @@ public final class Costs {
       case PeerMessage.Resync resync -> resync.spellAll() ? SPELLING_ALL : SIGNATURE;
       case PeerMessage.Pull pull ->
           pull.wants().stream().mapToLong(want -> 1 + LOOKUP * want.haves().size()).sum();
+      case PeerMessage.ReportWanted _ -> SIGNATURE;
       case PeerMessage.Pulled pulled -> pulled.runs().size();
       case PeerMessage.RouteQuery query -> query.hubs().size();
       case PeerMessage.RouteOffer offer ->

@@ -1,5 +1,7 @@
 package muster.protocol.inventory;
 
+import java.util.function.Function;
+import muster.transport.flow.Batching;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,7 +37,7 @@ import muster.transport.circuit.Packet;
 import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
-/** Signs this hub's inventories, and reports each to every peer. */
+/** Signs this hub's inventories, and reports them to all peers in rounds, and to any that asks. */
 public final class InventoryAnnouncer {
   /** An inventory is kept up to this long for its challenge, or for a far hub's echo of it. */
   private static final long KEEP_MILLIS = 30_000;
@@ -44,6 +46,11 @@ public final class InventoryAnnouncer {
   private static final int LEAST_KEPT = 256;
 
   private static final int MAX_CHALLENGES = 256;
+
+  /** A request costs either end about half of what a report does. */
+  private static final int REQUESTS_FOR_A_REPORT = 2;
+
+  private static final int REQUEST_BYTES = Packet.OVERHEAD_BYTES + 8;
 
   private final Ledger ledger;
   private final Listing listing;
@@ -55,6 +62,7 @@ public final class InventoryAnnouncer {
   private final Turn turn;
 
   private final InventorySchedule inventorySchedule;
+private final ReportRequests requests;
   private final RunningRoot stateRoot = new RunningRoot();
   private final Map<Integer, ReportStream> feeds = new HashMap<>();
   private final List<Hash> challenges = new ArrayList<>();
@@ -62,6 +70,8 @@ public final class InventoryAnnouncer {
 
   /** The counter of the last inventory that took in a challenge. */
   private long challengedCounter = -1;
+
+private long reportBytes;
 
   public InventoryAnnouncer(
       Ledger ledger,
@@ -82,7 +92,12 @@ public final class InventoryAnnouncer {
     this.turn = turn;
 
     this.inventorySchedule = new InventorySchedule(monitor, turn);
-  }
+this.requests = new ReportRequests(peers, witnesses, this::freeAtMillis, turn);
+}
+
+public ReportRequests requests() {
+return requests;
+}
 
   /** Oldest first. */
   public List<OwnInventory> own() {
@@ -103,7 +118,7 @@ public final class InventoryAnnouncer {
   }
 
   public long dueAtMillis() {
-    return currentStanding.identity().maySign() ? inventorySchedule.dueAtMillis() : Long.MAX_VALUE;
+    return currentStanding.identity().maySign() ? Math.min(inventorySchedule.dueAtMillis(), requests.dueAtMillis()) : Long.MAX_VALUE;
   }
 
   public void challenge(Hash nonce) {
@@ -139,21 +154,58 @@ public final class InventoryAnnouncer {
     Inventory inventory = sign(held, previousHash, echoes);
     witness(inventory, held, previous, echoes);
     Map<Long, Bytes> growths = new HashMap<>();
-    int sent = 0;
-    int reportBytes = 0;
+    send(peer -> feed(peer).report(peer, inventory, held, echoFor(peer, echoes, writable), growths, turn.millis()));
+  }
+
+  private void send(Function<Peer, PeerMessage> reportFor) {
+    boolean round = turn.millis() >= inventorySchedule.dueAtMillis();
+    boolean measured = false;
+    int free = 0;
+    int asked = 0;
+    int prompted = 0;
+    int answered = 0;
     for (Peer peer : peers.all()) {
-      ReportStream feed = feed(peer);
-      boolean due = turn.millis() - feed.sentAtMillis() >= inventorySchedule.gapMillis(peer);
-      if (peer.greeted() && due) {
-        Echo echo = echoFor(peer, echoes, writable);
-        PeerMessage report = feed.report(peer, inventory, held, echo, growths, turn.millis());
-        peers.sendSigned(peer, currentStanding.standing(), report);
-        if (sent++ == 0) {
-          reportBytes = Wire.encode(report).length + Packet.OVERHEAD_BYTES;
+      boolean asks = requests.asksNow(peer);
+      boolean answers = requests.answersNow(peer);
+      boolean prompts = asks && needsEcho(peer);
+      if (peer.greeted() && (round || answers || prompts) && turn.millis() >= freeAtMillis(peer)) {
+        free++;
+        boolean inRound = round && !inventorySchedule.spares(feed(peer).extraAtMillis);
+        if (inRound || answers || prompts) {
+          PeerMessage report = reportFor.apply(peer);
+          peers.sendSigned(peer, currentStanding.standing(), report);
+          requests.reported(peer);
+          reportBytes = measured ? reportBytes : Wire.encode(report).length + Packet.OVERHEAD_BYTES;
+          measured = true;
+        }
+        if (!inRound && (answers || prompts)) {
+          feed(peer).extraAtMillis = turn.millis();
+          answered += answers ? 1 : 0;
+          prompted += answers ? 0 : 1;
         }
       }
+      if (asks) {
+        asked++;
+requests.asked(peer);
+        peers.send(peer, new PeerMessage.ReportWanted(prompts ? own.getLast().inventory().counter() : Math.max(0, challengedCounter)));
+      }
     }
-    inventorySchedule.made((long) sent * reportBytes);
+    Batching batching = monitor.batching();
+    requests.made(
+        batching.reportingMillis(prompted + asked / REQUESTS_FOR_A_REPORT, prompted * reportBytes + (long) asked * REQUEST_BYTES),
+        batching.reportingMillis(answered, answered * reportBytes));
+    if (round) {
+      inventorySchedule.made(free * reportBytes, !PreviousRelease.takesPartAt(ledger.release()));
+    }
+  }
+
+  private long freeAtMillis(Peer peer) {
+    return feed(peer).sentAtMillis() + inventorySchedule.gapMillis(peer);
+  }
+
+  /** Whether the clock in a request's packet is not enough to date the answer. */
+  private boolean needsEcho(Peer peer) {
+    return !peer.direct() || monitor.pathTo(peer) == null || feed(peer).counter() < challengedCounter;
   }
 
   private Inventory sign(Holdings held, Hash previous, HashTree echoes) {

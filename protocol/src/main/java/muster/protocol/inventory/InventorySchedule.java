@@ -8,14 +8,19 @@ import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;
 
 /**
- * When the next inventory is due. While records flow it is soon; otherwise it is just often enough
- * for a read to be fresh within a few seconds. Reads have no say in it.
+ * When the next round of reports to all peers is due. While records flow it is soon, so that what
+ * was lost is pulled. Reads have no say in it: they have {@link ReportRequests}.
  */
 final class InventorySchedule {
   private static final long IDLE_MILLIS = 1_500;
 
   /** A shorter wait on one path is jitter, or a burst. */
   private static final int USUAL_WAIT_MILLIS = 15;
+
+  /** Hubs that can ask for reports need rounds only this many times as far apart, up to a limit. */
+  private static final int SLOWER_ROUNDS = Integer.getInteger("slower", 4);
+
+  private static final long MAX_SLOWED_MILLIS = 250;
 
   private final LinkMonitor monitor;
   private final Turn turn;
@@ -63,9 +68,16 @@ final class InventorySchedule {
     return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
-  void made(long roundBytes) {
+  /** Whether a peer that had a report of its own at that time can do without this round. */
+  boolean spares(long reportedAtMillis) {
+    return turn.millis() - reportedAtMillis < intervalMillis;
+  }
+
+  void made(long roundBytes, boolean peersCanAsk) {
     this.roundBytes = roundBytes;
     madeAtMillis = turn.millis();
-    intervalMillis = Math.min(IDLE_MILLIS, monitor.batching().inventoryMillis(roundBytes));
+    long leastMillis = Math.min(IDLE_MILLIS, monitor.batching().inventoryMillis(roundBytes));
+    long slowedMillis = peersCanAsk ? Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * leastMillis) : 0;
+    intervalMillis = Math.max(leastMillis, slowedMillis);
   }
 }

@@ -31,8 +31,16 @@ final class ReportStream {
   private long sentAtMillis = Long.MIN_VALUE / 2;
   private boolean spellAll;
 
+  /** When it last had a report outside the rounds to all peers. */
+  long extraAtMillis = Long.MIN_VALUE / 2;
+
   long sentAtMillis() {
     return sentAtMillis;
+  }
+
+  /** Of the last inventory that was reported, or 0. */
+  long counter() {
+    return counter;
   }
 
   void explain(List<Long> units, Holdings held, long nowMillis) {

@@ -51,6 +51,9 @@ public sealed interface Event {
   /** {@link Replica#damage} or {@link Replica#unsure} may have changed. */
   record DamageFound() implements Event {}
 
+  /** A reader has just asked for a proof as of now. */
+  record FreshRead() implements Event {}
+
   /** A checker's nonce, to be mixed into the next inventory. It does not bring that one forward. */
   record Challenge(Hash nonce) implements Event {}
 

@@ -188,6 +188,18 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
+  /**
+   * A fresh read waits at the sender, which would like its next report now.
+   *
+   * @param counter the sender's inventory that the report should echo; 0 if any will do
+   */
+  record ReportWanted(long counter) implements PeerMessage {
+    @Override
+    public void write(Encoder out) {
+      out.varint(counter);
+    }
+  }
+
   /** Asks for about {@code maxBytes} of records, which come on {@code lane}. */
   record Pull(long id, Lane lane, int maxBytes, List<Want> wants) implements PeerMessage {
     @Override

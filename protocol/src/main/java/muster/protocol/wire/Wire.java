@@ -131,6 +131,7 @@ public final class Wire {
       case ConfirmMessage.Confirm _ -> 50;
       case ConfirmMessage.Confirmed _ -> 51;
       case ConfirmMessage.Unconfirmed _ -> 52;
+      case PeerMessage.ReportWanted _ -> 53;
     };
   }
 
@@ -182,6 +183,7 @@ public final class Wire {
       case 50 -> ConfirmMessage.Confirm.read(in);
       case 51 -> ConfirmMessage.Confirmed.read(in);
       case 52 -> new ConfirmMessage.Unconfirmed(in.i64(), in.bool());
+      case 53 -> new PeerMessage.ReportWanted(in.varint());
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }

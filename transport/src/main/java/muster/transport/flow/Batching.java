@@ -97,8 +97,12 @@ public record Batching(
    */
   public long inventoryMillis(long roundBytes) {
     long useful = Math.max(MIN_INVENTORY_MILLIS, roundTripMillis / 2) + strainMillis();
-    return Math.max(
-        useful, Math.max((long) (1000 * peers / MAX_REPORTS_PER_SECOND), toFit(roundBytes)));
+    return Math.max(useful, (long) reportingMillis(peers, roundBytes));
+  }
+
+  /** How long the shares of CPU and uplink that reports have take to pay for so many. */
+  public double reportingMillis(int reports, long bytes) {
+    return Math.max(1000 * reports / MAX_REPORTS_PER_SECOND, (double) toFit(bytes));
   }
 
   /**
