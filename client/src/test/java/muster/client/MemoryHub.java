@@ -1,5 +1,6 @@
 package muster.client;
 
+import muster.proof.log.Sizes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -214,12 +215,12 @@ public final class MemoryHub implements HubReads {
             Merkle.EMPTY);
     Inventory inventory = Inventory.sign(id, KEY, fields);
     Proof proof =
-        ProofWriter.write(
+        new ProofWriter(
             id,
             List.of(view.rosterLog().records()),
-            view.logs().stream().map(log -> log.proved(id)).toList(),
+            view.logs().stream().map(log -> log.proved(id)).toList()).write(
             List.of(
-                new SizedWitness(inventory, standing, new long[0], view.frontier(), 0, List.of())),
+                new SizedWitness(inventory, standing, Sizes.of(), view.frontier(), 0, List.of())),
             new Anchor(nonce, List.of(inventory)));
     proofs.put(proof.hash(), new Proved(view, proof));
     return proofs.get(proof.hash());

@@ -1,5 +1,6 @@
 package muster.proof;
 
+import muster.proof.log.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -122,12 +123,12 @@ public final class ProofBench {
         IntStream.range(0, 41).mapToObj(hub -> witness(hub, millis)).toList();
     List<List<FieldRecord>> roster = List.of(cluster.roster.records());
     Proof proof =
-        timed("build, ms", () -> ProofWriter.write(cluster.id, roster, proved, witnesses, null));
-    timed("state root, ms", () -> proof.frontier().root());
+        timed("build, ms", () -> new ProofWriter(cluster.id, roster, proved).write( witnesses, null));
+    
     note("size, KB", proof.size() / 1e3);
     note(
         "size with no witnesses, KB",
-        ProofWriter.write(cluster.id, roster, proved, List.of(), null).size() / 1e3);
+        new ProofWriter(cluster.id, roster, proved).write( List.of(), null).size() / 1e3);
     byte[] file = cluster.attest(proof, Label.COMPLETE).toBytes();
     timeCheck("check, new checker, ms", new Checker(cluster.id), file);
     timeCheck("check, kept checker, ms", kept, file);
@@ -141,7 +142,7 @@ public final class ProofBench {
         cluster.witness(hub, millis, Standing.sound(cluster.roster), Frontier.of(entries));
     long[] sizes = entries.stream().mapToLong(Entry::size).toArray();
     return new SizedWitness(
-        whole.inventory(), whole.standing(), sizes, Frontier.of(List.of()), 0, List.of());
+        whole.inventory(), whole.standing(), Sizes.of(sizes), Frontier.of(List.of()), 0, List.of());
   }
 
   private void timeCheck(String what, Checker checker, byte[] file) {

@@ -1,5 +1,6 @@
 package muster.proof;
 
+import muster.proof.log.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -133,17 +134,17 @@ public final class TestCluster {
   public Proof proof(List<TestLog> logs, List<Witness> witnesses, @Nullable Anchor anchor) {
     List<List<FieldRecord>> branches =
         logs.stream().filter(log -> log.unit() == UnitId.ROSTER).map(TestLog::records).toList();
-    return ProofWriter.write(
+    return new ProofWriter(
         id,
         branches,
-        logs.stream().map(TestLog::proved).toList(),
+        logs.stream().map(TestLog::proved).toList()).write(
         witnesses.stream().map(TestCluster::spelledOut).toList(),
         anchor);
   }
 
   private static SizedWitness spelledOut(Witness w) {
     return new SizedWitness(
-        w.inventory(), w.standing(), new long[0], w.frontier(), w.echoedCounter(), w.echoPath());
+        w.inventory(), w.standing(), Sizes.of(), w.frontier(), w.echoedCounter(), w.echoPath());
   }
 
   /** The proof, attested by hub 0. */

@@ -36,12 +36,16 @@ public final class ProofBuilder {
 
   private static final long MAX_PAUSE_MILLIS = 50;
 
-  private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
+  /** With a newer proof than this, most of what has changed will change again before the next. */
+private static final long STALE_DRAFT_MILLIS = 250;
+
+private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
 
   private final Supplier<Moment> clock;
   private final Runnable bell;
   private final Consumer<Proof> built;
-  private final BuildPace pace = new BuildPace();
+  private final Prover prover = new Prover();
+private final BuildPace pace = new BuildPace();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable CompletableFuture<SharedProof>> order =
       new AtomicReference<>();
@@ -52,6 +56,7 @@ public final class ProofBuilder {
   private volatile @Nullable Moment earliestNeed;
 
   private volatile long pausedUntilMillis = Long.MIN_VALUE;
+private long workedAtMillis = Long.MIN_VALUE / 2;
 
   /**
    * @param bell asks for a {@link #turn}, once the last one's rest is over
@@ -171,7 +176,8 @@ public final class ProofBuilder {
     }
     HubView view = state.view();
     pausedUntilMillis = pauseEnd(view, earliest);
-    Prover.prepare(view, earliest);
+    workAhead(view, earliest);
+Prover.prepare(view, earliest);
     Need easiest = null;
     for (Waiter waiter : waiters) {
       Need need = waiter.need;
@@ -197,6 +203,15 @@ public final class ProofBuilder {
           offer(waiter, proof);
         }
       }
+    }
+  }
+
+  /** Uses a wait for the peers' reports, unless a recent proof has left little to do. */
+  private void workAhead(HubView view, Moment earliest) {
+    long nowMillis = clock.get().millis();
+    if (earliest.millis() - workedAtMillis > STALE_DRAFT_MILLIS && !view.damaged() && !Prover.isNearlyHeard(view, earliest)) {
+      workedAtMillis = nowMillis;
+      prover.workAhead(view);
     }
   }
 
@@ -227,7 +242,7 @@ public final class ProofBuilder {
   private void offerLean(Waiter waiter, Moment asked, Published state) {
     Moment start = clock.get();
     Claim claim =
-        Prover.proveLean(state.view(), start, waiter.need.since(), asked, waiter.need.challenge());
+        prover.proveLean(state.view(), start, waiter.need.since(), asked, waiter.need.challenge());
     if (claim != null) {
       noteBuilt(claim, start);
       // It may be ahead of the latest proof in some logs, so the next has all that is held.
@@ -237,7 +252,8 @@ public final class ProofBuilder {
   }
 
   private void noteBuilt(Claim claim, Moment start) {
-    built.accept(claim.proof());
+    workedAtMillis = start.millis();
+built.accept(claim.proof());
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
   }
 
@@ -248,8 +264,8 @@ public final class ProofBuilder {
     long maxAgeMillis = view.roster().maxAgeMillis();
     Claim claim =
         challenge == null
-            ? Prover.proveOver(view, start, maxAgeMillis, floor(view, start))
-            : Prover.prove(view, start, maxAgeMillis, challenge);
+            ? prover.proveOver(view, start, maxAgeMillis, floor(view, start))
+            : prover.proveAfter(view, start, maxAgeMillis, challenge);
     var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
     SharedProof proof = new SharedProof(claim, state.era(), start, choice);
     noteBuilt(claim, start);

@@ -1,5 +1,6 @@
 package muster.lab.sim;
 
+import java.util.HashMap;
 import muster.protocol.node.Event;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ import muster.protocol.view.ReceivedInventory;
 final class Judge {
   private final SimWorld world;
   private final Checker checker;
+private final Map<SimHub, Prover> provers = new HashMap<>();
 
   /** When each acknowledgment was first given. */
   private final Map<Entry, Long> savedAtMicros = new LinkedHashMap<>();
@@ -129,7 +131,12 @@ final class Judge {
         proved.size() % 2 == 0
             ? view.holdings().sizes()
             : Sizes.of(new long[view.holdings().count()]);
-    Claim claim = Prover.proveOver(view, now, maxAgeMillis, floor);
+    // A build that finds false inventories changes what the next may choose from.
+    var _ = Prover.prove(view, now, maxAgeMillis);
+    Claim claim = proverOf(hub).proveOver(view, now, maxAgeMillis, floor);
+    if (!claim.proof().equals(new Prover().proveOver(view, now, maxAgeMillis, floor).proof())) {
+      throw new BrokenPromise(hub + " made another proof from its last than from nothing");
+    }
     boolean complete = claim.completeAt(now, maxAgeMillis, view);
     world.marks.reach(complete ? "a complete read" : "a provisional read");
     Frontier frontier = claim.proof().frontier();
@@ -154,9 +161,13 @@ final class Judge {
     return complete && answered;
   }
 
+  private Prover proverOf(SimHub hub) {
+    return provers.computeIfAbsent(hub, _ -> new Prover());
+  }
+
   /** A proof that is made to be confirmed must be as sound as any other. */
   private void checkLean(SimHub hub, HubView view, Moment since) {
-    Claim lean = Prover.proveLean(view, hub.now(), since, since, null);
+    Claim lean = proverOf(hub).proveLean(view, hub.now(), since, since, null);
     if (lean != null && lean.completeAt(hub.now(), Long.MAX_VALUE, view)) {
       world.marks.reach("a lean proof");
       checkProof(hub, lean, Label.COMPLETE);

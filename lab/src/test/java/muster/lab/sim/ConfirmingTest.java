@@ -156,7 +156,7 @@ class ConfirmingTest {
 
     Claim lean =
         Objects.requireNonNull(
-            Prover.proveLean(stage.view(0), stage.hub(0).now(), asked, asked, null));
+            new Prover().proveLean(stage.view(0), stage.hub(0).now(), asked, asked, null));
 
     assertThat(stage.held(0, stage.unit(0))).isOne();
     assertThat(lean.proof().frontier().entriesOf(stage.unit(0).id))

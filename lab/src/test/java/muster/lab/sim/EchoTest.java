@@ -40,7 +40,7 @@ class EchoTest {
     stage.until(() -> Prover.seemsToAnswer(stage.view(0), challenge));
 
     Moment now = stage.hub(0).now();
-    Proof proof = Prover.prove(stage.view(0), now, Long.MAX_VALUE, challenge).proof();
+    Proof proof = new Prover().proveAfter(stage.view(0), now, Long.MAX_VALUE, challenge).proof();
     Attestation signed =
         Attestation.sign(
             stage.world.cluster, stage.hub(0).key(), 0, proof, Label.COMPLETE, 0, now.wallMillis());

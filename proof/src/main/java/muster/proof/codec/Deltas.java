@@ -1,7 +1,6 @@
 package muster.proof.codec;
 
-import java.util.BitSet;
-import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Packs a vector of mostly small, non-negative numbers. After the count come Elias gamma codes, in
@@ -11,18 +10,17 @@ public final class Deltas {
   private Deltas() {}
 
   public static void write(Encoder out, long[] values) {
-    BitSet all = new BitSet();
-    all.set(0, values.length);
-    write(out, values.length, all, index -> values[index]);
+    write(out, values.length, IntStream.range(0, values.length).toArray(), values);
   }
 
-  /** Writes a vector that is zero but at those indexes. */
-  public static void write(Encoder out, int count, BitSet indexes, IntToLongFunction valueAt) {
+  /** Writes a vector that has those values at those rising indexes, and zeros elsewhere. */
+  public static void write(Encoder out, int count, int[] indexes, long[] values) {
     out.varint(count);
     BitWriter bits = new BitWriter(out);
     int written = 0;
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      long value = valueAt.applyAsLong(index);
+    for (int i = 0; i < indexes.length; i++) {
+      int index = indexes[i];
+      long value = values[i];
       if (value < 0) {
         throw new IllegalArgumentException("a delta cannot be negative: " + value);
       } else if (value > 0) {

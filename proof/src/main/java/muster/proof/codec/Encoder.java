@@ -124,6 +124,13 @@ public final class Encoder {
     return this;
   }
 
+  /** Returns what has been written, and starts again with nothing. */
+  public byte[] take() {
+    byte[] written = toByteArray();
+    size = 0;
+    return written;
+  }
+
   private void reserve(int bytes) {
     if (bytes > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, bytes), buffer.length * 2));

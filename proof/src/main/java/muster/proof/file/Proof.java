@@ -18,13 +18,19 @@ public final class Proof {
 
   private final byte[] bytes;
   private final Hash hash;
+private final @Nullable ProofLayout layout;
   private volatile @Nullable Frontier frontier;
 
-  Proof(byte[] bytes, @Nullable Frontier frontier) {
+  Proof(ProofLayout layout, Frontier frontier) {
+    this(layout.joined(), layout);
+    this.frontier = frontier;
+  }
+
+  private Proof(byte[] bytes, @Nullable ProofLayout layout) {
     MalformedException.require(bytes.length <= MAX_BYTES, "a proof may be at most 64 MiB");
     this.bytes = bytes;
     this.hash = Hash.of(bytes);
-    this.frontier = frontier;
+this.layout = layout;
   }
 
   /** Wraps bytes without parsing them. */
@@ -45,7 +51,12 @@ public final class Proof {
     return bytes.clone();
   }
 
-  public int size() {
+  /** Null unless it was written here. */
+public @Nullable ProofLayout layout() {
+return layout;
+}
+
+public int size() {
     return bytes.length;
   }
 

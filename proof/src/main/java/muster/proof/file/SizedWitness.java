@@ -1,5 +1,6 @@
 package muster.proof.file;
 
+import muster.proof.log.Sizes;
 import java.util.List;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
@@ -13,11 +14,10 @@ import muster.proof.log.Frontier;
  * @param sizes by ordinal, its prefixes of the proof's entries, for logs that are not spelled out
  * @param spelled all of its entries for the other logs, which must include those that have forked
  */
-@SuppressWarnings("ArrayRecordComponent") // Shared, and never compared.
 public record SizedWitness(
     Inventory inventory,
     Standing standing,
-    long[] sizes,
+    Sizes sizes,
     Frontier spelled,
     long echoedCounter,
     List<Hash> echoPath) {}

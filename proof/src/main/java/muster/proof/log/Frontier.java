@@ -37,6 +37,13 @@ public final class Frontier {
     return new Frontier(List.of(sorted));
   }
 
+  /** Takes over entries that are in order, and have that state root. */
+  static Frontier withRoot(List<Entry> entries, Hash root) {
+    Frontier frontier = new Frontier(entries);
+    frontier.root = root;
+    return frontier;
+  }
+
   public static Frontier read(Decoder in) {
     List<Entry> entries = in.list(MAX_ENTRIES, Entry::read);
     requireInOrder(entries.toArray(new Entry[0]));

@@ -167,7 +167,8 @@ public final class Sizes {
 
   /** Writes, as {@link Deltas}, how far each log has grown. The counts must be the same. */
   public void writeGrowth(Sizes earlier, Encoder out) {
-    Deltas.write(out, count(), differences(earlier), at -> get(at) - earlier.get(at));
+    int[] grown = differences(earlier).stream().toArray();
+Deltas.write(out, count(), grown, Arrays.stream(grown).mapToLong(at -> get(at) - earlier.get(at)).toArray());
   }
 
   /**

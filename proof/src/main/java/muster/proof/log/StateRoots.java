@@ -7,8 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.proof.crypto.Hash;
-import muster.proof.tree.Nmt;
-import muster.proof.tree.NmtNode;
 
 /**
  * Works out the state roots of many frontiers at once. A proof's witnesses agree on most logs, so
@@ -18,31 +16,48 @@ public final class StateRoots {
   /** Equal leaves are found by linear search, so only this many frontiers share their work. */
   private static final int MAX_TOGETHER = 64;
 
-  /** The distinct nodes at one place of the tree, and which of them each frontier has. */
+  /** Frontiers that have the same unit as a tree at each place. They are asked place by place. */
+  public interface Variations {
+    Entry entryOf(int frontier, int place);
+  }
+
+  /** The distinct digests at one place of the tree, and which of them each frontier has. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Variants(NmtNode[] nodes, byte[] chosen) {}
+  private record Variants(byte[] digests, byte[] chosen) {}
 
-  private final Entry[][] frontiers;
-
-  /** The places at which they may differ. */
-  private final BitSet varying = new BitSet();
+  private final StateTree tree;
+  private final BitSet varying;
+  private final Variations frontiers;
 
   /** What every frontier chooses where there is one node. */
   private final byte[] allFirst;
 
-  private final Entry[] distinctEntries;
-  private final int[] distinctPairs;
+  private final Entry[] distinctEntries = new Entry[MAX_TOGETHER];
+  private final int[] distinctPairs = new int[MAX_TOGETHER];
 
   /** By pair of children: its place among the distinct pairs, if that place has the pair. */
   private final byte[] placeOfPair = new byte[MAX_TOGETHER * MAX_TOGETHER];
 
-  private StateRoots(List<List<Entry>> equallyLong) {
-    frontiers = new Entry[equallyLong.size()][];
-    Arrays.setAll(frontiers, i -> equallyLong.get(i).toArray(new Entry[0]));
-    Arrays.stream(frontiers).skip(1).forEach(this::markVarying);
-    allFirst = new byte[frontiers.length];
-    distinctEntries = new Entry[frontiers.length];
-    distinctPairs = new int[MAX_TOGETHER];
+  private StateRoots(StateTree tree, BitSet varying, int count, Variations frontiers) {
+    this.tree = tree;
+    this.varying = varying;
+    this.frontiers = frontiers;
+    this.allFirst = new byte[count];
+  }
+
+  /** The roots of so many frontiers, which differ from the tree's only at the varying places. */
+  public static List<Hash> of(StateTree tree, BitSet varying, int count, Variations frontiers) {
+    var _ = tree.root();
+    List<Hash> roots = new ArrayList<>(count);
+    while (roots.size() < count) {
+      int first = roots.size();
+      Variations group = (frontier, place) -> frontiers.entryOf(first + frontier, place);
+      Variants top = new StateRoots(tree, varying, Math.min(MAX_TOGETHER, count - first), group).subtree(tree.height(), 0);
+      for (byte slot : top.chosen) {
+        roots.add(tree.stateRoot(top.digests, slot));
+      }
+    }
+    return roots;
   }
 
   /** The {@link Frontier#root} of each, in order. */
@@ -51,53 +66,52 @@ public final class StateRoots {
     for (int i = 0; i < frontiers.size(); i++) {
       byLength.computeIfAbsent(frontiers.get(i).entries().size(), _ -> new ArrayList<>()).add(i);
     }
+    byLength.remove(0);
     Hash[] roots = new Hash[frontiers.size()];
-    byLength.forEach((length, places) -> {
-      for (int from = 0; from < places.size(); from += MAX_TOGETHER) {
-        List<Integer> group = places.subList(from, Math.min(places.size(), from + MAX_TOGETHER));
-        if (length == 0 || group.size() == 1) {
-          group.forEach(place -> roots[place] = frontiers.get(place).root());
-          continue;
-        }
-        Variants top =
-            new StateRoots(group.stream().map(place -> frontiers.get(place).entries()).toList())
-                .subtree(0, length);
-        for (int i = 0; i < group.size(); i++) {
-          roots[group.get(i)] = Frontier.stateRoot(length, top.nodes[top.chosen[i]]);
-        }
+    for (List<Integer> group : byLength.values()) {
+      Frontier first = frontiers.get(group.getFirst());
+      BitSet varying = new BitSet();
+      group.removeIf(i -> !markVarying(first.entries(), frontiers.get(i).entries(), varying));
+      List<List<Entry>> alike = group.stream().map(i -> frontiers.get(i).entries()).toList();
+      List<Hash> found = of(new StateTree(first), varying, alike.size(), (i, place) -> alike.get(i).get(place));
+      for (int i = 0; i < group.size(); i++) {
+        roots[group.get(i)] = found.get(i);
       }
-    });
+    }
+    Arrays.setAll(roots, i -> roots[i] != null ? roots[i] : frontiers.get(i).root());
     return Arrays.asList(roots);
   }
 
-  @SuppressWarnings("ReferenceEquality") // Witnesses share most of their entries.
-  private void markVarying(Entry[] entries) {
-    Entry[] first = frontiers[0];
-    for (int index = 0; index < entries.length; index++) {
-      if (entries[index] != first[index]) {
-        varying.set(index);
+  /** Returns false if the two have other units at some place. */
+  private static boolean markVarying(List<Entry> first, List<Entry> other, BitSet varying) {
+    for (int place = 0; place < first.size(); place++) {
+      if (!isSame(first.get(place), other.get(place))) {
+        if (first.get(place).unit() != other.get(place).unit()) {
+          return false;
+        }
+        varying.set(place);
       }
     }
+    return true;
   }
 
-  private Variants subtree(int from, int to) {
-    int next = varying.nextSetBit(from);
-    if (next < 0 || next >= to) {
-      List<NmtNode> leaves = Frontier.leaves(Arrays.asList(frontiers[0]).subList(from, to));
-      return new Variants(new NmtNode[] {Nmt.root(leaves)}, allFirst);
+  private Variants subtree(int level, int index) {
+    int next = varying.nextSetBit(index << level);
+    if (next < 0 || next >= (index + 1) << level) {
+      return new Variants(tree.digest(level, index), allFirst);
     }
-    if (to - from == 1) {
-      return leaves(from);
+    if (level == 0) {
+      return leaves(index);
     }
-    int middle = from + Integer.highestOneBit(to - from - 1);
-    return parents(subtree(from, middle), subtree(middle, to));
+    Variants left = subtree(level - 1, 2 * index);
+    return tree.hasTwoChildren(level, index) ? parents(level, index, left, subtree(level - 1, 2 * index + 1)) : left;
   }
 
-  private Variants leaves(int index) {
-    byte[] chosen = new byte[frontiers.length];
+  private Variants leaves(int place) {
+    byte[] chosen = new byte[allFirst.length];
     int count = 0;
     for (int i = 0; i < chosen.length; i++) {
-      Entry entry = frontiers[i][index];
+      Entry entry = frontiers.entryOf(i, place);
       int found = 0;
       while (found < count && !isSame(distinctEntries[found], entry)) {
         found++;
@@ -107,11 +121,11 @@ public final class StateRoots {
       }
       chosen[i] = (byte) found;
     }
-    NmtNode[] nodes = new NmtNode[count];
+    byte[] digests = new byte[count * Hash.BYTES];
     for (int i = 0; i < count; i++) {
-      nodes[i] = Frontier.leaf(distinctEntries[i]);
+      StateTree.hashLeaf(distinctEntries[i], digests, i);
     }
-    return new Variants(nodes, chosen);
+    return new Variants(digests, chosen);
   }
 
   @SuppressWarnings("ReferenceEquality") // Witnesses share their entries, so this is the rule.
@@ -119,8 +133,8 @@ public final class StateRoots {
     return a == b || (a.size() == b.size() && a.equals(b));
   }
 
-  private Variants parents(Variants left, Variants right) {
-    byte[] chosen = new byte[frontiers.length];
+  private Variants parents(int level, int index, Variants left, Variants right) {
+    byte[] chosen = new byte[allFirst.length];
     int count = 0;
     for (int i = 0; i < chosen.length; i++) {
       int pair = left.chosen[i] * MAX_TOGETHER + right.chosen[i];
@@ -132,11 +146,11 @@ public final class StateRoots {
       }
       chosen[i] = (byte) found;
     }
-    NmtNode[] nodes = new NmtNode[count];
+    byte[] digests = new byte[count * Hash.BYTES];
     for (int i = 0; i < count; i++) {
       int pair = distinctPairs[i];
-      nodes[i] = NmtNode.parent(left.nodes[pair / MAX_TOGETHER], right.nodes[pair % MAX_TOGETHER]);
+      tree.parent(level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER).finishInto(digests, i * Hash.BYTES);
     }
-    return new Variants(nodes, chosen);
+    return new Variants(digests, chosen);
   }
 }

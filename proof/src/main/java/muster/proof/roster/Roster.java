@@ -50,6 +50,7 @@ public final class Roster {
   private final Entry entry;
   private final Membership members;
   private volatile @Nullable Roster lastPrefix;
+private volatile @Nullable List<UnitInfo> revoked;
 
   /** Folds the records that have no step yet into {@code members}. */
   private Roster(List<FieldRecord> records, List<Step> done, Peaks doneAt, Membership members) {
@@ -244,6 +245,16 @@ public final class Roster {
   /** Every unit, revoked ones included, in ordinal order. */
   public List<UnitInfo> units() {
     return Collections.unmodifiableList(members.units);
+  }
+
+  /** The revoked units, in ordinal order. */
+  public List<UnitInfo> revoked() {
+    List<UnitInfo> known = revoked;
+    if (known == null) {
+      known = members.units.stream().filter(UnitInfo::revoked).toList();
+      revoked = known;
+    }
+    return known;
   }
 
   /** How many units were enrolled when the roster had {@code rosterSize} records. */

@@ -1,5 +1,6 @@
 package muster.protocol.inventory;
 
+import muster.protocol.view.RunningTree;
 import java.util.function.Function;
 import muster.transport.flow.Batching;
 import java.util.ArrayList;
@@ -63,7 +64,7 @@ public final class InventoryAnnouncer {
 
   private final InventorySchedule inventorySchedule;
 private final ReportRequests requests;
-  private final RunningRoot stateRoot = new RunningRoot();
+  private final RunningTree stateTree = new RunningTree();
   private final Map<Integer, ReportStream> feeds = new HashMap<>();
   private final List<Hash> challenges = new ArrayList<>();
   private List<OwnInventory> own = List.of();
@@ -222,7 +223,7 @@ requests.asked(peer);
             Inventory.nonceOf(nonceParts),
             turn.now().wallMillis(),
             currentStanding.standing().hash(),
-            stateRoot.of(held),
+            stateTree.of(held).root(),
             previous,
             echoes.size(),
             echoes.root());

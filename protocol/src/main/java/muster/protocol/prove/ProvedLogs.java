@@ -1,5 +1,7 @@
 package muster.protocol.prove;
 
+import java.util.BitSet;
+import java.util.function.IntFunction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -7,12 +9,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.file.ProvedLog;
 import muster.proof.log.Entry;
-import muster.proof.log.Frontier;
 import muster.proof.log.Seal;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.ReceivedInventory;
@@ -20,17 +20,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds, in what the hub holds, the entries of a proof's frontier and the means to prove them. */
 final class ProvedLogs {
-  private ProvedLogs() {}
+  private final Holdings held;
+  private final BitSet shortened;
+  private final IntFunction<List<ProvedLog>> shortenedAt;
+
+  private ProvedLogs(Holdings held, BitSet shortened, IntFunction<List<ProvedLog>> shortenedAt) {
+    this.held = held;
+    this.shortened = shortened;
+    this.shortenedAt = shortenedAt;
+    // The roster is always whole.
+    shortened.clear(0);
+  }
+
+  /** All that is held. */
+  static ProvedLogs whole(Holdings held) {
+    return new ProvedLogs(held, new BitSet(), _ -> List.of());
+  }
+
+  /** The ordinals of the logs of which the frontier may have less than is held. */
+  BitSet shortened() {
+    return shortened;
+  }
+
+  List<ProvedLog> at(int ordinal) {
+    return shortened.get(ordinal) ? shortenedAt.apply(ordinal) : wholeAt(held, ordinal);
+  }
+
+  private static List<ProvedLog> wholeAt(Holdings held, int ordinal) {
+    List<Branch> branches = held.branchesAt(ordinal);
+    return ordinal > 0 && branches.size() == 1
+        ? List.of(from(branches.getFirst(), Long.MAX_VALUE))
+        : ofEntries(held, held.entriesAt(ordinal));
+  }
 
   /**
-   * The logs of this frontier.
+   * The logs with these entries.
    *
-   * @throws IllegalArgumentException if the hub does not hold it
+   * @throws IllegalArgumentException if the hub does not hold them
    */
-  static List<ProvedLog> at(Holdings held, Frontier frontier) {
-    List<ProvedLog> logs = new ArrayList<>(frontier.entries().size());
-    for (Entry entry : frontier.entries()) {
-      logs.add(at(held, entry));
+static List<ProvedLog> ofEntries(Holdings held, List<Entry> entries) {
+    List<ProvedLog> logs = new ArrayList<>(entries.size());
+    for (Entry entry : entries) {
+      logs.add(ofEntry(held, entry));
     }
     return logs;
   }
@@ -41,30 +72,23 @@ final class ProvedLogs {
    *
    * @param floor by ordinal, sizes that the frontier must reach too, as far as they are held
    */
-  static List<ProvedLog> over(Holdings held, List<ReceivedInventory> inventories, Sizes floor) {
-    long[] least = floor.toArray();
-    for (ReceivedInventory inventory : inventories) {
-      long[] listed = inventory.sizes().toArray();
-      for (int ordinal = 0; ordinal < Math.min(least.length, listed.length); ordinal++) {
-        least[ordinal] = Math.max(least[ordinal], listed[ordinal]);
+  static ProvedLogs over(Holdings held, List<ReceivedInventory> inventories, Sizes floor) {
+    BitSet shortened = held.sizes().above(floor);
+    held.forked().forEach(shortened::clear);
+    // A liar's sizes need not agree with the entries that it spells out.
+    inventories.forEach(inventory -> inventory.spelled().keySet().forEach(shortened::clear));
+    // A cut-off may be all that accounts for a revoked log, and need not be in any inventory.
+    held.roster().revoked().forEach(unit -> shortened.clear(UnitId.ordinal(unit.id())));
+    Sizes least = floor.with(shortened, ordinal -> {
+      long size = floor.get(ordinal);
+      long whole = held.sizeAt(ordinal);
+      for (int i = 0; i < inventories.size() && size < whole; i++) {
+        size = Math.max(size, inventories.get(i).sizeAt(ordinal));
       }
-      // A liar's sizes need not agree with the entries that it spells out.
-      inventory.spelled().keySet().stream()
-          .filter(ordinal -> ordinal < least.length)
-          .forEach(ordinal -> least[ordinal] = Long.MAX_VALUE);
-    }
-    List<UnitInfo> units = held.roster().units();
-    List<ProvedLog> logs = new ArrayList<>(held.count());
-    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
-      List<Branch> branches = held.branchesAt(ordinal);
-      // A cut-off may be all that accounts for a revoked log, and need not be in any inventory.
-      if (ordinal > 0 && branches.size() == 1 && units.get(ordinal - 1).cutOff() == null) {
-        logs.add(from(branches.getFirst(), least[ordinal]));
-      } else {
-        held.entriesAt(ordinal).forEach(entry -> logs.add(at(held, entry)));
-      }
-    }
-    return logs;
+      return Math.min(size, whole);
+    });
+    shortened.and(held.sizes().above(least));
+    return new ProvedLogs(held, shortened, ordinal -> List.of(from(held.branchesAt(ordinal).getFirst(), least.get(ordinal))));
   }
 
   /**
@@ -73,19 +97,16 @@ final class ProvedLogs {
    * @param floor by ordinal, sizes that logs with one branch must reach too, as far as they are
    *     held
    */
-  static List<ProvedLog> least(Holdings held, List<ReceivedInventory> witnesses, long[] floor) {
-    List<ProvedLog> logs = new ArrayList<>(held.count());
-    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
-      leastEntries(held, ordinal, witnesses, floor[ordinal])
-          .forEach(entry -> logs.add(at(held, entry)));
-    }
-    return logs;
+  static ProvedLogs least(Holdings held, List<ReceivedInventory> witnesses, Sizes floor) {
+    BitSet shortened = held.sizes().above(floor);
+    held.forked().forEach(shortened::set);
+    return new ProvedLogs(held, shortened, ordinal -> ofEntries(held, leastEntries(held, ordinal, witnesses, floor.get(ordinal))));
   }
 
   private static List<Entry> leastEntries(
       Holdings held, int ordinal, List<ReceivedInventory> witnesses, long floor) {
     Entry cutOff = held.cutOff(held.unitAt(ordinal));
-    if (ordinal == 0 || (cutOff != null && !held.holds(cutOff))) {
+    if (cutOff != null && !held.holds(cutOff)) {
       return held.entriesAt(ordinal);
     }
     boolean forked = held.branchesAt(ordinal).size() > 1;
@@ -145,7 +166,7 @@ final class ProvedLogs {
     return new ProvedLog(entry, seal, branch, branch::rootAt);
   }
 
-  private static ProvedLog at(Holdings held, Entry entry) {
+  private static ProvedLog ofEntry(Holdings held, Entry entry) {
     if (entry.size() == 0) {
       return ProvedLog.empty(entry.unit());
     }

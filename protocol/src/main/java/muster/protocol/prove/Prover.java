@@ -1,5 +1,6 @@
 package muster.protocol.prove;
 
+import muster.proof.log.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -8,11 +9,8 @@ import muster.proof.claim.Inventory;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Anchor;
 import muster.proof.file.Proof;
-import muster.proof.file.ProofWriter;
-import muster.proof.file.ProvedLog;
 import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
-import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
@@ -27,9 +25,19 @@ import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
 import org.jspecify.annotations.Nullable;
 
-/** Makes proofs from a hub's view. It is safe on any thread, and may wait for the disk. */
+/**
+ * Makes proofs from a hub's view, and may wait for the disk. An instance is for one thread, and
+ * makes each proof from its last. The static methods are safe on any.
+ */
 public final class Prover {
-  private Prover() {}
+  private final ProofDraft draft = new ProofDraft();
+
+  /** Takes in what has changed since the last proof, so that the next has little left to do. */
+  public void workAhead(HubView view) {
+    Holdings held = view.holdings();
+    var _ = draft.at(held, ProvedLogs.whole(held)).stateRoot();
+    var _ = held.withTree(StateTree::root);
+  }
 
   /** Whether a proof from this view would be current as of that moment. */
   public static boolean currentSince(HubView view, Moment asked) {
@@ -75,7 +83,7 @@ public final class Prover {
 
   /** The freshest proof that there is, at the hub's newest frontier. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis) {
-    return proveOver(view, now, maxAgeMillis, view.holdings().sizes());
+    return new Prover().proveOver(view, now, maxAgeMillis, view.holdings().sizes());
   }
 
   /**
@@ -84,14 +92,14 @@ public final class Prover {
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
    */
-  public static Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor) {
+  public Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     return claim(
         view, now, ageMillis, CurrencyEvidence.freshest(view, now, ageMillis), null, floor);
   }
 
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */
-  public static Claim prove(HubView view, Moment now, long maxAgeMillis, Hash challenge) {
+  public Claim proveAfter(HubView view, Moment now, long maxAgeMillis, Hash challenge) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     Sizes floor = view.holdings().sizes();
     List<OwnInventory> chain = chainFrom(view, challenge);
@@ -113,7 +121,7 @@ public final class Prover {
    * @param since it is current as of this moment
    * @param asked it has what the other hubs had listed by this moment
    */
-  public static @Nullable Claim proveLean(
+  public @Nullable Claim proveLean(
       HubView view, Moment now, Moment since, Moment asked, @Nullable Hash challenge) {
     List<OwnInventory> chain = challenge == null ? List.of() : chainFrom(view, challenge);
     if (!isHeard(view, since) || (challenge != null && chain.isEmpty())) {
@@ -132,9 +140,7 @@ public final class Prover {
     }
     Holdings held = view.holdings();
     Proof proof =
-        write(
-            held,
-            ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis())),
+        draft.at(held, ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis()))).write(
             currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList(),
             chain.isEmpty() ? null : anchor(chain, currency));
     Reasons notes = shortfall.notes(shortfall.unheard(view.roster().maxAgeMillis()));
@@ -144,7 +150,7 @@ public final class Prover {
   /** Whether enough other hubs list all of a frontier for it to be confirmed at once. */
   public static boolean hasSpread(HubView view, Frontier frontier, Moment now) {
     Spread peers = new Spread(view);
-    long[] spread = peers.sizesBy(now.millis());
+    Sizes spread = peers.sizesBy(now.millis());
     Holdings held = view.holdings();
     return frontier.entries().stream()
         .allMatch(entry -> {
@@ -152,7 +158,7 @@ public final class Prover {
           return ordinal >= 0
               && (held.branchesAt(ordinal).size() > 1
                   ? peers.lists(ordinal, entry)
-                  : entry.size() <= spread[ordinal]);
+                  : entry.size() <= spread.get(ordinal));
         });
   }
 
@@ -196,7 +202,7 @@ public final class Prover {
           "a proof at that frontier could not name this hub; ask an older one");
     }
     Holdings held = view.holdings();
-    Proof proof = write(held, ProvedLogs.at(held, frontier), List.of(), null);
+    Proof proof = ProofDraft.writerOf(held, ProvedLogs.ofEntries(held, frontier.entries())).write(List.of(), null);
     Roster roster = rosterAt(held, frontier);
     return new Claim(
         proof, roster, null, new Shortfall(view, now).notes(List.of()), held.version());
@@ -231,7 +237,7 @@ public final class Prover {
     return Roster.governing(branches, frontier);
   }
 
-  private static Claim claim(
+  private Claim claim(
       HubView view,
       Moment now,
       long maxAgeMillis,
@@ -241,8 +247,8 @@ public final class Prover {
     Holdings held = view.holdings();
     Shortfall shortfall = new Shortfall(view, now);
     if (currency == null || !shortfall.faults().isEmpty()) {
-      Proof proof = write(held, ProvedLogs.at(held, held.frontier()), List.of(), null);
-      Roster roster = rosterAt(held, held.frontier());
+      Proof proof = draft.at(held, ProvedLogs.whole(held)).write(List.of(), null);
+      Roster roster = rosterAt(held, proof.frontier());
       return new Claim(proof, roster, null, shortfall.explain(maxAgeMillis), held.version());
     }
     List<SizedWitness> witnesses =
@@ -251,14 +257,8 @@ public final class Prover {
     // A frontier that left out what hubs have long listed could not be called complete.
     List<ReceivedInventory> covered = new ArrayList<>(currency.witnesses());
     covered.addAll(shortfall.aged());
-    Proof proof = write(held, ProvedLogs.over(held, covered, floor), witnesses, anchor);
+    Proof proof = draft.at(held, ProvedLogs.over(held, covered, floor)).write(witnesses, anchor);
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
-  }
-
-  private static Proof write(
-      Holdings held, List<ProvedLog> logs, List<SizedWitness> witnesses, @Nullable Anchor anchor) {
-    List<List<FieldRecord>> rosters = held.rosterBranches().stream().map(Roster::records).toList();
-    return ProofWriter.write(held.roster().cluster(), rosters, logs, witnesses, anchor);
   }
 
   /** The hub's own inventories, from the one that took in the challenge. */

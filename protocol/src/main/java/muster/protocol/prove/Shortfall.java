@@ -1,12 +1,11 @@
 package muster.protocol.prove;
 
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.proof.log.Entry;
 import muster.proof.log.Head;
@@ -49,7 +48,7 @@ final class Shortfall {
     if (listing > held.roster().quorum().liars()) {
       faults.add(Fault.LONG_BEHIND);
     }
-    if (held.roster().units().stream().anyMatch(this::isHiddenByCutOff)) {
+    if (held.roster().revoked().stream().anyMatch(this::isHiddenByCutOff)) {
       faults.add(Fault.CUT_OFF_HIDES);
     }
     return faults;
@@ -115,38 +114,40 @@ final class Shortfall {
 
   /** Judges by sizes where it must, so that one missing log does not get all the others blamed. */
   private List<Long> unaccounted(Predicate<ReceivedInventory> recent, int needed) {
-    int[] vouching = new int[held.count()];
+    int heard = 0;
+int[] failing = new int[held.count()];
     for (WitnessLog log : view.witnesses()) {
       ReceivedInventory oldest = log.inventories().stream().filter(recent).findFirst().orElse(null);
-      for (int ordinal = 0; oldest != null && ordinal < vouching.length; ordinal++) {
-        if (!listsMore(oldest, ordinal) && !oldest.standing().isDamaged(held.unitAt(ordinal))) {
-          vouching[ordinal]++;
-        }
+      if (oldest != null) {
+        heard++;
+        BitSet gaps = oldest.ahead(held).get(0, held.count());
+        oldest.standing().damaged().stream().mapToInt(held::ordinalOf).filter(ordinal -> ordinal >= 0).forEach(gaps::set);
+        gaps.stream().forEach(ordinal -> failing[ordinal]++);
       }
     }
-    return IntStream.range(0, vouching.length)
-        .filter(ordinal -> vouching[ordinal] < needed)
+    int spare = heard - needed;
+    return IntStream.range(0, failing.length)
+        .filter(ordinal -> failing[ordinal] > spare)
         .mapToObj(held::unitAt)
         .toList();
   }
 
   private List<Range> missing() {
-    List<Range> missing = new ArrayList<>();
-    List<ReceivedInventory> newest = newestOfEach();
-    Map<Long, Long> awaited =
-        view.awaited().stream().collect(Collectors.toMap(Entry::unit, Entry::size, Math::max));
-    for (int ordinal = 0; ordinal < held.count(); ordinal++) {
-      long listed = awaited.getOrDefault(held.unitAt(ordinal), 0L);
-      for (ReceivedInventory received : newest) {
-        if ((ordinal == 0 || received.comparable(held)) && listsMore(received, ordinal)) {
-          listed = Math.max(listed, received.sizeAt(ordinal));
-        }
-      }
-      if (listed > 0) {
-        missing.add(Range.toward(held.unitAt(ordinal), held.sizeAt(ordinal), listed));
-      }
+    long[] listed = new long[held.count()];
+    for (Entry awaited : view.awaited()) {
+      int ordinal = held.ordinalOf(awaited.unit());
+      listed[ordinal] = Math.max(listed[ordinal], awaited.size());
     }
-    return missing;
+for (ReceivedInventory received : newestOfEach()) {
+      aheadIn(received).forEach(ordinal -> listed[ordinal] = Math.max(listed[ordinal], received.sizeAt(ordinal)));
+    }
+    return IntStream.range(0, listed.length).filter(ordinal -> listed[ordinal] > 0)
+        .mapToObj(ordinal -> Range.toward(held.unitAt(ordinal), held.sizeAt(ordinal), listed[ordinal])).toList();
+  }
+
+  /** The ordinals at which it lists more. On another roster, only that of the roster is known. */
+  private IntStream aheadIn(ReceivedInventory received) {
+    return received.ahead(held).get(0, received.comparable(held) ? held.count() : 1).stream();
   }
 
   private @Nullable ReceivedInventory agedOf(WitnessLog log) {
@@ -161,22 +162,12 @@ final class Shortfall {
     }
     List<ReceivedInventory> all = log.inventories();
     List<ReceivedInventory> since = all.subList(all.indexOf(old), all.size());
-    int comparable = old.comparable(held) ? held.count() : 1;
-    for (int ordinal = 0; ordinal < comparable; ordinal++) {
-      // A hub takes back what it listed under a bad head, and may then list other records.
-      if (listsMore(old, ordinal) && allListMore(since, ordinal)) {
-        return true;
-      }
-    }
-    return false;
+    // A hub takes back what it listed under a bad head, and may then list other records.
+    return aheadIn(old).anyMatch(ordinal -> allListMore(since, ordinal));
   }
 
   private boolean allListMore(List<ReceivedInventory> inventories, int ordinal) {
-    return inventories.stream().allMatch(each -> listsMore(each, ordinal));
-  }
-
-  private boolean listsMore(ReceivedInventory received, int ordinal) {
-    return received.aheadAt(held, ordinal) > 0;
+    return inventories.stream().allMatch(each -> each.aheadAt(held, ordinal) > 0);
   }
 
   List<Silence> silent() {

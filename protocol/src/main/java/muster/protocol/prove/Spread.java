@@ -1,5 +1,8 @@
 package muster.protocol.prove;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import muster.proof.log.Sizes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,19 +42,20 @@ final class Spread {
   }
 
   /** By ordinal, how many records so many peers had listed by then that {@code b} are honest. */
-  long[] sizesBy(long millis) {
+  Sizes sizesBy(long millis) {
     List<ReceivedInventory> listing =
         reached.stream().map(log -> log.arrivedBy(millis)).filter(Objects::nonNull).toList();
-    int rank = enoughOf(listing.size());
-    long[] sizes = new long[view.holdings().count()];
-    long[] listed = new long[listing.size()];
-    for (int ordinal = 0; rank > 0 && ordinal < sizes.length; ordinal++) {
-      for (int i = 0; i < listed.length; i++) {
-        listed[i] = listing.get(i).sizeAt(ordinal);
-      }
-      sizes[ordinal] = highest(listed, rank);
+    Sizes held = view.holdings().sizes();
+    if (listing.isEmpty()) {
+      return Sizes.of(new long[held.count()]);
     }
-    return sizes;
+    BitSet varying = new BitSet();
+    listing.forEach(inventory -> varying.or(inventory.sizes().differences(held)));
+    long[] listed = new long[listing.size()];
+    return held.with(varying.get(0, held.count()), ordinal -> {
+      Arrays.setAll(listed, i -> listing.get(i).sizeAt(ordinal));
+      return highest(listed, enoughOf(listed.length));
+    });
   }
 
   /**
@@ -82,26 +86,17 @@ final class Spread {
     if (now.millis() - asked.millis() > PATIENCE_MILLIS) {
       return _ -> true;
     }
-    long[] spread = sizesBy(now.millis());
+    Sizes spread = sizesBy(now.millis());
     Set<Integer> ahead = new HashSet<>();
     for (WitnessLog log :
         Stream.concat(reached.stream(), Stream.of(view.witnesses().get(view.hub()))).toList()) {
       ReceivedInventory earlier = log.arrivedBy(now.millis() - BACKLOG_MILLIS);
-      if (earlier != null && isAhead(earlier, spread)) {
+      if (earlier != null && earlier.sizes().above(spread).previousSetBit(spread.count() - 1) >= 0) {
         ahead.add(earlier.hub());
       }
     }
     boolean enough = reached.size() + 1 - ahead.size() >= view.roster().quorum().witnesses();
     return received -> !enough || !ahead.contains(received.hub());
-  }
-
-  private static boolean isAhead(ReceivedInventory inventory, long[] spread) {
-    for (int ordinal = 0; ordinal < spread.length; ordinal++) {
-      if (inventory.sizeAt(ordinal) > spread[ordinal]) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The {@code rank}th highest, for a small rank. It reorders the values. */

@@ -1,6 +1,10 @@
 package muster.protocol.view;
 
-import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Function;
+import muster.proof.log.StateTree;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,6 +30,8 @@ public final class Holdings {
   /** The most branches that a hub takes from a unit, and lists once that unit is revoked. */
   public static final int MAX_BRANCHES = 8;
 
+  private static final int MAX_IDLE_TREES = 3;
+
   private static final Comparator<Entry> LONGEST_FIRST =
       Comparator.comparingLong(Entry::size).reversed().thenComparing(Entry::root);
 
@@ -37,6 +43,10 @@ public final class Holdings {
   private final Sizes sizes;
   private final List<Integer> forked;
   private final long version;
+
+  /** Shared with the holdings that this was made from. A thread takes one out while it uses it. */
+  private final Deque<RunningTree> idleTrees;
+
   private final Map<Integer, List<Entry>> forkedEntries = new ConcurrentHashMap<>();
   private volatile @Nullable Frontier frontier;
   private volatile @Nullable Map<Entry, Branch> forkedTips;
@@ -57,6 +67,11 @@ public final class Holdings {
       Sizes sizes,
       List<Integer> forked,
       long version) {
+    this(roster, rosterBranches, rosterForked, logs, sizes, forked, version, new LinkedBlockingDeque<>(MAX_IDLE_TREES));
+  }
+
+  private Holdings(Roster roster, List<Roster> rosterBranches, boolean rosterForked, List<List<Branch>> logs, Sizes sizes, List<Integer> forked, long version, Deque<RunningTree> idleTrees) {
+    this.idleTrees = idleTrees;
     this.roster = roster;
     this.units = roster.units();
     this.rosterBranches = rosterBranches;
@@ -99,7 +114,7 @@ public final class Holdings {
             .distinct()
             .toList();
     return new Holdings(
-        roster, rosterBranches, rosterForked, otherLogs, otherSizes, otherForked, version + 1);
+        roster, rosterBranches, rosterForked, otherLogs, otherSizes, otherForked, version + 1, idleTrees);
   }
 
   /**
@@ -285,14 +300,18 @@ public final class Holdings {
     return leading == null || LONGEST_FIRST.compare(entry, leading.getLast().entry()) < 0;
   }
 
+  /** Lends out its state tree, which must not be changed. That costs what has changed lately. */
+  public <T> T withTree(Function<StateTree, T> use) {
+    RunningTree tree = Objects.requireNonNullElseGet(idleTrees.pollFirst(), RunningTree::new);
+    T result = use.apply(tree.of(this));
+    idleTrees.offerFirst(tree);
+    return result;
+  }
+
   public Frontier frontier() {
     Frontier known = frontier;
     if (known == null) {
-      List<Entry> entries = new ArrayList<>(count());
-      for (int ordinal = 0; ordinal < count(); ordinal++) {
-        entries.addAll(entriesAt(ordinal));
-      }
-      known = Frontier.of(entries);
+      known = withTree(StateTree::frontier);
       frontier = known;
     }
     return known;

@@ -1,5 +1,7 @@
 package muster.protocol.view;
 
+import java.lang.ref.WeakReference;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,7 +13,6 @@ import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
-import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.replica.Branch;
@@ -43,6 +44,9 @@ public final class ReceivedInventory {
 
   /** A waiting reader asks again and again, and the log that was lacking usually still is. */
   private volatile int lastLacking = -1;
+
+  /** The last sizes that it was found not to pass. One proof asks about them several times. */
+  private volatile @Nullable WeakReference<Sizes> within;
 
   private volatile boolean foundLean;
 
@@ -146,7 +150,7 @@ public final class ReceivedInventory {
     if (refuted() || (last >= 0 && sizes.get(last) > held.sizeAt(last)) || !comparable(held)) {
       return null;
     }
-    BitSet lacking = sizes.above(held.sizes());
+    BitSet lacking = longer(held);
     spelled.keySet().forEach(lacking::clear);
     if (!lacking.isEmpty()) {
       lastLacking = lacking.nextSetBit(0);
@@ -185,9 +189,21 @@ public final class ReceivedInventory {
 
   /** The ordinals of the logs in which it lists what we lack. */
   public BitSet ahead(Holdings held) {
-    BitSet ahead = sizes.above(held.sizes());
+    BitSet ahead = longer(held);
     spelled.keySet().forEach(ordinal -> ahead.set(ordinal, aheadAt(held, ordinal) > 0));
     return ahead;
+  }
+
+  private BitSet longer(Holdings held) {
+    WeakReference<Sizes> known = within;
+    if (known != null && known.refersTo(held.sizes())) {
+      return new BitSet();
+    }
+    BitSet longer = sizes.above(held.sizes());
+    if (longer.isEmpty()) {
+      within = new WeakReference<>(held.sizes());
+    }
+    return longer;
   }
 
   /** About how many records of a log it lists that we lack. Another branch counts whole. */
@@ -207,7 +223,11 @@ public final class ReceivedInventory {
 
   /** The frontier that it seems to list. It must have {@link #gaps} against those holdings. */
   public Frontier frontier(Holdings held) {
-    return frontier(new Prefixes(held));
+    List<Entry> entries = new ArrayList<>(sizes.count());
+    for (int ordinal = 0; ordinal < sizes.count(); ordinal++) {
+      entries.addAll(entriesAt(held, ordinal));
+    }
+    return Frontier.of(entries);
   }
 
   /** As a proof's writer takes it. It must have {@link #gaps} against those holdings. */
@@ -222,23 +242,18 @@ public final class ReceivedInventory {
     return new SizedWitness(
         inventory(),
         standing(),
-        sizes.toArray(),
+        sizes,
         Frontier.of(entries),
         echo.counter(),
         echo.path());
   }
 
-  Frontier frontier(Prefixes held) {
-    List<Entry> entries = new ArrayList<>(sizes.count());
-    for (int ordinal = 0; ordinal < sizes.count(); ordinal++) {
-      List<Entry> whole = spelled.isEmpty() ? null : spelled.get(ordinal);
-      if (whole != null) {
-        entries.addAll(whole);
-      } else {
-        entries.add(held.at(ordinal, sizes.get(ordinal)));
-      }
-    }
-    return Frontier.of(entries);
+  /** What it seems to list of one log, in order. It must have {@link #gaps}. */
+  List<Entry> entriesAt(Holdings held, int ordinal) {
+    List<Entry> whole = spelled.isEmpty() ? null : spelled.get(ordinal);
+    return whole != null
+        ? Frontier.of(whole).entries()
+        : List.of(Objects.requireNonNull(held.prefixAt(ordinal, sizes.get(ordinal))));
   }
 
   /** Checks the signature, the echo and the state root. It must have {@link #gaps}. */
@@ -260,10 +275,12 @@ public final class ReceivedInventory {
     return verdict == Verdict.UNCHECKED;
   }
 
-  /** Checks all but the state root, given the frontier that it seems to list. */
-  boolean plausible(Roster roster, Frontier listed) {
+  /** Checks all but the state root. It must have {@link #gaps}. */
+ boolean plausible(Holdings held) {
+Roster roster = held.roster();
     return sizes.count() == roster.unitCountAt(standing().roster().size()) + 1
-        && listed.entriesOf(UnitId.ROSTER).contains(standing().roster())
+        && spelled.values().stream().allMatch(entries -> Set.copyOf(entries).size() == entries.size())
+&& entriesAt(held, 0).contains(standing().roster())
         && echoHolds()
         && statement.verifies(roster);
   }

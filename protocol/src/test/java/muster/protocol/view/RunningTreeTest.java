@@ -1,5 +1,6 @@
-package muster.protocol.inventory;
+package muster.protocol.view;
 
+import muster.proof.log.Frontier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -18,17 +19,17 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
-import muster.protocol.view.Holdings;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RunningRootTest {
+class RunningTreeTest {
   private final Random random = new Random(9);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 6, 31, 70})
   void itIsTheRootOfTheWholeFrontierAsLogsGrowForkAndAreEnrolled(int units) {
-    RunningRoot running = new RunningRoot();
+    RunningTree running = new RunningTree();
     Roster roster = genesis();
     List<List<Branch>> logs = new ArrayList<>(List.of(List.of()));
     for (int step = 0; step < 400; step++) {
@@ -44,7 +45,9 @@ class RunningRootTest {
         logs.set(ordinal, Stream.generate(() -> tip(unit)).limit(branches).toList());
       }
       Holdings held = holdings(roster, logs);
-      assertThat(running.of(held)).isEqualTo(held.frontier().root());
+      Frontier plain = Frontier.of(IntStream.range(0, held.count()).mapToObj(held::entriesAt).flatMap(List::stream).toList());
+assertThat(running.of(held).root()).isEqualTo(plain.root());
+assertThat(running.of(held).frontier()).isEqualTo(plain);
     }
   }
 
