@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.proof.file.ProofPatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -57,6 +58,11 @@ public final class HubClient implements HubReads {
   /** How far behind the hub's clock was when it last proved itself current. */
   private volatile long knownLagMillis;
 
+  private volatile @Nullable HeldProof lastProof;
+
+  /** A hub of 0.3 sends none. */
+  private volatile boolean sendsPatches = true;
+
   /** {@code timeout} bounds connecting and each silence, beyond any wait that a read asks for. */
   public HubClient(ApiAccess access, Duration timeout) throws IOException {
     this.connection = new HubConnection(access, timeout);
@@ -65,6 +71,14 @@ public final class HubClient implements HubReads {
   /** A client of the hub with this folder, or with this copy of its {@code api.json}. */
   public static HubClient open(Path hub) throws IOException {
     return new HubClient(ApiAccess.read(hub), DEFAULT_TIMEOUT);
+  }
+
+  /**
+   * Lets the next read get only the changes from a proof that an earlier client got from this hub.
+   * A client does that by itself with its own last proof.
+   */
+  public void startFrom(Proof proof) {
+    lastProof = new HeldProof(proof.hash(), proof.bytes());
   }
 
   @Override
@@ -320,6 +334,10 @@ public final class HubClient implements HubReads {
     try {
       return readOnce(path, parameters, options);
     } catch (ApiException e) {
+      if (parameters.get("have") != null && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
+        sendsPatches = false;
+        return readAtAnyRelease(path, parameters, options);
+      }
       // A hub of 0.3 refuses the parameter.
       if (!options.confirmable() || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
         throw e;
@@ -335,13 +353,22 @@ public final class HubClient implements HubReads {
     byte[] body = encoded(options.at());
     Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
     parameters.put("format", "split");
+    boolean getsProof = options.includeProof() || path.equals("/v1/prove");
+    HeldProof base = getsProof && sendsPatches ? lastProof : null;
+    parameters.put("have", base == null ? null : base.hash().hex());
     try (var reply = new DataInputStream(connection.open(path, parameters, body, wait))) {
       int jsonBytes = length(reply, MAX_REPLY_BYTES);
       int proofBytes = length(reply, Proof.MAX_BYTES);
       byte[] json = part(reply, jsonBytes);
       byte[] proof = part(reply, proofBytes);
       Reading reading = json(json, Reading.class);
-      return proof.length == 0 ? reading : reading.withProof(proof);
+      Evidence evidence = reading.evidence();
+      if (proof.length == 0 || evidence == null) {
+        return reading;
+      }
+      HeldProof whole = base != null && ProofPatch.isPatch(proof) ? base.patched(proof, evidence.proofHash()) : HeldProof.of(proof);
+      lastProof = whole;
+      return reading.withProof(whole.bytes().clone());
     } catch (EOFException e) {
       throw new IOException("The hub's reply ends too early. Try again, or ask another hub.", e);
     }

@@ -1,5 +1,8 @@
 package muster.cli.read;
 
+import muster.client.read.HubClient;
+import muster.proof.file.Proof;
+import org.jspecify.annotations.Nullable;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -46,6 +49,18 @@ public final class ProofFiles {
           "Cannot read " + file + ": " + e.getMessage() + ".",
           "Name a file that `muster prove` or `muster query -o` wrote.");
     }
+  }
+
+  /** If the file that is about to be replaced has a proof, the hub need send only the changes. */
+  static HubClient startingFrom(@Nullable Path file, HubClient client) {
+    try {
+      if (file != null && Files.isRegularFile(file) && Files.size(file) <= Proof.MAX_BYTES) {
+        client.startFrom(read(file).proof());
+      }
+    } catch (IOException | MalformedException | CommandFailure _) {
+      // The whole proof comes instead.
+    }
+    return client;
   }
 
   /** Says on standard error what became of the file. */

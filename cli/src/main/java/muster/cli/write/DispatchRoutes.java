@@ -1,5 +1,8 @@
 package muster.cli.write;
 
+import java.util.Map;
+import muster.client.read.ApiAccess;
+import muster.proof.log.Entry;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -69,6 +72,7 @@ final class DispatchRoutes {
   private final OwnLog log;
   private final Unit unit;
   private final @Nullable Path hub;
+private volatile Map.@Nullable Entry<ApiAccess, HubClient> client;
   private final Dispatcher dispatcher;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
@@ -227,11 +231,17 @@ final class DispatchRoutes {
     return sent.saved() ? HTTP_OK : HTTP_ACCEPTED;
   }
 
-  /** Read each time, since a hub writes a new address when it restarts. */
-  HubClient openHub() throws IOException {
+  /** A client keeps its last proof, but a hub writes a new address when it restarts. */
+ HubClient openHub() throws IOException {
     if (hub == null) {
       throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
     }
-    return HubClient.open(hub);
+    ApiAccess access = ApiAccess.read(hub);
+    Map.Entry<ApiAccess, HubClient> known = client;
+    if (known == null || !known.getKey().equals(access)) {
+      known = Map.entry(access, new HubClient(access, HubClient.DEFAULT_TIMEOUT));
+      client = known;
+    }
+    return known.getValue();
   }
 }

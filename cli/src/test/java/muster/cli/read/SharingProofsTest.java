@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.proof.file.ProofPatch;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -137,6 +138,18 @@ class SharingProofsTest {
     assertThatThrownBy(reads::requireServing).isInstanceOf(ApiException.class);
     publish(after);
     reads.requireServing();
+  }
+
+  @Test
+  void aReaderThatHoldsAProofCanBeSentOnlyTheChanges() throws Exception {
+    byte[] first = reads.prove(ReadOptions.RECENT).evidence().proof();
+    publish(after);
+    pass(2_500, 2_500);
+    byte[] second = reads.prove(ReadOptions.RECENT).evidence().proof();
+
+    assertThat(second).isNotEqualTo(first);
+    assertThat(ProofPatch.apply(reads.patch(Hash.of(first), Hash.of(second)), first)).isEqualTo(second);
+    assertThat(reads.patch(NONCE, Hash.of(second))).isNull();
   }
 
   @Test

@@ -22,10 +22,12 @@ final class ReadParameters {
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
-  static final Set<String> QUERY = names(QUESTION, CURRENCY, "format");
-  static final Set<String> QUERY_AT = names(QUESTION, "format");
-  static final Set<String> PROVE = names(CURRENCY, "format");
-  static final Set<String> PROVE_AT = names("format");
+  private static final String REPLY = "format have";
+
+  static final Set<String> QUERY = names(QUESTION, CURRENCY, REPLY);
+  static final Set<String> QUERY_AT = names(QUESTION, REPLY);
+  static final Set<String> PROVE = names(CURRENCY, REPLY);
+  static final Set<String> PROVE_AT = names(REPLY);
 
   private ReadParameters() {}
 

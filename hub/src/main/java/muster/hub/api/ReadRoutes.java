@@ -90,7 +90,7 @@ final class ReadRoutes {
           HttpURLConnection.HTTP_NOT_ACCEPTABLE,
           "A key here has over 4 MiB of reports, so some must be left out. Upgrade muster; or ask with abridged=true, and fetch each that is marked omitted with candidate=RECORD_ID.");
     }
-    return reply(reading, format);
+    return reply(reading, format, request.hash("have"));
   }
 
   /** A reader that does not expect omitted candidates would show them as blank reports. */
@@ -102,7 +102,7 @@ final class ReadRoutes {
   private Reply prove(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
     Format format = format(request);
-    return reply(reads.prove(ReadParameters.options(request, at)), format);
+    return reply(reads.prove(ReadParameters.options(request, at)), format, request.hash("have"));
   }
 
   private Reply confirm(Request request) throws ApiException, InterruptedException {
@@ -158,12 +158,22 @@ final class ReadRoutes {
     };
   }
 
-  private static Reply reply(Reading reading, Format format) throws ApiException {
+  private Reply reply(Reading reading, Format format, @Nullable Hash held) throws ApiException {
     return switch (format) {
-      case JSON -> Reply.json(reading);
-      case SPLIT -> split(reading);
+      case JSON -> Reply.json(patched(reading, held));
+case SPLIT -> split(patched(reading, held));
       case FILE -> file(reading);
     };
+  }
+
+  /** With only the changes from a proof that the reader holds, if those are less. */
+  private Reading patched(Reading reading, @Nullable Hash held) {
+    Evidence evidence = reading.evidence();
+    if (held == null || evidence == null || evidence.proof() == null) {
+      return reading;
+    }
+    byte[] patch = reads.patch(held, Hash.fromHex(evidence.proofHash()));
+    return patch != null && patch.length < evidence.proof().length ? reading.withProof(patch) : reading;
   }
 
   private static Reply split(Reading reading) {

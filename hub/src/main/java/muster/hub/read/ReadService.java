@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.proof.file.Proof;
 import muster.protocol.node.Event;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +41,8 @@ public final class ReadService implements Reads, AutoCloseable {
   private static final long MAX_VIEW_AGE_MILLIS = 10_000;
 
   private final LongAdder reads = new LongAdder();
-  private final Supplier<Moment> clock;
+  private final SentProofs sent = new SentProofs();
+private final Supplier<Moment> clock;
   private final Moment started;
   private final PauseWatch pauses;
   private final QueryIndex index;
@@ -148,7 +150,14 @@ public final class ReadService implements Reads, AutoCloseable {
 
   @Override
   public byte[] proof(Hash hash) throws ApiException {
-    return picker.named(hash, state()).claim().proof().bytes();
+    Proof proof = picker.named(hash, state()).claim().proof();
+    sent.add(proof);
+    return proof.bytes();
+  }
+
+  @Override
+  public byte @Nullable [] patch(Hash base, Hash wanted) {
+    return sent.patch(base, wanted);
   }
 
   @Override
@@ -281,7 +290,10 @@ public final class ReadService implements Reads, AutoCloseable {
   Reading finish(Basis basis, @Nullable Answered page, boolean includeProof) throws ApiException {
     reads.increment();
     picker.keep(basis.proof(), page != null && page.next() != null);
-    return attester.attest(basis, page, includeProof, state(), clock.get());
+    if (includeProof) {
+sent.add(basis.proof().claim().proof());
+}
+return attester.attest(basis, page, includeProof, state(), clock.get());
   }
 
   private HubStatus.Counters counters(HubGauges measured, HubView view, Moment now) {

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -29,6 +30,11 @@ public interface Reads {
 
   /** A proof that a recent reading cited. */
   byte[] proof(Hash hash) throws ApiException;
+
+  /** A {@code ProofPatch} between two proofs that readings included; null if either is gone. */
+  default byte @Nullable [] patch(Hash base, Hash wanted) {
+    return null;
+  }
 
   HubStatus status(boolean withUnits) throws ApiException, InterruptedException;
 

@@ -1,5 +1,6 @@
 package muster.hub.sample;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,11 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   @Override
   public byte[] proof(Hash hash) throws ApiException {
     return reads.proof(hash);
+  }
+
+  @Override
+  public byte @Nullable [] patch(Hash base, Hash wanted) {
+    return reads.patch(base, wanted);
   }
 
   @Override
