@@ -1,6 +1,5 @@
 package muster.client;
 
-import muster.proof.log.Sizes;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.file.ProofWriter;
 import muster.proof.file.SizedWitness;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Cause;
 import muster.proof.merge.DoubtRules;
@@ -216,12 +216,14 @@ public final class MemoryHub implements HubReads {
     Inventory inventory = Inventory.sign(id, KEY, fields);
     Proof proof =
         new ProofWriter(
-            id,
-            List.of(view.rosterLog().records()),
-            view.logs().stream().map(log -> log.proved(id)).toList()).write(
-            List.of(
-                new SizedWitness(inventory, standing, Sizes.of(), view.frontier(), 0, List.of())),
-            new Anchor(nonce, List.of(inventory)));
+                id,
+                List.of(view.rosterLog().records()),
+                view.logs().stream().map(log -> log.proved(id)).toList())
+            .write(
+                List.of(
+                    new SizedWitness(
+                        inventory, standing, Sizes.of(), view.frontier(), 0, List.of())),
+                new Anchor(nonce, List.of(inventory)));
     proofs.put(proof.hash(), new Proved(view, proof));
     return proofs.get(proof.hash());
   }

@@ -1,6 +1,5 @@
 package muster.proof;
 
-import muster.proof.log.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,6 +24,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
 import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.tree.Merkle;
 import muster.proof.tree.Peaks;
 import muster.proof.tree.TreeNodes;
@@ -123,12 +123,13 @@ public final class ProofBench {
         IntStream.range(0, 41).mapToObj(hub -> witness(hub, millis)).toList();
     List<List<FieldRecord>> roster = List.of(cluster.roster.records());
     Proof proof =
-        timed("build, ms", () -> new ProofWriter(cluster.id, roster, proved).write( witnesses, null));
-    
+        timed(
+            "build, ms", () -> new ProofWriter(cluster.id, roster, proved).write(witnesses, null));
+
     note("size, KB", proof.size() / 1e3);
     note(
         "size with no witnesses, KB",
-        new ProofWriter(cluster.id, roster, proved).write( List.of(), null).size() / 1e3);
+        new ProofWriter(cluster.id, roster, proved).write(List.of(), null).size() / 1e3);
     byte[] file = cluster.attest(proof, Label.COMPLETE).toBytes();
     timeCheck("check, new checker, ms", new Checker(cluster.id), file);
     timeCheck("check, kept checker, ms", kept, file);

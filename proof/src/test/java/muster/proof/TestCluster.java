@@ -1,6 +1,5 @@
 package muster.proof;
 
-import muster.proof.log.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +22,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
+import muster.proof.log.Sizes;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
@@ -134,12 +134,8 @@ public final class TestCluster {
   public Proof proof(List<TestLog> logs, List<Witness> witnesses, @Nullable Anchor anchor) {
     List<List<FieldRecord>> branches =
         logs.stream().filter(log -> log.unit() == UnitId.ROSTER).map(TestLog::records).toList();
-    return new ProofWriter(
-        id,
-        branches,
-        logs.stream().map(TestLog::proved).toList()).write(
-        witnesses.stream().map(TestCluster::spelledOut).toList(),
-        anchor);
+    return new ProofWriter(id, branches, logs.stream().map(TestLog::proved).toList())
+        .write(witnesses.stream().map(TestCluster::spelledOut).toList(), anchor);
   }
 
   private static SizedWitness spelledOut(Witness w) {

@@ -18,10 +18,13 @@ record HeldProof(Hash hash, byte[] bytes) {
   HeldProof patched(byte[] patch, String wantedHash) throws IOException {
     try {
       HeldProof next = of(ProofPatch.apply(patch, bytes));
-      MalformedException.require(next.bytes.length <= Proof.MAX_BYTES && next.hash.hex().equals(wantedHash), "its patch gives another proof");
+      MalformedException.require(
+          next.bytes.length <= Proof.MAX_BYTES && next.hash.hex().equals(wantedHash),
+          "its patch gives another proof");
       return next;
     } catch (MalformedException e) {
-      throw new IOException("The hub's proof will not do: " + e.getMessage() + ". Ask another hub.", e);
+      throw new IOException(
+          "The hub's proof will not do: " + e.getMessage() + ". Ask another hub.", e);
     }
   }
 }

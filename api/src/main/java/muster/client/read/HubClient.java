@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.proof.file.ProofPatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -27,6 +26,7 @@ import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProofPatch;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -334,7 +334,8 @@ public final class HubClient implements HubReads {
     try {
       return readOnce(path, parameters, options);
     } catch (ApiException e) {
-      if (parameters.get("have") != null && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
+      if (parameters.get("have") != null
+          && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
         sendsPatches = false;
         return readAtAnyRelease(path, parameters, options);
       }
@@ -366,7 +367,10 @@ public final class HubClient implements HubReads {
       if (proof.length == 0 || evidence == null) {
         return reading;
       }
-      HeldProof whole = base != null && ProofPatch.isPatch(proof) ? base.patched(proof, evidence.proofHash()) : HeldProof.of(proof);
+      HeldProof whole =
+          base != null && ProofPatch.isPatch(proof)
+              ? base.patched(proof, evidence.proofHash())
+              : HeldProof.of(proof);
       lastProof = whole;
       return reading.withProof(whole.bytes().clone());
     } catch (EOFException e) {

@@ -1,8 +1,5 @@
 package muster.cli.read;
 
-import muster.client.read.HubClient;
-import muster.proof.file.Proof;
-import org.jspecify.annotations.Nullable;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -13,11 +10,14 @@ import muster.cli.CommandFailure;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.read.Evidence;
+import muster.client.read.HubClient;
 import muster.client.read.Words;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
+import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Frontier;
+import org.jspecify.annotations.Nullable;
 
 /** Proof files on the user's disk. */
 public final class ProofFiles {

@@ -88,7 +88,10 @@ public final class QueryCommand implements Callable<Integer> {
               client ->
                   exitCode(
                       client,
-                      read(ProofFiles.startingFrom(file, client), file == null ? options : forFile(options), printing),
+                      read(
+                          ProofFiles.startingFrom(file, client),
+                          file == null ? options : forFile(options),
+                          printing),
                       options));
     } catch (MalformedException e) {
       throw CommandFailure.failed(

@@ -1,8 +1,5 @@
 package muster.cli.write;
 
-import java.util.Map;
-import muster.client.read.ApiAccess;
-import muster.proof.log.Entry;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -15,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import muster.cli.read.DecisionText;
 import muster.client.carry.SuccessorCarry;
@@ -32,6 +30,7 @@ import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
 import muster.client.input.Times;
 import muster.client.outbox.Outbox;
+import muster.client.read.ApiAccess;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.read.Reading;
@@ -72,7 +71,7 @@ final class DispatchRoutes {
   private final OwnLog log;
   private final Unit unit;
   private final @Nullable Path hub;
-private volatile Map.@Nullable Entry<ApiAccess, HubClient> client;
+  private volatile Map.@Nullable Entry<ApiAccess, HubClient> client;
   private final Dispatcher dispatcher;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
@@ -232,7 +231,7 @@ private volatile Map.@Nullable Entry<ApiAccess, HubClient> client;
   }
 
   /** A client keeps its last proof, but a hub writes a new address when it restarts. */
- HubClient openHub() throws IOException {
+  HubClient openHub() throws IOException {
     if (hub == null) {
       throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
     }

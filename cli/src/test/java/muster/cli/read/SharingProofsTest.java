@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.file.ProofPatch;
 import static muster.cli.read.RunningCluster.PATIENCE;
 import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -32,6 +31,7 @@ import muster.proof.check.Verdict;
 import muster.proof.claim.LossNotice;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
+import muster.proof.file.ProofPatch;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -148,7 +148,8 @@ class SharingProofsTest {
     byte[] second = reads.prove(ReadOptions.RECENT).evidence().proof();
 
     assertThat(second).isNotEqualTo(first);
-    assertThat(ProofPatch.apply(reads.patch(Hash.of(first), Hash.of(second)), first)).isEqualTo(second);
+    assertThat(ProofPatch.apply(reads.patch(Hash.of(first), Hash.of(second)), first))
+        .isEqualTo(second);
     assertThat(reads.patch(NONCE, Hash.of(second))).isNull();
   }
 

@@ -161,7 +161,7 @@ final class ReadRoutes {
   private Reply reply(Reading reading, Format format, @Nullable Hash held) throws ApiException {
     return switch (format) {
       case JSON -> Reply.json(patched(reading, held));
-case SPLIT -> split(patched(reading, held));
+      case SPLIT -> split(patched(reading, held));
       case FILE -> file(reading);
     };
   }
@@ -173,7 +173,9 @@ case SPLIT -> split(patched(reading, held));
       return reading;
     }
     byte[] patch = reads.patch(held, Hash.fromHex(evidence.proofHash()));
-    return patch != null && patch.length < evidence.proof().length ? reading.withProof(patch) : reading;
+    return patch != null && patch.length < evidence.proof().length
+        ? reading.withProof(patch)
+        : reading;
   }
 
   private static Reply split(Reading reading) {

@@ -37,15 +37,15 @@ public final class ProofBuilder {
   private static final long MAX_PAUSE_MILLIS = 50;
 
   /** With a newer proof than this, most of what has changed will change again before the next. */
-private static final long STALE_DRAFT_MILLIS = 250;
+  private static final long STALE_DRAFT_MILLIS = 250;
 
-private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
+  private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
 
   private final Supplier<Moment> clock;
   private final Runnable bell;
   private final Consumer<Proof> built;
   private final Prover prover = new Prover();
-private final BuildPace pace = new BuildPace();
+  private final BuildPace pace = new BuildPace();
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable CompletableFuture<SharedProof>> order =
       new AtomicReference<>();
@@ -56,7 +56,7 @@ private final BuildPace pace = new BuildPace();
   private volatile @Nullable Moment earliestNeed;
 
   private volatile long pausedUntilMillis = Long.MIN_VALUE;
-private long workedAtMillis = Long.MIN_VALUE / 2;
+  private long workedAtMillis = Long.MIN_VALUE / 2;
 
   /**
    * @param bell asks for a {@link #turn}, once the last one's rest is over
@@ -177,7 +177,7 @@ private long workedAtMillis = Long.MIN_VALUE / 2;
     HubView view = state.view();
     pausedUntilMillis = pauseEnd(view, earliest);
     workAhead(view, earliest);
-Prover.prepare(view, earliest);
+    Prover.prepare(view, earliest);
     Need easiest = null;
     for (Waiter waiter : waiters) {
       Need need = waiter.need;
@@ -209,7 +209,9 @@ Prover.prepare(view, earliest);
   /** Uses a wait for the peers' reports, unless a recent proof has left little to do. */
   private void workAhead(HubView view, Moment earliest) {
     long nowMillis = clock.get().millis();
-    if (earliest.millis() - workedAtMillis > STALE_DRAFT_MILLIS && !view.damaged() && !Prover.isNearlyHeard(view, earliest)) {
+    if (earliest.millis() - workedAtMillis > STALE_DRAFT_MILLIS
+        && !view.damaged()
+        && !Prover.isNearlyHeard(view, earliest)) {
       workedAtMillis = nowMillis;
       prover.workAhead(view);
     }
@@ -253,7 +255,7 @@ Prover.prepare(view, earliest);
 
   private void noteBuilt(Claim claim, Moment start) {
     workedAtMillis = start.millis();
-built.accept(claim.proof());
+    built.accept(claim.proof());
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos());
   }
 

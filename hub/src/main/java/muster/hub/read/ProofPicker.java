@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.protocol.node.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +15,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.protocol.Moment;
+import muster.protocol.node.Event;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.prove.Reasons;
@@ -76,8 +76,7 @@ final class ProofPicker {
 
   private @Nullable Substitute lastIndexed;
 
-  ProofPicker(
-      ProofService desk, CommonProof common, Supplier<Moment> clock, Consumer<Event> node) {
+  ProofPicker(ProofService desk, CommonProof common, Supplier<Moment> clock, Consumer<Event> node) {
     this.desk = desk;
     this.common = common;
     this.clock = clock;
@@ -211,8 +210,8 @@ final class ProofPicker {
   private Basis fresh(Need need, Duration wait, long maxAgeMillis) throws InterruptedException {
     if (need.challenge() != null) {
       node.accept(new Event.Challenge(need.challenge()));
-}
-node.accept(new Event.FreshRead());
+    }
+    node.accept(new Event.FreshRead());
     SharedProof proof = desk.await(need, wait);
     return proof != null
         ? new Basis(proof, maxAgeMillis, null)

@@ -1,7 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.file.Proof;
-import muster.protocol.node.Event;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,11 +19,13 @@ import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
+import muster.proof.file.Proof;
 import muster.proof.log.Entry;
 import muster.proof.merge.Query;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
 import muster.protocol.confirm.Wanted;
+import muster.protocol.node.Event;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ public final class ReadService implements Reads, AutoCloseable {
 
   private final LongAdder reads = new LongAdder();
   private final SentProofs sent = new SentProofs();
-private final Supplier<Moment> clock;
+  private final Supplier<Moment> clock;
   private final Moment started;
   private final PauseWatch pauses;
   private final QueryIndex index;
@@ -291,9 +291,9 @@ private final Supplier<Moment> clock;
     reads.increment();
     picker.keep(basis.proof(), page != null && page.next() != null);
     if (includeProof) {
-sent.add(basis.proof().claim().proof());
-}
-return attester.attest(basis, page, includeProof, state(), clock.get());
+      sent.add(basis.proof().claim().proof());
+    }
+    return attester.attest(basis, page, includeProof, state(), clock.get());
   }
 
   private HubStatus.Counters counters(HubGauges measured, HubView view, Moment now) {

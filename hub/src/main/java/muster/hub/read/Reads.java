@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -12,6 +11,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /** All that a reader can ask of a hub. Calls may block, and come from many threads. */
 public interface Reads {

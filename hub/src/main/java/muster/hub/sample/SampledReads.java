@@ -1,6 +1,5 @@
 package muster.hub.sample;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds what sampling has already found to the status, and to the reasons of a provisional answer.

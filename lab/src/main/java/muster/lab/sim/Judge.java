@@ -1,8 +1,7 @@
 package muster.lab.sim;
 
-import java.util.HashMap;
-import muster.protocol.node.Event;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +25,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.Moment;
 import muster.protocol.intake.Ledger;
+import muster.protocol.node.Event;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
 import muster.protocol.replica.Branch;
@@ -38,7 +38,7 @@ import muster.protocol.view.ReceivedInventory;
 final class Judge {
   private final SimWorld world;
   private final Checker checker;
-private final Map<SimHub, Prover> provers = new HashMap<>();
+  private final Map<SimHub, Prover> provers = new HashMap<>();
 
   /** When each acknowledgment was first given. */
   private final Map<Entry, Long> savedAtMicros = new LinkedHashMap<>();

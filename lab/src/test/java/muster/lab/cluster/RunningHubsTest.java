@@ -177,7 +177,7 @@ class RunningHubsTest {
     }
     assertThat(muster("query", cluster.hub(0), "--kind=road").out()).contains("R12");
 
- assertThat(messagesSent()).isEqualTo(before);
+    assertThat(messagesSent()).isEqualTo(before);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package muster.lab.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashSet;
 import java.util.Set;
 import muster.proof.crypto.Hash;
@@ -9,7 +11,6 @@ import muster.protocol.prove.Prover;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.PeerMessage;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A fresh read asks peers for their reports, and nobody can make that cost much. */
 class AskedReportsTest {
@@ -61,6 +62,9 @@ class AskedReportsTest {
   }
 
   private long roundTripMillis() {
-    return stage.view(0).sync().peers().stream().mapToLong(SyncStatus.Peer::roundTripMillis).max().orElseThrow();
+    return stage.view(0).sync().peers().stream()
+        .mapToLong(SyncStatus.Peer::roundTripMillis)
+        .max()
+        .orElseThrow();
   }
 }

@@ -103,7 +103,8 @@ class ShortProofTest {
     long[] floor = new long[view.holdings().count()];
     floor[1] = floorSize;
     Claim claim =
-        new Prover().proveOver(view, stage.hub(0).now(), ScriptedCluster.MAX_AGE_MILLIS, Sizes.of(floor));
+        new Prover()
+            .proveOver(view, stage.hub(0).now(), ScriptedCluster.MAX_AGE_MILLIS, Sizes.of(floor));
 
     assertThat(claim.asOf()).isNotNull();
     return claim.proof().frontier().entriesOf(view.holdings().unitAt(1)).getFirst().size();

@@ -18,7 +18,7 @@ public final class Proof {
 
   private final byte[] bytes;
   private final Hash hash;
-private final @Nullable ProofLayout layout;
+  private final @Nullable ProofLayout layout;
   private volatile @Nullable Frontier frontier;
 
   Proof(ProofLayout layout, Frontier frontier) {
@@ -30,7 +30,7 @@ private final @Nullable ProofLayout layout;
     MalformedException.require(bytes.length <= MAX_BYTES, "a proof may be at most 64 MiB");
     this.bytes = bytes;
     this.hash = Hash.of(bytes);
-this.layout = layout;
+    this.layout = layout;
   }
 
   /** Wraps bytes without parsing them. */
@@ -52,11 +52,11 @@ this.layout = layout;
   }
 
   /** Null unless it was written here. */
-public @Nullable ProofLayout layout() {
-return layout;
-}
+  public @Nullable ProofLayout layout() {
+    return layout;
+  }
 
-public int size() {
+  public int size() {
     return bytes.length;
   }
 

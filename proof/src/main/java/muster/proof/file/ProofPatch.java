@@ -28,7 +28,8 @@ public final class ProofPatch {
       byte[][] before = base.sections().get(section);
       byte[][] after = wanted.sections().get(section);
       for (int i = 0; i < Math.max(before.length, after.length); i++) {
-        patch.replace(i < before.length ? before[i] : new byte[0], i < after.length ? after[i] : new byte[0]);
+        patch.replace(
+            i < before.length ? before[i] : new byte[0], i < after.length ? after[i] : new byte[0]);
       }
     }
     patch.endStep();

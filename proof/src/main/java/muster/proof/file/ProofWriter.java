@@ -1,8 +1,5 @@
 package muster.proof.file;
 
-import java.util.stream.IntStream;
-import muster.proof.log.Sizes;
-import muster.proof.log.StateTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Deltas;
@@ -22,6 +20,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
+import muster.proof.log.Sizes;
+import muster.proof.log.StateTree;
 import muster.proof.log.UnitId;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.HashTree;
@@ -38,7 +38,7 @@ public final class ProofWriter {
 
   private static final Cuts NO_WITNESSES = new Cuts(new long[0][]);
 
-private final ProvedLog[] logs;
+  private final ProvedLog[] logs;
   private final int[] ordinals;
   private final StateTree tree;
   private final Map<Long, List<Entry>> cutOffs;
@@ -49,9 +49,9 @@ private final ProvedLog[] logs;
   private final byte[][] uncutTiles;
 
   /** By place, the cuts that an outline lists, if there are any. */
-private final Map<Integer, List<Long>> listedCuts = new HashMap<>();
+  private final Map<Integer, List<Long>> listedCuts = new HashMap<>();
 
-private final Encoder part = new Encoder();
+  private final Encoder part = new Encoder();
   private final long[] entrySizes;
 
   /** By ordinal, the place of the log's first entry. One more gives the end of the last. */
@@ -68,7 +68,8 @@ private final Encoder part = new Encoder();
    * @param rosterBranches the records of each entry of log 0. A branch that goes on to the entry's
    *     head is written that far, so that a hub enrolled later can sign for an old frontier.
    */
-  public ProofWriter(Hash cluster, List<List<FieldRecord>> rosterBranches, List<ProvedLog> unsorted) {
+  public ProofWriter(
+      Hash cluster, List<List<FieldRecord>> rosterBranches, List<ProvedLog> unsorted) {
     logs = inOrder(unsorted).toArray(ProvedLog[]::new);
     List<Entry> entries = Arrays.stream(logs).map(ProvedLog::entry).toList();
     ordinals = entries.stream().mapToInt(entry -> UnitId.ordinal(entry.unit())).toArray();
@@ -125,13 +126,18 @@ private final Encoder part = new Encoder();
     byte[][] tiles = uncutTiles.clone();
     for (int i = 0; i < varying.length; i++) {
       int place = varying[i];
-      tiles[place] = tiles(logs[place], cuts.of(i, entrySizes[place], listedCuts.getOrDefault(place, List.of())));
+      tiles[place] =
+          tiles(
+              logs[place],
+              cuts.of(i, entrySizes[place], listedCuts.getOrDefault(place, List.of())));
     }
     return new Proof(new ProofLayout(opening, outlines.clone(), currency, tiles), tree.frontier());
   }
 
   private static List<ProvedLog> inOrder(List<ProvedLog> logs) {
-    return logs.size() == 1 ? logs : logs.stream().sorted(Comparator.comparing(ProvedLog::entry)).toList();
+    return logs.size() == 1
+        ? logs
+        : logs.stream().sorted(Comparator.comparing(ProvedLog::entry)).toList();
   }
 
   private int endOfLog(int place) {
@@ -207,13 +213,18 @@ private final Encoder part = new Encoder();
   private void encodeLog(int first) {
     int end = endOfLog(first);
     long unit = tree.get(first).unit();
-    List<Entry> compared = end - first == 1 ? List.of() : Frontier.of(IntStream.range(first, end).mapToObj(tree::get).toList()).shortestOf(unit);
+    List<Entry> compared =
+        end - first == 1
+            ? List.of()
+            : Frontier.of(IntStream.range(first, end).mapToObj(tree::get).toList())
+                .shortestOf(unit);
     for (int place = first; place < end; place++) {
       Entry entry = tree.get(place);
       List<Long> listed = listedCuts(entry, compared, cutOffs.getOrDefault(unit, List.of()));
       listedCuts.compute(place, (_, _) -> listed.isEmpty() ? null : listed);
       entrySizes[place] = entry.size();
-      part.varint(entry.unit() - (place == 0 ? 0 : tree.get(place - 1).unit())).varint(entry.size());
+      part.varint(entry.unit() - (place == 0 ? 0 : tree.get(place - 1).unit()))
+          .varint(entry.size());
       if (entry.size() > 0) {
         Head head = Objects.requireNonNull(logs[place].seal()).head();
         head.signature().write(part.varint(head.size() - entry.size()).i64(head.timeMillis()));
@@ -247,7 +258,8 @@ private final Encoder part = new Encoder();
       varying.or(unsized(witness));
     }
     BitSet places = new BitSet();
-    varying.get(0, sizes.count()).stream().forEach(ordinal -> places.set(firstPlaces[ordinal], firstPlaces[ordinal + 1]));
+    varying.get(0, sizes.count()).stream()
+        .forEach(ordinal -> places.set(firstPlaces[ordinal], firstPlaces[ordinal + 1]));
     return places.stream().toArray();
   }
 
@@ -296,7 +308,8 @@ private final Encoder part = new Encoder();
     }
     int first = 0;
     for (Entry entry : witness.spelled().entries()) {
-      while (first < below.length && Long.compareUnsigned(tree.get(places[first]).unit(), entry.unit()) < 0) {
+      while (first < below.length
+          && Long.compareUnsigned(tree.get(places[first]).unit(), entry.unit()) < 0) {
         first++;
       }
       if (!place(entry, places, first, below)) {

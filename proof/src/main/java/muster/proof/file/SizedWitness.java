@@ -1,11 +1,11 @@
 package muster.proof.file;
 
-import muster.proof.log.Sizes;
 import java.util.List;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
+import muster.proof.log.Sizes;
 
 /**
  * A {@link Witness} as a writer takes it. A proof carries no root of a witness's prefixes, so most

@@ -168,7 +168,11 @@ public final class Sizes {
   /** Writes, as {@link Deltas}, how far each log has grown. The counts must be the same. */
   public void writeGrowth(Sizes earlier, Encoder out) {
     int[] grown = differences(earlier).stream().toArray();
-Deltas.write(out, count(), grown, Arrays.stream(grown).mapToLong(at -> get(at) - earlier.get(at)).toArray());
+    Deltas.write(
+        out,
+        count(),
+        grown,
+        Arrays.stream(grown).mapToLong(at -> get(at) - earlier.get(at)).toArray());
   }
 
   /**

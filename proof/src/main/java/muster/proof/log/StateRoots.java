@@ -52,7 +52,9 @@ public final class StateRoots {
     while (roots.size() < count) {
       int first = roots.size();
       Variations group = (frontier, place) -> frontiers.entryOf(first + frontier, place);
-      Variants top = new StateRoots(tree, varying, Math.min(MAX_TOGETHER, count - first), group).subtree(tree.height(), 0);
+      Variants top =
+          new StateRoots(tree, varying, Math.min(MAX_TOGETHER, count - first), group)
+              .subtree(tree.height(), 0);
       for (byte slot : top.chosen) {
         roots.add(tree.stateRoot(top.digests, slot));
       }
@@ -73,7 +75,8 @@ public final class StateRoots {
       BitSet varying = new BitSet();
       group.removeIf(i -> !markVarying(first.entries(), frontiers.get(i).entries(), varying));
       List<List<Entry>> alike = group.stream().map(i -> frontiers.get(i).entries()).toList();
-      List<Hash> found = of(new StateTree(first), varying, alike.size(), (i, place) -> alike.get(i).get(place));
+      List<Hash> found =
+          of(new StateTree(first), varying, alike.size(), (i, place) -> alike.get(i).get(place));
       for (int i = 0; i < group.size(); i++) {
         roots[group.get(i)] = found.get(i);
       }
@@ -104,7 +107,9 @@ public final class StateRoots {
       return leaves(index);
     }
     Variants left = subtree(level - 1, 2 * index);
-    return tree.hasTwoChildren(level, index) ? parents(level, index, left, subtree(level - 1, 2 * index + 1)) : left;
+    return tree.hasTwoChildren(level, index)
+        ? parents(level, index, left, subtree(level - 1, 2 * index + 1))
+        : left;
   }
 
   private Variants leaves(int place) {
@@ -149,7 +154,9 @@ public final class StateRoots {
     byte[] digests = new byte[count * Hash.BYTES];
     for (int i = 0; i < count; i++) {
       int pair = distinctPairs[i];
-      tree.parent(level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER).finishInto(digests, i * Hash.BYTES);
+      tree.parent(
+              level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER)
+          .finishInto(digests, i * Hash.BYTES);
     }
     return new Variants(digests, chosen);
   }

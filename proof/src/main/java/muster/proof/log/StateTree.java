@@ -1,10 +1,10 @@
 package muster.proof.log;
 
 import java.util.Arrays;
-import java.util.Collections;
-import muster.proof.crypto.Sha256;
 import java.util.BitSet;
+import java.util.Collections;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.Sha256;
 import muster.proof.tree.NmtNode;
 
 /**
@@ -25,7 +25,8 @@ public final class StateTree {
     entries = frontier.entries().toArray(Entry[]::new);
     units = Arrays.stream(entries).mapToLong(Entry::unit).toArray();
     digests = new byte[Integer.SIZE + 1 - Integer.numberOfLeadingZeros(entries.length - 1)][];
-    Arrays.setAll(digests, level -> new byte[Math.ceilDiv(entries.length, 1 << level) * Hash.BYTES]);
+    Arrays.setAll(
+        digests, level -> new byte[Math.ceilDiv(entries.length, 1 << level) * Hash.BYTES]);
     changed.set(0, entries.length);
   }
 
@@ -59,9 +60,11 @@ public final class StateTree {
       for (int at = changed.nextSetBit(0); at >= 0; at = changed.nextSetBit((at | 1) + 1)) {
         int index = at / 2;
         if (hasTwoChildren(level, index)) {
-          parent(level, index, below, 2 * index, below, 2 * index + 1).finishInto(digests[level], index * Hash.BYTES);
+          parent(level, index, below, 2 * index, below, 2 * index + 1)
+              .finishInto(digests[level], index * Hash.BYTES);
         } else {
-          System.arraycopy(below, 2 * index * Hash.BYTES, digests[level], index * Hash.BYTES, Hash.BYTES);
+          System.arraycopy(
+              below, 2 * index * Hash.BYTES, digests[level], index * Hash.BYTES, Hash.BYTES);
         }
         parents.set(index);
       }
@@ -91,7 +94,12 @@ public final class StateTree {
 
   /** Here and below, a slot is the place of a digest in an array of them. */
   static void hashLeaf(Entry entry, byte[] target, int slot) {
-    Sha256.begin().u8(0).i64(entry.unit()).i64(entry.size()).add(entry.root()).finishInto(target, slot * Hash.BYTES);
+    Sha256.begin()
+        .u8(0)
+        .i64(entry.unit())
+        .i64(entry.size())
+        .add(entry.root())
+        .finishInto(target, slot * Hash.BYTES);
   }
 
   /** What the node there hashes, if its children have these digests. */
@@ -99,8 +107,12 @@ public final class StateTree {
     int middle = (2 * index + 1) << (level - 1);
     int end = Math.min(units.length, (index + 1) << level);
     Sha256 node = Sha256.begin().u8(1);
-    node.i64(units[index << level]).i64(units[middle - 1]).add(left, leftSlot * Hash.BYTES, Hash.BYTES);
-    return node.i64(units[middle]).i64(units[end - 1]).add(right, rightSlot * Hash.BYTES, Hash.BYTES);
+    node.i64(units[index << level])
+        .i64(units[middle - 1])
+        .add(left, leftSlot * Hash.BYTES, Hash.BYTES);
+    return node.i64(units[middle])
+        .i64(units[end - 1])
+        .add(right, rightSlot * Hash.BYTES, Hash.BYTES);
   }
 
   Hash stateRoot(byte[] top, int slot) {

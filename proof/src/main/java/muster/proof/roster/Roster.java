@@ -50,7 +50,7 @@ public final class Roster {
   private final Entry entry;
   private final Membership members;
   private volatile @Nullable Roster lastPrefix;
-private volatile @Nullable List<UnitInfo> revoked;
+  private volatile @Nullable List<UnitInfo> revoked;
 
   /** Folds the records that have no step yet into {@code members}. */
   private Roster(List<FieldRecord> records, List<Step> done, Peaks doneAt, Membership members) {

@@ -34,7 +34,8 @@ class CompletenessTest extends CheckerCase {
   }
 
   private Proof write(List<FieldRecord> rosterRecords, ProvedLog... proved) {
-    return new ProofWriter(cluster.id, List.of(rosterRecords), List.of(proved)).write( List.of(), null);
+    return new ProofWriter(cluster.id, List.of(rosterRecords), List.of(proved))
+        .write(List.of(), null);
   }
 
   @Test

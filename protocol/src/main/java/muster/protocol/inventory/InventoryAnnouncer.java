@@ -1,13 +1,11 @@
 package muster.protocol.inventory;
 
-import muster.protocol.view.RunningTree;
-import java.util.function.Function;
-import muster.transport.flow.Batching;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import muster.proof.claim.Inventory;
 import muster.proof.codec.Bytes;
@@ -27,6 +25,7 @@ import muster.protocol.standing.Identity;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.OwnInventory;
 import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.RunningTree;
 import muster.protocol.view.WitnessLog;
 import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage;
@@ -35,6 +34,7 @@ import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.CircuitClock;
 import muster.transport.circuit.Packet;
+import muster.transport.flow.Batching;
 import muster.transport.flow.PathState;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,7 @@ public final class InventoryAnnouncer {
   private final Turn turn;
 
   private final InventorySchedule inventorySchedule;
-private final ReportRequests requests;
+  private final ReportRequests requests;
   private final RunningTree stateTree = new RunningTree();
   private final Map<Integer, ReportStream> feeds = new HashMap<>();
   private final List<Hash> challenges = new ArrayList<>();
@@ -72,7 +72,7 @@ private final ReportRequests requests;
   /** The counter of the last inventory that took in a challenge. */
   private long challengedCounter = -1;
 
-private long reportBytes;
+  private long reportBytes;
 
   public InventoryAnnouncer(
       Ledger ledger,
@@ -93,12 +93,12 @@ private long reportBytes;
     this.turn = turn;
 
     this.inventorySchedule = new InventorySchedule(monitor, turn);
-this.requests = new ReportRequests(peers, witnesses, this::freeAtMillis, turn);
-}
+    this.requests = new ReportRequests(peers, witnesses, this::freeAtMillis, turn);
+  }
 
-public ReportRequests requests() {
-return requests;
-}
+  public ReportRequests requests() {
+    return requests;
+  }
 
   /** Oldest first. */
   public List<OwnInventory> own() {
@@ -119,7 +119,9 @@ return requests;
   }
 
   public long dueAtMillis() {
-    return currentStanding.identity().maySign() ? Math.min(inventorySchedule.dueAtMillis(), requests.dueAtMillis()) : Long.MAX_VALUE;
+    return currentStanding.identity().maySign()
+        ? Math.min(inventorySchedule.dueAtMillis(), requests.dueAtMillis())
+        : Long.MAX_VALUE;
   }
 
   public void challenge(Hash nonce) {
@@ -155,7 +157,10 @@ return requests;
     Inventory inventory = sign(held, previousHash, echoes);
     witness(inventory, held, previous, echoes);
     Map<Long, Bytes> growths = new HashMap<>();
-    send(peer -> feed(peer).report(peer, inventory, held, echoFor(peer, echoes, writable), growths, turn.millis()));
+    send(peer ->
+        feed(peer)
+            .report(
+                peer, inventory, held, echoFor(peer, echoes, writable), growths, turn.millis()));
   }
 
   private void send(Function<Peer, PeerMessage> reportFor) {
@@ -187,13 +192,18 @@ return requests;
       }
       if (asks) {
         asked++;
-requests.asked(peer);
-        peers.send(peer, new PeerMessage.ReportWanted(prompts ? own.getLast().inventory().counter() : Math.max(0, challengedCounter)));
+        requests.asked(peer);
+        peers.send(
+            peer,
+            new PeerMessage.ReportWanted(
+                prompts ? own.getLast().inventory().counter() : Math.max(0, challengedCounter)));
       }
     }
     Batching batching = monitor.batching();
     requests.made(
-        batching.reportingMillis(prompted + asked / REQUESTS_FOR_A_REPORT, prompted * reportBytes + (long) asked * REQUEST_BYTES),
+        batching.reportingMillis(
+            prompted + asked / REQUESTS_FOR_A_REPORT,
+            prompted * reportBytes + (long) asked * REQUEST_BYTES),
         batching.reportingMillis(answered, answered * reportBytes));
     if (round) {
       inventorySchedule.made(free * reportBytes, !PreviousRelease.takesPartAt(ledger.release()));
@@ -206,7 +216,9 @@ requests.asked(peer);
 
   /** Whether the clock in a request's packet is not enough to date the answer. */
   private boolean needsEcho(Peer peer) {
-    return !peer.direct() || monitor.pathTo(peer) == null || feed(peer).counter() < challengedCounter;
+    return !peer.direct()
+        || monitor.pathTo(peer) == null
+        || feed(peer).counter() < challengedCounter;
   }
 
   private Inventory sign(Holdings held, Hash previous, HashTree echoes) {

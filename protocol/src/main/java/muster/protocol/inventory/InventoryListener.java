@@ -174,8 +174,8 @@ public final class InventoryListener {
     witnesses.add(
         new ReceivedInventory(statement, sizes, spelled, report.echo(), echoed, after, turn.now()),
         ledger.roster().maxAgeMillis());
- announcer.requests().heardFrom(peer);
-}
+    announcer.requests().heardFrom(peer);
+  }
 
   /** The counter alone may be of a disk that this hub no longer has. A path is checked later. */
   private @Nullable OwnInventory echoedBy(Echo echo) {

@@ -17,8 +17,10 @@ final class InventorySchedule {
   /** A shorter wait on one path is jitter, or a burst. */
   private static final int USUAL_WAIT_MILLIS = 15;
 
-  /** Hubs that can ask for reports need rounds only this many times as far apart, up to a limit. */
-  private static final int SLOWER_ROUNDS = Integer.getInteger("slower", 4);
+  /**
+   * Once peers can ask for reports, rounds get this many times less of the budget, up to a limit.
+   */
+  private static final int SLOWER_ROUNDS = 4;
 
   private static final long MAX_SLOWED_MILLIS = 250;
 
@@ -76,8 +78,10 @@ final class InventorySchedule {
   void made(long roundBytes, boolean peersCanAsk) {
     this.roundBytes = roundBytes;
     madeAtMillis = turn.millis();
-    long leastMillis = Math.min(IDLE_MILLIS, monitor.batching().inventoryMillis(roundBytes));
-    long slowedMillis = peersCanAsk ? Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * leastMillis) : 0;
+    Batching batching = monitor.batching();
+    long leastMillis = Math.min(IDLE_MILLIS, batching.inventoryMillis(roundBytes));
+    long costMillis = (long) batching.reportingMillis(batching.peers(), roundBytes);
+    long slowedMillis = peersCanAsk ? Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis) : 0;
     intervalMillis = Math.max(leastMillis, slowedMillis);
   }
 }

@@ -26,8 +26,8 @@ public final class ReportRequests {
 
   private static final int MAX_UNANSWERED = 8;
 
-private final Peers peers;
-private final Witnesses witnesses;
+  private final Peers peers;
+  private final Witnesses witnesses;
   private final ToLongFunction<Peer> freeAtMillis;
   private final Turn turn;
   private final TokenBucket askingMillis;
@@ -37,9 +37,9 @@ private final Witnesses witnesses;
   private final Map<Peer, Long> waiting = new LinkedHashMap<>();
 
   /** By hub, how often it has been asked since its last report. */
-private final Map<Integer, Integer> unanswered = new HashMap<>();
+  private final Map<Integer, Integer> unanswered = new HashMap<>();
 
-private long askAtMillis = Long.MAX_VALUE;
+  private long askAtMillis = Long.MAX_VALUE;
   private long lastReadAtMillis;
   private long answerAtMillis = Long.MAX_VALUE;
   private long answeredAtMillis = Long.MIN_VALUE / 2;
@@ -47,7 +47,7 @@ private long askAtMillis = Long.MAX_VALUE;
   /** {@code freeAtMillis} says when the way to a peer has room for its next report. */
   ReportRequests(Peers peers, Witnesses witnesses, ToLongFunction<Peer> freeAtMillis, Turn turn) {
     this.peers = peers;
-this.witnesses = witnesses;
+    this.witnesses = witnesses;
     this.freeAtMillis = freeAtMillis;
     this.turn = turn;
     this.askingMillis = new TokenBucket(1000, BURST_MILLIS, turn.millis());
@@ -76,7 +76,8 @@ this.witnesses = witnesses;
     if (isOwed(peer)) {
       long paidAtMillis = turn.millis() + answeringMillis.debtMillis(turn.millis());
       long soonestMillis = Math.max(paidAtMillis, answeredAtMillis + ANSWER_GAP_MILLIS);
-      answerAtMillis = Math.min(answerAtMillis, Math.max(soonestMillis, freeAtMillis.applyAsLong(peer)));
+      answerAtMillis =
+          Math.min(answerAtMillis, Math.max(soonestMillis, freeAtMillis.applyAsLong(peer)));
     }
   }
 
@@ -90,7 +91,9 @@ this.witnesses = witnesses;
       return false;
     }
     ReceivedInventory newest = witnesses.of(peer.hub()).newest();
-    return newest != null && !PreviousRelease.made(newest.inventory()) && unanswered.getOrDefault(peer.hub(), 0) < MAX_UNANSWERED;
+    return newest != null
+        && !PreviousRelease.made(newest.inventory())
+        && unanswered.getOrDefault(peer.hub(), 0) < MAX_UNANSWERED;
   }
 
   void asked(Peer peer) {
@@ -123,7 +126,7 @@ this.witnesses = witnesses;
     }
     answerAtMillis = Long.MAX_VALUE;
     waiting.keySet().removeIf(peer -> peers.get(peer.hub()) == null);
-waiting.keySet().forEach(this::review);
+    waiting.keySet().forEach(this::review);
   }
 
   private boolean isOwed(Peer peer) {

@@ -21,7 +21,8 @@ final class ProofDraft {
     Last before = last;
     // Reading a tree may fail half-way.
     last = null;
-    ProofWriter writer = before != null && update(before, held, logs) ? before.writer : whole(held, logs);
+    ProofWriter writer =
+        before != null && update(before, held, logs) ? before.writer : whole(held, logs);
     last = new Last(held, logs.shortened(), writer);
     return writer;
   }
@@ -44,6 +45,7 @@ final class ProofDraft {
     BitSet changed = held.changedSince(before.held);
     changed.or(before.shortened);
     changed.or(logs.shortened());
-    return !changed.get(0) && changed.stream().allMatch(ordinal -> before.writer.replace(logs.at(ordinal)));
+    return !changed.get(0)
+        && changed.stream().allMatch(ordinal -> before.writer.replace(logs.at(ordinal)));
   }
 }

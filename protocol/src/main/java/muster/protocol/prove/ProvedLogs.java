@@ -1,11 +1,11 @@
 package muster.protocol.prove;
 
-import java.util.BitSet;
-import java.util.function.IntFunction;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import muster.proof.file.ProvedLog;
 import muster.proof.log.Entry;
@@ -58,7 +58,7 @@ final class ProvedLogs {
    *
    * @throws IllegalArgumentException if the hub does not hold them
    */
-static List<ProvedLog> ofEntries(Holdings held, List<Entry> entries) {
+  static List<ProvedLog> ofEntries(Holdings held, List<Entry> entries) {
     List<ProvedLog> logs = new ArrayList<>(entries.size());
     for (Entry entry : entries) {
       logs.add(ofEntry(held, entry));
@@ -79,16 +79,22 @@ static List<ProvedLog> ofEntries(Holdings held, List<Entry> entries) {
     inventories.forEach(inventory -> inventory.spelled().keySet().forEach(shortened::clear));
     // A cut-off may be all that accounts for a revoked log, and need not be in any inventory.
     held.roster().revoked().forEach(unit -> shortened.clear(UnitId.ordinal(unit.id())));
-    Sizes least = floor.with(shortened, ordinal -> {
-      long size = floor.get(ordinal);
-      long whole = held.sizeAt(ordinal);
-      for (int i = 0; i < inventories.size() && size < whole; i++) {
-        size = Math.max(size, inventories.get(i).sizeAt(ordinal));
-      }
-      return Math.min(size, whole);
-    });
+    Sizes least =
+        floor.with(
+            shortened,
+            ordinal -> {
+              long size = floor.get(ordinal);
+              long whole = held.sizeAt(ordinal);
+              for (int i = 0; i < inventories.size() && size < whole; i++) {
+                size = Math.max(size, inventories.get(i).sizeAt(ordinal));
+              }
+              return Math.min(size, whole);
+            });
     shortened.and(held.sizes().above(least));
-    return new ProvedLogs(held, shortened, ordinal -> List.of(from(held.branchesAt(ordinal).getFirst(), least.get(ordinal))));
+    return new ProvedLogs(
+        held,
+        shortened,
+        ordinal -> List.of(from(held.branchesAt(ordinal).getFirst(), least.get(ordinal))));
   }
 
   /**
@@ -100,7 +106,10 @@ static List<ProvedLog> ofEntries(Holdings held, List<Entry> entries) {
   static ProvedLogs least(Holdings held, List<ReceivedInventory> witnesses, Sizes floor) {
     BitSet shortened = held.sizes().above(floor);
     held.forked().forEach(shortened::set);
-    return new ProvedLogs(held, shortened, ordinal -> ofEntries(held, leastEntries(held, ordinal, witnesses, floor.get(ordinal))));
+    return new ProvedLogs(
+        held,
+        shortened,
+        ordinal -> ofEntries(held, leastEntries(held, ordinal, witnesses, floor.get(ordinal))));
   }
 
   private static List<Entry> leastEntries(

@@ -1,6 +1,5 @@
 package muster.protocol.prove;
 
-import muster.proof.log.StateTree;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import muster.proof.file.SizedWitness;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
+import muster.proof.log.StateTree;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
@@ -140,9 +140,11 @@ public final class Prover {
     }
     Holdings held = view.holdings();
     Proof proof =
-        draft.at(held, ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis()))).write(
-            currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList(),
-            chain.isEmpty() ? null : anchor(chain, currency));
+        draft
+            .at(held, ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis())))
+            .write(
+                currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList(),
+                chain.isEmpty() ? null : anchor(chain, currency));
     Reasons notes = shortfall.notes(shortfall.unheard(view.roster().maxAgeMillis()));
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
   }
@@ -202,7 +204,9 @@ public final class Prover {
           "a proof at that frontier could not name this hub; ask an older one");
     }
     Holdings held = view.holdings();
-    Proof proof = ProofDraft.writerOf(held, ProvedLogs.ofEntries(held, frontier.entries())).write(List.of(), null);
+    Proof proof =
+        ProofDraft.writerOf(held, ProvedLogs.ofEntries(held, frontier.entries()))
+            .write(List.of(), null);
     Roster roster = rosterAt(held, frontier);
     return new Claim(
         proof, roster, null, new Shortfall(view, now).notes(List.of()), held.version());

@@ -1,7 +1,7 @@
 package muster.protocol.prove;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -115,13 +115,16 @@ final class Shortfall {
   /** Judges by sizes where it must, so that one missing log does not get all the others blamed. */
   private List<Long> unaccounted(Predicate<ReceivedInventory> recent, int needed) {
     int heard = 0;
-int[] failing = new int[held.count()];
+    int[] failing = new int[held.count()];
     for (WitnessLog log : view.witnesses()) {
       ReceivedInventory oldest = log.inventories().stream().filter(recent).findFirst().orElse(null);
       if (oldest != null) {
         heard++;
         BitSet gaps = oldest.ahead(held).get(0, held.count());
-        oldest.standing().damaged().stream().mapToInt(held::ordinalOf).filter(ordinal -> ordinal >= 0).forEach(gaps::set);
+        oldest.standing().damaged().stream()
+            .mapToInt(held::ordinalOf)
+            .filter(ordinal -> ordinal >= 0)
+            .forEach(gaps::set);
         gaps.stream().forEach(ordinal -> failing[ordinal]++);
       }
     }
@@ -138,11 +141,16 @@ int[] failing = new int[held.count()];
       int ordinal = held.ordinalOf(awaited.unit());
       listed[ordinal] = Math.max(listed[ordinal], awaited.size());
     }
-for (ReceivedInventory received : newestOfEach()) {
-      aheadIn(received).forEach(ordinal -> listed[ordinal] = Math.max(listed[ordinal], received.sizeAt(ordinal)));
+    for (ReceivedInventory received : newestOfEach()) {
+      aheadIn(received)
+          .forEach(
+              ordinal -> listed[ordinal] = Math.max(listed[ordinal], received.sizeAt(ordinal)));
     }
-    return IntStream.range(0, listed.length).filter(ordinal -> listed[ordinal] > 0)
-        .mapToObj(ordinal -> Range.toward(held.unitAt(ordinal), held.sizeAt(ordinal), listed[ordinal])).toList();
+    return IntStream.range(0, listed.length)
+        .filter(ordinal -> listed[ordinal] > 0)
+        .mapToObj(
+            ordinal -> Range.toward(held.unitAt(ordinal), held.sizeAt(ordinal), listed[ordinal]))
+        .toList();
   }
 
   /** The ordinals at which it lists more. On another roster, only that of the roster is known. */

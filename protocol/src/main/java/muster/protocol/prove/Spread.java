@@ -2,7 +2,6 @@ package muster.protocol.prove;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import muster.proof.log.Sizes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.protocol.Moment;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
@@ -52,10 +52,12 @@ final class Spread {
     BitSet varying = new BitSet();
     listing.forEach(inventory -> varying.or(inventory.sizes().differences(held)));
     long[] listed = new long[listing.size()];
-    return held.with(varying.get(0, held.count()), ordinal -> {
-      Arrays.setAll(listed, i -> listing.get(i).sizeAt(ordinal));
-      return highest(listed, enoughOf(listed.length));
-    });
+    return held.with(
+        varying.get(0, held.count()),
+        ordinal -> {
+          Arrays.setAll(listed, i -> listing.get(i).sizeAt(ordinal));
+          return highest(listed, enoughOf(listed.length));
+        });
   }
 
   /**
@@ -91,7 +93,8 @@ final class Spread {
     for (WitnessLog log :
         Stream.concat(reached.stream(), Stream.of(view.witnesses().get(view.hub()))).toList()) {
       ReceivedInventory earlier = log.arrivedBy(now.millis() - BACKLOG_MILLIS);
-      if (earlier != null && earlier.sizes().above(spread).previousSetBit(spread.count() - 1) >= 0) {
+      if (earlier != null
+          && earlier.sizes().above(spread).previousSetBit(spread.count() - 1) >= 0) {
         ahead.add(earlier.hub());
       }
     }

@@ -1,23 +1,23 @@
 package muster.protocol.view;
 
-import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.LinkedBlockingDeque;
-import java.util.function.Function;
-import muster.proof.log.StateTree;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
+import muster.proof.log.StateTree;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -67,10 +67,26 @@ public final class Holdings {
       Sizes sizes,
       List<Integer> forked,
       long version) {
-    this(roster, rosterBranches, rosterForked, logs, sizes, forked, version, new LinkedBlockingDeque<>(MAX_IDLE_TREES));
+    this(
+        roster,
+        rosterBranches,
+        rosterForked,
+        logs,
+        sizes,
+        forked,
+        version,
+        new LinkedBlockingDeque<>(MAX_IDLE_TREES));
   }
 
-  private Holdings(Roster roster, List<Roster> rosterBranches, boolean rosterForked, List<List<Branch>> logs, Sizes sizes, List<Integer> forked, long version, Deque<RunningTree> idleTrees) {
+  private Holdings(
+      Roster roster,
+      List<Roster> rosterBranches,
+      boolean rosterForked,
+      List<List<Branch>> logs,
+      Sizes sizes,
+      List<Integer> forked,
+      long version,
+      Deque<RunningTree> idleTrees) {
     this.idleTrees = idleTrees;
     this.roster = roster;
     this.units = roster.units();
@@ -114,7 +130,14 @@ public final class Holdings {
             .distinct()
             .toList();
     return new Holdings(
-        roster, rosterBranches, rosterForked, otherLogs, otherSizes, otherForked, version + 1, idleTrees);
+        roster,
+        rosterBranches,
+        rosterForked,
+        otherLogs,
+        otherSizes,
+        otherForked,
+        version + 1,
+        idleTrees);
   }
 
   /**

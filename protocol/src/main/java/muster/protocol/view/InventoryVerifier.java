@@ -1,18 +1,18 @@
 package muster.protocol.view;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
-import muster.proof.log.Entry;
-import muster.proof.log.Sizes;
-import muster.proof.log.StateTree;
-import muster.proof.log.UnitId;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Entry;
+import muster.proof.log.Sizes;
 import muster.proof.log.StateRoots;
+import muster.proof.log.StateTree;
+import muster.proof.log.UnitId;
 
 /**
  * Checks inventories against what the hub holds, by hashing where they differ from it. Those that
@@ -54,23 +54,30 @@ final class InventoryVerifier {
   private boolean hasOurShape(ReceivedInventory received) {
     return received.sizes().count() == held.count()
         && received.spelled().keySet().containsAll(held.forked())
-        && received.spelled().entrySet().stream().allMatch(log ->
-            log.getValue().size() == held.entryCountAt(log.getKey())
-                && log.getValue().stream().allMatch(entry -> entry.unit() == held.unitAt(log.getKey())));
+        && received.spelled().entrySet().stream()
+            .allMatch(log ->
+                log.getValue().size() == held.entryCountAt(log.getKey())
+                    && log.getValue().stream()
+                        .allMatch(entry -> entry.unit() == held.unitAt(log.getKey())));
   }
 
   private List<Hash> rootsOf(List<ReceivedInventory> inventories, StateTree tree) {
     Sizes[] sizes = inventories.stream().map(ReceivedInventory::sizes).toArray(Sizes[]::new);
-    List<Map<Integer, Entry>> spelled = inventories.stream().map(each -> spelledByPlace(each, tree)).toList();
+    List<Map<Integer, Entry>> spelled =
+        inventories.stream().map(each -> spelledByPlace(each, tree)).toList();
     BitSet ordinals = new BitSet();
     Arrays.stream(sizes).forEach(each -> ordinals.or(each.differences(held.sizes())));
     BitSet varying = new BitSet();
     ordinals.stream().forEach(ordinal -> varying.set(tree.placeOf(held.unitAt(ordinal))));
     spelled.forEach(entries -> entries.keySet().forEach(varying::set));
-    return StateRoots.of(tree, varying, sizes.length, (inventory, place) -> {
-      Entry told = spelled.get(inventory).isEmpty() ? null : spelled.get(inventory).get(place);
-      return told != null ? told : prefixOf(tree.get(place), sizes[inventory]);
-    });
+    return StateRoots.of(
+        tree,
+        varying,
+        sizes.length,
+        (inventory, place) -> {
+          Entry told = spelled.get(inventory).isEmpty() ? null : spelled.get(inventory).get(place);
+          return told != null ? told : prefixOf(tree.get(place), sizes[inventory]);
+        });
   }
 
   private Map<Integer, Entry> spelledByPlace(ReceivedInventory received, StateTree tree) {

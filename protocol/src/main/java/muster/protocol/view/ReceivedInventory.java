@@ -1,12 +1,12 @@
 package muster.protocol.view;
 
 import java.lang.ref.WeakReference;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.file.SizedWitness;
@@ -240,12 +240,7 @@ public final class ReceivedInventory {
       }
     }
     return new SizedWitness(
-        inventory(),
-        standing(),
-        sizes,
-        Frontier.of(entries),
-        echo.counter(),
-        echo.path());
+        inventory(), standing(), sizes, Frontier.of(entries), echo.counter(), echo.path());
   }
 
   /** What it seems to list of one log, in order. It must have {@link #gaps}. */
@@ -276,11 +271,12 @@ public final class ReceivedInventory {
   }
 
   /** Checks all but the state root. It must have {@link #gaps}. */
- boolean plausible(Holdings held) {
-Roster roster = held.roster();
+  boolean plausible(Holdings held) {
+    Roster roster = held.roster();
     return sizes.count() == roster.unitCountAt(standing().roster().size()) + 1
-        && spelled.values().stream().allMatch(entries -> Set.copyOf(entries).size() == entries.size())
-&& entriesAt(held, 0).contains(standing().roster())
+        && spelled.values().stream()
+            .allMatch(entries -> Set.copyOf(entries).size() == entries.size())
+        && entriesAt(held, 0).contains(standing().roster())
         && echoHolds()
         && statement.verifies(roster);
   }

@@ -2,11 +2,10 @@ package muster.protocol.view;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import muster.proof.log.Frontier;
 import java.util.List;
 import muster.proof.log.Entry;
+import muster.proof.log.Frontier;
 import muster.proof.log.StateTree;
-
 import org.jspecify.annotations.Nullable;
 
 /** The state tree of one holdings after another, hashing only the logs that differ. */
@@ -19,7 +18,8 @@ public final class RunningTree {
   public StateTree of(Holdings held) {
     Last before = last;
     last = null;
-    StateTree tree = before != null && update(before.tree, before.held, held) ? before.tree : whole(held);
+    StateTree tree =
+        before != null && update(before.tree, before.held, held) ? before.tree : whole(held);
     last = new Last(held, tree);
     return tree;
   }

@@ -1,6 +1,5 @@
 package muster.protocol.view;
 
-import muster.proof.log.Frontier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,13 +12,13 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.log.Seal;
 import muster.proof.log.Sizes;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,9 +44,14 @@ class RunningTreeTest {
         logs.set(ordinal, Stream.generate(() -> tip(unit)).limit(branches).toList());
       }
       Holdings held = holdings(roster, logs);
-      Frontier plain = Frontier.of(IntStream.range(0, held.count()).mapToObj(held::entriesAt).flatMap(List::stream).toList());
-assertThat(running.of(held).root()).isEqualTo(plain.root());
-assertThat(running.of(held).frontier()).isEqualTo(plain);
+      Frontier plain =
+          Frontier.of(
+              IntStream.range(0, held.count())
+                  .mapToObj(held::entriesAt)
+                  .flatMap(List::stream)
+                  .toList());
+      assertThat(running.of(held).root()).isEqualTo(plain.root());
+      assertThat(running.of(held).frontier()).isEqualTo(plain);
     }
   }
 
