@@ -9,18 +9,28 @@ import muster.proof.codec.MalformedException;
  * @param gaps bit {@code i} is set if packet {@code newest - i} has not
  * @param delayMillis the least one-way delay since the last acknowledgment. It includes the
  *     difference between the two clocks, which cancels over a round trip.
+ * @param mends counts the packets that parity has mended, which leave no gap. It takes the byte above
+ *     the delay, which release 0.3 ignores, and fills with the delay's sign.
  */
-record Ack(long newest, long gaps, int delayMillis) {
+record Ack(long newest, long gaps, int delayMillis, int mends) {
+  private static final int MENDS_MASK = 0x7f;
+
   static Ack read(ByteBuffer in, int flags, long lastSent) {
     long newest = Packet.expand(in.getInt(), lastSent);
     MalformedException.require(newest <= lastSent, "a packet is acknowledged before it was sent");
-    int delayMillis = Packet.wrap(in.getInt());
-    return new Ack(newest, (flags & Packet.ACK_GAPS) == 0 ? 0 : in.getLong(), delayMillis);
+    int word = in.getInt();
+    long gaps = (flags & Packet.ACK_GAPS) == 0 ? 0 : in.getLong();
+    return new Ack(newest, gaps, Packet.wrap(word), Math.max(0, word >> Packet.CLOCK_BITS));
+  }
+
+  int mendsSince(int earlierMends) {
+    return (mends - earlierMends) & MENDS_MASK;
   }
 
   /** Returns the flags that announce it. */
   int write(ByteBuffer out) {
-    out.putInt((int) newest).putInt(delayMillis);
+    out.putInt((int) newest);
+    out.putInt((mends & MENDS_MASK) << Packet.CLOCK_BITS | (delayMillis & Packet.CLOCK_MASK));
     if (gaps == 0) {
       return Packet.ACK;
     }

@@ -10,7 +10,11 @@ final class Arrivals {
   /** So that large packets do not use up the sender's window before they are acknowledged. */
   private static final int MAX_UNREPORTED_BYTES = 32 << 10;
 
+  /** A gap in a group is reported this late, since its parity is mostly just behind. */
+  private static final long PARITY_WAIT_MICROS = 4_000;
+
   private long newest;
+  private int mends;
   private long gaps;
   private int unreported;
   private int unreportedBytes;
@@ -23,7 +27,7 @@ final class Arrivals {
   }
 
   /** False for a packet that has come before, or is too old to tell. */
-  boolean admit(long number, int bytes, int delayMillis, long nowMicros) {
+  boolean admit(long number, int bytes, int delayMillis, boolean guarded, long nowMicros) {
     long ahead = number - newest;
     if (ahead > 0) {
       gaps = ahead >= Long.SIZE ? ~1L : gaps << ahead | ((1L << ahead) - 2);
@@ -36,14 +40,23 @@ final class Arrivals {
     }
     unreportedBytes += bytes;
     repeatsLeft = 2;
-    if (ahead != 1 || isFull() || unreportedBytes >= MAX_UNREPORTED_BYTES) {
+    if (isFull() || unreportedBytes >= MAX_UNREPORTED_BYTES) {
       reportBy(nowMicros);
+    } else if (ahead != 1) {
+      reportBy(nowMicros + (guarded ? PARITY_WAIT_MICROS : 0));
     }
     return true;
   }
 
+  /** Parity has given a packet. False if that has come meanwhile. */
+  boolean mended(long number) {
+    boolean missing = fill(number);
+    mends += missing ? 1 : 0;
+    return missing;
+  }
+
   /** Closes the gap of an earlier packet, and says whether there was one. */
-  boolean fill(long number) {
+  private boolean fill(long number) {
     long behind = newest - number;
     boolean missing = behind >= 0 && behind < Long.SIZE && (gaps >>> behind & 1) != 0;
     if (missing) {
@@ -74,6 +87,6 @@ final class Arrivals {
       return null;
     }
     repeatsLeft--;
-    return new Ack(newest, gaps, leastDelayMillis);
+    return new Ack(newest, gaps, leastDelayMillis, mends);
   }
 }

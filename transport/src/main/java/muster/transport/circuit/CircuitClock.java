@@ -12,8 +12,6 @@ public final class CircuitClock {
   /** A reading of one end's clock, which means something only to that end of that circuit. */
   public record Reading(int circuitId, long millis) {}
 
-  private static final int MASK = (1 << Packet.CLOCK_BITS) - 1;
-
   private final int circuitId;
 
   /** When this end's clock, as packets carry it, last read zero before the circuit opened. */
@@ -23,13 +21,13 @@ public final class CircuitClock {
 
   CircuitClock(int circuitId, long nowMicros) {
     this.circuitId = circuitId;
-    this.zeroMillis = nowMicros / 1000 & ~(long) MASK;
+    this.zeroMillis = nowMicros / 1000 & ~(long) Packet.CLOCK_MASK;
   }
 
   /** Takes the newest packet's clock. A gap too long for its bits only makes readings older. */
   void heard(int stamp) {
     long last = heardMillis;
-    heardMillis = last < 0 ? stamp & MASK : last + Math.max(0, Packet.wrap(stamp - last));
+    heardMillis = last < 0 ? stamp & Packet.CLOCK_MASK : last + Math.max(0, Packet.wrap(stamp - last));
   }
 
   /** The other end's clock, as of its newest packet; null before the first. */

@@ -26,17 +26,20 @@ final class Flight {
   }
 
   private final RttEstimator rtt;
+  private final LossRate loss;
   private final BiConsumer<Sent, Fate> settled;
   private final ArrayDeque<Sent> flying = new ArrayDeque<>(0);
   private final ArrayDeque<Long> givenUp = new ArrayDeque<>(0);
   private long newestAcked;
+  private int mends;
   private int bytes;
   private long reorderMicros;
   private int timeouts;
   private long timedOutAtMicros = Long.MIN_VALUE;
 
-  Flight(RttEstimator rtt, BiConsumer<Sent, Fate> settled) {
+  Flight(RttEstimator rtt, LossRate loss, BiConsumer<Sent, Fate> settled) {
     this.rtt = rtt;
+    this.loss = loss;
     this.settled = settled;
   }
 
@@ -51,12 +54,17 @@ final class Flight {
 
   void add(Sent sent) {
     flying.add(sent);
+    loss.sent();
     bytes += sent.bytes();
   }
 
   /** Says whether it tells of a later packet than any before. */
   boolean acknowledged(Ack ack) {
-    if (!givenUp.isEmpty() && givenUp.removeIf(ack::covers)) {
+    int mended = ack.newest() > newestAcked ? ack.mendsSince(mends) : 0;
+    mends += mended;
+    boolean turnedUp = !givenUp.isEmpty() && givenUp.removeIf(ack::covers);
+    loss.lost(mended - (turnedUp ? 1 : 0));
+    if (turnedUp && mended == 0) {
       reorderMicros = Math.min(rtt.smoothedMicros() / 2, 2 * reorderMicros + REORDER_STEP_MICROS);
     }
     for (var each = flying.iterator(); each.hasNext(); ) {
@@ -107,6 +115,7 @@ final class Flight {
         return true;
       }
       settle(oldest, Fate.LOST);
+      loss.lost(1);
       reorderMicros -= reorderMicros / 32;
       givenUp.add(oldest.number());
       if (givenUp.size() > REMEMBERED_LOSSES) {

@@ -41,6 +41,8 @@ public final class Packet {
   /** Clocks are sent as milliseconds in this many bits, so a delay may be of two hours. */
   static final int CLOCK_BITS = 24;
 
+  static final int CLOCK_MASK = (1 << CLOCK_BITS) - 1;
+
   private Packet() {}
 
   /** Names the circuit, at both ends. It is 0 for what is too short to be a packet. */

@@ -1,99 +1,92 @@
 package muster.transport.circuit;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The exclusive or of the pieces and lengths of a few consecutive packets, which a parity packet
- * follows. Both ends keep one. The sender's, less the receiver's, is the one packet that is
- * missing.
+ * Two sums of the pieces of some packets, as in RAID 6. Both ends keep them. The sender's, less the
+ * receiver's, are two equations, which give any two packets that are missing.
+ *
+ * <p>A parity packet has the count of the packets just before it that it stands for, and the plain
+ * sum. A second may follow, with that count negated, and the weighted sum. Release 0.3 ignores it.
  */
 final class ParityGroup {
-  /** What a parity packet carries beside the pieces. */
-  static final int LABEL_BYTES = 3;
+  /** What the first parity packet carries beyond the longest pieces, and the second at most. */
+  static final int PLAIN_LABEL_BYTES = 3;
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  static final int WEIGHTED_LABEL_BYTES = 2 * Long.BYTES;
 
-  /** The pieces of a lost packet. */
-  record Mended(long number, ByteBuffer pieces) {}
+  final ParityRow plain = new ParityRow();
 
-  private byte[] sum = new byte[0];
-  private int longestBytes;
-  private int lengths;
-  private long firstNumber;
-  private long lastNumber;
-  private long sumOfNumbers;
-  private int packets;
+  /** Each packet times x to the power of how far it is behind the newest. */
+  final ParityRow weighted = new ParityRow();
+
+  private long newest;
+
+  /** Bit {@code i} is set if packet {@code newest - i} is in the sums. */
+  private long members;
 
   int packets() {
-    return packets;
+    return Long.bitCount(members);
   }
 
-  int bytes() {
-    return LABEL_BYTES + longestBytes;
+  long members() {
+    return members;
+  }
+
+  long newest() {
+    return newest;
   }
 
   /** Adds the pieces of a packet, which lie between two positions of the buffer. */
   void add(long number, ByteBuffer packet, int from, int to) {
-    int length = to - from;
-    if (length > sum.length) {
-      sum = Arrays.copyOf(sum, length);
-    }
-    byte[] source = packet.array();
-    int start = packet.arrayOffset() + from;
-    if (packets == 0) {
-      System.arraycopy(source, start, sum, 0, length);
+    advanceTo(number);
+    if (number == newest) {
+      weighted.add(packet, from, to, to - from);
+    } else if (newest - number < Long.SIZE) {
+      ParityRow late = new ParityRow();
+      late.add(packet, from, to, to - from);
+      weighted.add(late, ParityRow.power(newest - number));
     } else {
-      // The compiler does not widen this loop by itself, since the arrays might overlap.
-      int at = 0;
-      for (; at <= length - Long.BYTES; at += Long.BYTES) {
-        LONGS.set(sum, at, (long) LONGS.get(sum, at) ^ (long) LONGS.get(source, start + at));
-      }
-      for (; at < length; at++) {
-        sum[at] ^= source[start + at];
-      }
+      return;
     }
-    longestBytes = Math.max(longestBytes, length);
-    lengths ^= length;
-    firstNumber = packets == 0 ? number : Math.min(firstNumber, number);
-    lastNumber = packets == 0 ? number : Math.max(lastNumber, number);
-    sumOfNumbers += number;
-    packets++;
+    plain.add(packet, from, to, to - from);
+    members |= 1L << (newest - number);
   }
 
-  /** Writes the group, and begins the next. */
-  void write(ByteBuffer out) {
-    out.put((byte) packets).putChar((char) lengths).put(sum, 0, longestBytes);
-    clear();
+  /** Takes the packets of another group, which is of no use afterwards. */
+  void absorb(ParityGroup other) {
+    advanceTo(other.newest);
+    other.advanceTo(newest);
+    plain.add(other.plain, 1);
+    weighted.add(other.weighted, 1);
+    members |= other.members;
   }
 
-  /** Takes the sender's group from a parity packet, and gives the lost one if there is just one. */
-  @Nullable Mended mend(ByteBuffer in, long parityNumber) {
-    int sent = in.get();
-    int length = in.getChar() ^ lengths;
-    long first = parityNumber - sent;
-    // After a lost parity packet, or reordering, this end's group holds packets of another.
-    boolean same = packets == 0 || (firstNumber >= first && lastNumber < parityNumber);
-    Mended mended = null;
-    if (same && sent == packets + 1 && length <= in.remaining()) {
-      long missing = (first + parityNumber - 1) * sent / 2 - sumOfNumbers;
-      add(missing, in, in.position(), in.limit());
-      mended = new Mended(missing, ByteBuffer.wrap(Arrays.copyOf(sum, length)));
+  /** Weighs the packets from that number, if it is newer. It empties if any are too far behind. */
+  void advanceTo(long number) {
+    if (members == 0 ? number != newest : number - newest > Long.numberOfLeadingZeros(members)) {
+      clear();
+      newest = number;
     }
-    clear();
-    return mended;
+    for (; newest < number; newest++) {
+      weighted.multiplyByX();
+      members <<= 1;
+    }
+  }
+
+  void writePlain(ByteBuffer out) {
+    plain.write(out.put((byte) packets()).putChar((char) plain.lengths), plain.longestBytes());
+  }
+
+  void writeWeighted(ByteBuffer out) {
+    weighted.write(
+        out.put((byte) -packets()).putLong(weighted.lengths),
+        Math.ceilDiv(weighted.longestBytes(), Long.BYTES) * Long.BYTES);
   }
 
   void clear() {
-    Arrays.fill(sum, 0, longestBytes, (byte) 0);
-    longestBytes = 0;
-    lengths = 0;
-    sumOfNumbers = 0;
-    packets = 0;
+    plain.clear();
+    weighted.clear();
+    members = 0;
   }
 }

@@ -14,7 +14,7 @@ final class Receiver {
   private final Arrivals arrivals;
   private final Sender sender;
   private final List<Inbox> inboxes = new ArrayList<>();
-  private final ParityGroup parity = new ParityGroup();
+  private final ParityDecoder parity = new ParityDecoder(this::mended);
   private final SharedQueue.Slot slot = new SharedQueue.Slot();
   long takenBytes;
   private long heardAtMicros;
@@ -64,7 +64,7 @@ final class Receiver {
     int stamp = in.position(Packet.HEADER_BYTES).getInt();
     int flags = stamp >>> Packet.CLOCK_BITS;
     int delayMillis = Packet.wrap(nowMicros / 1000 - stamp);
-    if (!arrivals.admit(number, bytes, delayMillis, nowMicros)) {
+    if (!arrivals.admit(number, bytes, delayMillis, (flags & Packet.GUARDED) != 0, nowMicros)) {
       return;
     }
     heardAtMicros = nowMicros;
@@ -100,16 +100,21 @@ final class Receiver {
     if ((flags & Packet.PROBE) != 0) {
       sender.echo(in.getLong(), from, nowMicros);
     } else if ((flags & Packet.PARITY) != 0) {
-      ParityGroup.Mended mended = parity.mend(in, number);
-      if (mended != null && arrivals.fill(mended.number())) {
-        endpoint.tally.mended.increment();
-        readPieces(mended.pieces(), nowMicros);
-      }
+      parity.mend(number, in);
     } else {
       if ((flags & Packet.GUARDED) != 0) {
-        parity.add(number, in, in.position(), in.limit());
+        parity.add(number, in);
+      } else {
+        parity.skip(number);
       }
       readPieces(in, nowMicros);
+    }
+  }
+
+  private void mended(long number, ByteBuffer pieces) {
+    if (arrivals.mended(number)) {
+      endpoint.tally.mended.increment();
+      readPieces(pieces, heardAtMicros);
     }
   }
 

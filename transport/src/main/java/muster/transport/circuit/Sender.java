@@ -8,12 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a circuit's packets, and sends again what is lost. */
 final class Sender {
-  /** Parity then costs a tenth of a long message, and doubles a short one. */
-  private static final int PACKETS_FOR_EACH_PARITY = 10;
-
-  /** A path that has lost none of so many packets needs no parity. */
-  private static final int PACKETS_WITH_NO_LOSS = 2_000;
-
   /** A smaller piece is not worth its label. */
   private static final int MIN_PIECE_BYTES = 32;
 
@@ -22,6 +16,9 @@ final class Sender {
 
   /** For each class. It takes messages while it holds less, so the largest fits too. */
   private static final int MAX_QUEUED_BYTES = 8 << 20;
+
+  /** A path with such a queue has no room for the parity of live records. */
+  private static final int QUEUE_MILLIS = 25;
 
   private static final long STATUS_EVERY_MICROS = 20_000;
 
@@ -37,22 +34,20 @@ final class Sender {
   final Circuit.Setup setup;
   private final List<SendQueue> queues =
       TrafficClass.ALL.stream().map(_ -> new SendQueue()).toList();
-  private final Flight flight = new Flight(rtt, this::settled);
+  private final Flight flight;
   private final CongestionWindow window;
-  private final ParityGroup parity = new ParityGroup();
+  private final ParityPlan parity;
   private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
   long deliveredBytes;
   private long lastNumber;
   private long statusAtMicros;
-
-  /** The number of the last packet sent before the other end last reported a gap. */
-  private long lossAtNumber;
-
   private @Nullable Long owedEcho;
 
   Sender(Endpoint endpoint, Circuit.Setup setup, long nowMicros) {
     this.endpoint = endpoint;
     this.setup = setup;
+    this.parity = new ParityPlan(setup.betweenHubs(), rtt);
+    this.flight = new Flight(rtt, parity.loss, this::settled);
     this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
@@ -125,15 +120,14 @@ final class Sender {
       }
     }
     // A group is of consecutive packets, so one that has begun takes this one whatever it holds.
-    if (parity.packets() > 0 || (guarded && gainsByParity())) {
-      addFlags(out, Packet.GUARDED);
-      parity.add(lastNumber + 1, out, from, out.position());
+    if (parity.hasBegun() || gainsByParity(guarded, turn, nowMicros)) {
+      joinGroup(out, from, guarded, nowMicros);
     }
     int bytes = finish(out, turn, true);
     flight.add(new Flight.Sent(lastNumber, nowMicros, bytes, pieces));
-    if (!guarded
-        || parity.packets() == PACKETS_FOR_EACH_PARITY
-        || !continues(pieces.getLast().message())) {
+    if (parity.hasBegun()
+        && parity.ends(
+            !pieces.isEmpty() && continues(pieces.getLast().message(), guarded), guarded, nowMicros)) {
       sendParity(nowMicros);
     }
   }
@@ -156,8 +150,14 @@ final class Sender {
   /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */
   void sendAck(long nowMicros) {
     if (nowMicros >= arrivals.dueAtMicros()) {
-      sendParity(nowMicros);
-      finish(begin(0, nowMicros), TrafficClass.CONTROL, false);
+      if (parity.hasBegun() && parity.ends(false, false, nowMicros)) {
+        sendParity(nowMicros);
+      }
+      ByteBuffer out = begin(0, nowMicros);
+      if (parity.hasBegun()) {
+        joinGroup(out, out.position(), false, nowMicros);
+      }
+      finish(out, TrafficClass.CONTROL, false);
     }
   }
 
@@ -178,7 +178,6 @@ final class Sender {
   /** Returns the round trip that this ends, if it tells of a new packet. */
   @Nullable RoundTrip acknowledged(ByteBuffer in, int flags, int inwardMillis, long nowMicros) {
     Ack ack = Ack.read(in, flags, lastNumber);
-    lossAtNumber = ack.gaps() == 0 ? lossAtNumber : lastNumber;
     if (!flight.acknowledged(ack)) {
       return null;
     }
@@ -207,8 +206,18 @@ final class Sender {
     return roundTrip;
   }
 
-  private boolean gainsByParity() {
-    return lastNumber - lossAtNumber < PACKETS_WITH_NO_LOSS
+  private void joinGroup(ByteBuffer out, int from, boolean guarded, long nowMicros) {
+    addFlags(out, Packet.GUARDED);
+    parity.add(lastNumber + 1, out, from, guarded, nowMicros);
+  }
+
+  private boolean gainsByParity(boolean guarded, TrafficClass turn, long nowMicros) {
+    // What is in flight has left in about one round trip.
+    int livePackets =
+        turn == TrafficClass.LIVE && outward.usualMillis() < QUEUE_MILLIS
+            ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
+            : 0;
+    return parity.isWorthAGroup(guarded, livePackets, nowMicros)
         && endpoint.hasRoomForParity()
         && !window.isLossHeavy();
   }
@@ -230,9 +239,9 @@ final class Sender {
     };
   }
 
-  /** Whether the next packet will be guarded too, and so can join the same group. */
-  private boolean continues(Outgoing last) {
-    return (last.guarded && last.sentBytes < last.bytes.length)
+  /** Whether the next packet will have more of the same, and so can join the same group. */
+  private boolean continues(Outgoing last, boolean guarded) {
+    return (last.guarded == guarded && last.sentBytes < last.bytes.length)
         || queue(last.trafficClass).hasLost();
   }
 
@@ -240,22 +249,30 @@ final class Sender {
   private int room(ByteBuffer out) {
     return path.packetBytes()
         - Packet.TAG_BYTES
-        - ParityGroup.LABEL_BYTES
+        - parity.labelBytes()
         - Piece.MAX_LABEL_BYTES
         - out.position();
   }
 
   /** Ends the group, if one has begun. */
   private void sendParity(long nowMicros) {
-    // The path may have shrunk since then.
-    if (parity.packets() == 0 || Packet.MIN_BYTES + parity.bytes() > path.packetBytes()) {
-      parity.clear();
+    if (!parity.hasBegun()) {
       return;
     }
-    endpoint.tally.resentBytes.add(parity.bytes());
-    ByteBuffer out = beginBare(Packet.PARITY, nowMicros);
-    parity.write(out);
-    finish(out, TrafficClass.CONTROL, false);
+    ParityGroup group = parity.group;
+    int bytes = parity.labelBytes() + group.plain.longestBytes();
+    // The path may have shrunk since then.
+    int packets = Packet.MIN_BYTES + bytes > path.packetBytes() ? 0 : parity.parityPackets();
+    for (int index = 0; index < packets; index++) {
+      ByteBuffer out = beginBare(Packet.PARITY, nowMicros);
+      if (index == 0) {
+        group.writePlain(out);
+      } else {
+        group.writeWeighted(out);
+      }
+      endpoint.tally.resentBytes.add(finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
+    }
+    parity.clear();
   }
 
   /** It is not charged to the pacer: most are too large to leave the machine. */
@@ -294,7 +311,7 @@ final class Sender {
   }
 
   private ByteBuffer beginBare(int flags, long nowMicros) {
-    int clock = (int) (nowMicros / 1000) & ((1 << Packet.CLOCK_BITS) - 1);
+    int clock = (int) (nowMicros / 1000) & Packet.CLOCK_MASK;
     return endpoint
         .buffer()
         .position(Packet.HEADER_BYTES)
