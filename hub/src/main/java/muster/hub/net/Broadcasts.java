@@ -1,8 +1,11 @@
 package muster.hub.net;
 
+import java.nio.ByteBuffer;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.protocol.node.Event;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.Wire;
 
 /**
  * Brings bundles, which have no circuit of their own, from the port's thread to the node's loop.
@@ -19,11 +22,12 @@ final class Broadcasts implements Port.BroadcastListener {
    * otherwise spend another's share.
    */
   @Override
-  public void received(int neighbour, int origin, byte[] body) {
+  public void received(int neighbour, int origin, ByteBuffer body) {
     try {
-      if (Frames.decode(body) instanceof Bundle bundle && bundle.origin() == origin) {
+      ByteBuffer plain = Compression.expand(body);
+      int bytes = plain.limit();
+      if (Wire.decode(new Decoder(plain.array(), plain.arrayOffset(), bytes)) instanceof Bundle bundle && bundle.origin() == origin) {
         links.hubTraffic().messagesIn.increment();
-        int bytes = Compression.expandedBytes(body);
         long arrivedAtMicros = Port.nowMicros();
         Runnable deliver = () -> deliver(neighbour, bundle, bytes, arrivedAtMicros);
         links.port().hold(bytes);

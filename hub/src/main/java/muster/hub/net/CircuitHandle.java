@@ -6,6 +6,7 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
@@ -17,10 +18,47 @@ import org.jspecify.annotations.Nullable;
 
 /** A circuit on a port, for other threads. No method blocks. */
 public final class CircuitHandle {
-  private record Address(CircuitHandle line, SocketAddress address) implements Carrier {
+  /** The way to and from one address of the other end, through the port's hooks. */
+  private final class Address implements Carrier {
+    final SocketAddress address;
+    final Predicate<ByteBuffer> socket;
+    final Consumer<ByteBuffer> leave = this::leave;
+    final Consumer<ByteBuffer> arrive = this::arrive;
+
+    Address(SocketAddress address) {
+      this.address = address;
+      this.socket = packet -> port.send(packet, source, address);
+    }
+
     @Override
     public void carry(ByteBuffer packet) {
-      line.port.transmit(line.remote, packet, line.source, address);
+      port.hooks.leaving(remote, packet, leave);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return this == other || (other instanceof Address that && address.equals(that.address));
+    }
+
+    @Override
+    public int hashCode() {
+      return address.hashCode();
+    }
+
+    private void leave(ByteBuffer packet) {
+      if (port.isItsThread()) {
+        port.unsent.send(packet, socket);
+      } else {
+        var _ = socket.test(packet);
+      }
+    }
+
+    private void arrive(ByteBuffer packet) {
+      if (port.isItsThread()) {
+        receive(packet, this);
+      } else {
+        port.run(() -> receive(packet, this));
+      }
     }
   }
 
@@ -29,7 +67,8 @@ public final class CircuitHandle {
   private final Port port;
   private final Carrier stream;
   private @Nullable Circuit circuit;
-  private @Nullable InetAddress source;
+  private volatile @Nullable InetAddress source;
+  private @Nullable Address latest;
   private volatile long heardAtMicros;
 
   CircuitHandle(Port port, Remote remote, int id, Consumer<byte[]> tunnel) {
@@ -97,13 +136,21 @@ public final class CircuitHandle {
     port.run(() -> source = port.sourceFor(local, caller));
   }
 
-  Carrier at(SocketAddress address) {
-    return new Address(this, address);
+  /** Takes a datagram that names this circuit, on the port's thread. */
+  void arriving(ByteBuffer packet, SocketAddress sender) {
+    port.hooks.arriving(remote, packet, at(sender).arrive);
   }
 
-  void receive(ByteBuffer packet, Carrier from) {
-    if (Packet.circuitId(packet) == id && !port.isFull()) {
-      port.endpoint().receive(packet, from, Port.nowMicros());
+  private Address at(SocketAddress address) {
+    if (latest == null || !latest.address.equals(address)) {
+      latest = new Address(address);
+    }
+    return latest;
+  }
+
+  private void receive(ByteBuffer packet, Carrier from) {
+    if (!port.isFull()) {
+      port.endpoint().receive(circuit(), packet, from, Port.nowMicros());
       heardAtMicros = circuit().heardAtMicros();
     }
   }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import muster.proof.codec.MalformedException;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Carrier;
 
 /**
  * Compresses each message by itself, since bundles arrive in any order and one frame goes to many
@@ -62,6 +63,11 @@ final class Compression {
     } catch (ZstdException e) {
       throw new MalformedException("a compressed frame does not expand: " + e.getMessage());
     }
+  }
+
+  /** The same, for a body from 0 to the buffer's limit. One that is plain is not copied. */
+  static ByteBuffer expand(ByteBuffer body) {
+    return body.get(0) == ZSTD_FIRST_BYTE ? ByteBuffer.wrap(expand(Carrier.copyOf(body))) : body;
   }
 
   /** The most that {@link #expand} would give, or 0 if it would refuse the body for its size. */

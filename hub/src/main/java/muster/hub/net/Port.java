@@ -1,5 +1,7 @@
 package muster.hub.net;
 
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -11,9 +13,7 @@ import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,7 +24,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import muster.protocol.wire.Wire;
-import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Endpoint;
 import muster.transport.circuit.Packet;
@@ -66,19 +65,19 @@ public final class Port implements AutoCloseable {
   /** Takes broadcast messages, on the port's thread. */
   interface BroadcastListener {
     /** As {@link Mesh.Listener#broadcast}. */
-    void received(int neighbour, int origin, byte[] message);
+    void received(int neighbour, int origin, ByteBuffer message);
   }
 
   private record Waiting(BooleanSupplier ready, Runnable task) {}
 
   private final Selector selector;
-  private final DatagramHooks hooks;
+  final DatagramHooks hooks;
   private final Thread thread;
   private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
-  private final Map<Integer, CircuitHandle> lines = new HashMap<>();
+  private final IntObjectMap<CircuitHandle> lines = new IntObjectHashMap<>();
   private final Tally tally = new Tally();
   private final Mesh mesh;
-  private final Unsent unsent;
+  final Unsent unsent;
   private final List<Waiting> conditional = new ArrayList<>();
 
   /** What a round has brought for other threads. */
@@ -103,7 +102,7 @@ public final class Port implements AutoCloseable {
     Mesh.Listener listener =
         new Mesh.Listener() {
           @Override
-          public void broadcast(int neighbour, int origin, byte[] message) {
+          public void broadcast(int neighbour, int origin, ByteBuffer message) {
             if (!isFlooded()) {
               broadcasts.received(neighbour, origin, message);
             }
@@ -283,18 +282,13 @@ public final class Port implements AutoCloseable {
     return sockets.sourceFor(local, caller);
   }
 
-  void transmit(
-      Remote remote, ByteBuffer packet, @Nullable InetAddress source, SocketAddress address) {
-    hooks.leaving(
-        remote,
-        packet,
-        passed -> {
-          if (Thread.currentThread().equals(thread)) {
-            unsent.send(passed, bytes -> sockets.send(bytes, source, address));
-          } else {
-            var _ = sockets.send(passed, source, address);
-          }
-        });
+  boolean isItsThread() {
+    return Thread.currentThread().equals(thread);
+  }
+
+  /** As {@link UdpSockets#send}. */
+  boolean send(ByteBuffer packet, @Nullable InetAddress source, SocketAddress target) {
+    return sockets.send(packet, source, target);
   }
 
   private void work() {
@@ -355,17 +349,9 @@ public final class Port implements AutoCloseable {
     }
     CircuitHandle line = lines.get(Packet.circuitId(in.flip()));
     if (line != null) {
-      hooks.arriving(line.remote, in, packet -> arrived(line, packet, line.at(source)));
+      line.arriving(in, source);
     }
     return true;
-  }
-
-  private void arrived(CircuitHandle line, ByteBuffer packet, Carrier source) {
-    if (Thread.currentThread().equals(thread)) {
-      line.receive(packet, source);
-    } else {
-      run(() -> line.receive(packet, source));
-    }
   }
 
   private void sleep(long millis) throws IOException {

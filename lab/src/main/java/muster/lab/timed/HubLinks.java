@@ -1,6 +1,7 @@
 package muster.lab.timed;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.Wire;
+import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Tally;
 import muster.transport.circuit.TrafficClass;
@@ -122,7 +124,8 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   }
 
   @Override
-  public void broadcast(int neighbour, int origin, byte[] frame) {
+  public void broadcast(int neighbour, int origin, ByteBuffer message) {
+    byte[] frame = Carrier.copyOf(message);
     try {
       if (site.setting.messages().decode(frame) instanceof PeerMessage.Bundle bundle
           && bundle.origin() == origin) {

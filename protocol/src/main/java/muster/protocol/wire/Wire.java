@@ -76,7 +76,11 @@ public final class Wire {
    * @throws MalformedException if it is not exactly one message
    */
   public static Message decode(byte[] frame) {
-    Decoder in = new Decoder(frame);
+    return decode(new Decoder(frame));
+  }
+
+  /** The same, for a frame that is all that the decoder has left. */
+  public static Message decode(Decoder in) {
     int tag = in.u8();
     Message message = tag == 20 ? new Routed(readHubs(in), read(in.u8(), in)) : read(tag, in);
     in.end();

@@ -1,6 +1,7 @@
 package muster.transport.circuit;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,11 +11,15 @@ final class Assembly {
   /** About what a piece that waits for an earlier one takes beyond its own size. */
   private static final int OVERHEAD_BYTES = 96;
 
-  private static final int GROWTH = 8;
+  /** So the first full packet of a chunk, or of most bundles, gets the array that is delivered. */
+  private static final int GROWTH = 32;
+
+  private static final byte[] NOTHING = {};
+  private static final NavigableMap<Integer, byte[]> NONE = Collections.emptyNavigableMap();
 
   private final int messageBytes;
-  private final NavigableMap<Integer, byte[]> early = new TreeMap<>();
-  private byte[] message = new byte[0];
+  private NavigableMap<Integer, byte[]> early = NONE;
+  private byte[] message = NOTHING;
   private int joinedBytes;
   private int earlyBytes;
 
@@ -45,12 +50,13 @@ final class Assembly {
       if (known != null && known.length >= length) {
         return false;
       }
+      early = earlyBytes == 0 ? new TreeMap<>() : early;
       early.put(offset, Arrays.copyOfRange(source, from, from + length));
       earlyBytes += length + (known == null ? OVERHEAD_BYTES : -known.length);
       return true;
     }
     boolean fresh = join(source, from, offset, length);
-    while (!early.isEmpty() && early.firstKey() <= joinedBytes) {
+    while (earlyBytes > 0 && early.firstKey() <= joinedBytes) {
       Map.Entry<Integer, byte[]> next = early.pollFirstEntry();
       earlyBytes -= next.getValue().length + OVERHEAD_BYTES;
       join(next.getValue(), 0, next.getKey(), next.getValue().length);

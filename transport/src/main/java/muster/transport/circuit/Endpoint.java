@@ -1,7 +1,6 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,11 +21,6 @@ public final class Endpoint {
   /** While bulk waits, it gets one byte for this many of the other classes. */
   private static final int BYTES_FOR_EACH_BULK_BYTE = 5;
 
-  /**
-   * A circuit keeps its turn for this long, so that messages finish one by one and not together.
-   */
-  private static final int PACKETS_IN_A_TURN = 8;
-
   /** Parity would only lengthen a queue that has stood for this long. */
   private static final long FULL_MICROS = 100_000;
 
@@ -41,8 +35,8 @@ public final class Endpoint {
   UplinkRate uplink;
   final DownlinkQueue downlink;
   private final Map<Integer, Circuit> circuits = new HashMap<>();
-  private final List<ArrayDeque<Circuit>> turns =
-      TrafficClass.ALL.stream().map(_ -> new ArrayDeque<Circuit>()).toList();
+  private final TurnQueue[] turns =
+      TrafficClass.ALL.stream().map(TurnQueue::new).toArray(TurnQueue[]::new);
   private final List<Circuit> stirred = new ArrayList<>();
 
   /** The open circuits that have an alarm, soonest first. */
@@ -51,9 +45,8 @@ public final class Endpoint {
           Comparator.<Circuit>comparingLong(circuit -> circuit.alarmAtMicros)
               .thenComparingInt(circuit -> circuit.id));
 
-  private final int[] packetsInTurn = new int[TrafficClass.ALL.size()];
-  private final ByteBuffer out = ByteBuffer.allocate(Packet.MAX_BYTES);
   private final Pacer pacer;
+  private ByteBuffer out = ByteBuffer.allocate(Packet.USUAL_BYTES);
   private long nowMicros;
   private long idleAtMicros;
   private long bulkCreditBytes;
@@ -107,9 +100,16 @@ public final class Endpoint {
 
   /** Takes a packet that lies from 0 to the buffer's limit, and overwrites it. */
   public void receive(ByteBuffer packet, Carrier from, long atMicros) {
-    nowMicros = atMicros;
     Circuit circuit = circuits.get(Packet.circuitId(packet));
     if (circuit != null) {
+      receive(circuit, packet, from, atMicros);
+    }
+  }
+
+  /** The same, for a caller that has found the circuit. */
+  public void receive(Circuit circuit, ByteBuffer packet, Carrier from, long atMicros) {
+    nowMicros = atMicros;
+    if (!circuit.isClosed() && circuit.id == Packet.circuitId(packet)) {
       circuit.receive(packet, from, nowMicros);
       stir(circuit);
     }
@@ -153,7 +153,7 @@ public final class Endpoint {
    */
   public void socketIsFull() {
     socketFull = true;
-    tally.heldUp.increment();
+    tally.add(Tally.HELD_UP, 1);
   }
 
   public void socketHasRoom() {
@@ -186,6 +186,11 @@ public final class Endpoint {
 
   ByteBuffer buffer() {
     return out.clear();
+  }
+
+  /** A path is to be probed, and may then carry packets of that size. */
+  void makeRoomFor(int packetBytes) {
+    out = packetBytes > out.capacity() ? ByteBuffer.allocate(packetBytes) : out;
   }
 
   boolean hasRoomForParity() {
@@ -234,31 +239,27 @@ public final class Endpoint {
     } else if (bulkCreditBytes > 0) {
       bulkCreditBytes = (long) -BYTES_FOR_EACH_BULK_BYTE * bytes;
     }
-    tally.sent.increment();
-    tally.bytesOut.add(bytes);
+    tally.add(Tally.SENT, 1);
+    tally.add(Tally.BYTES_OUT, bytes);
   }
 
   void received(int packetBytes) {
     int bytes = packetBytes + Packet.WIRE_HEADER_BYTES;
-    tally.bytesIn.add(bytes);
+    tally.add(Tally.BYTES_IN, bytes);
     downlink.received(bytes);
   }
 
   private void schedule(Circuit circuit) {
-    for (TrafficClass each : TrafficClass.ALL) {
-      int bit = 1 << each.rank;
-      if ((circuit.scheduledClasses & bit) == 0 && circuit.sender.wants(each)) {
-        circuit.scheduledClasses |= bit;
-        turns.get(each.rank).add(circuit);
-      }
+    for (TurnQueue each : turns) {
+      each.offer(circuit);
     }
   }
 
   /** Sends packets while the pacer allows, and returns when it next will. */
   private long pace() {
     while (true) {
-      TrafficClass turn = nextTurn();
-      if (turn == null || (turn == TrafficClass.BULK && bulkCreditBytes <= 0)) {
+      TurnQueue turn = nextTurn();
+      if (turn == null || (turn.trafficClass == TrafficClass.BULK && bulkCreditBytes <= 0)) {
         idleAtMicros = nowMicros;
       }
       if (turn == null) {
@@ -267,38 +268,21 @@ public final class Endpoint {
       if (socketFull || !pacer.allows()) {
         return pacer.hold();
       }
-      ArrayDeque<Circuit> queue = turns.get(turn.rank);
-      Circuit circuit = queue.getFirst();
-      circuit.sender.sendPacket(turn, 0, nowMicros);
-      stir(circuit);
-      if (++packetsInTurn[turn.rank] == PACKETS_IN_A_TURN) {
-        packetsInTurn[turn.rank] = 0;
-        queue.add(queue.remove());
-      }
+      stir(turn.sendPacket(nowMicros));
     }
   }
 
-  private @Nullable TrafficClass nextTurn() {
-    if (bulkCreditBytes > 0 && isWanted(TrafficClass.BULK)) {
-      return TrafficClass.BULK;
+  private @Nullable TurnQueue nextTurn() {
+    TurnQueue bulk = turns[TrafficClass.BULK.rank];
+    if (bulkCreditBytes > 0 && bulk.isWanted()) {
+      return bulk;
     }
-    for (TrafficClass each : TrafficClass.ALL) {
-      if (isWanted(each)) {
+    for (TurnQueue each : turns) {
+      if (each.isWanted()) {
         return each;
       }
     }
     return null;
-  }
-
-  /** Brings a circuit that wants a turn of that class to the front, if there is one. */
-  private boolean isWanted(TrafficClass turn) {
-    ArrayDeque<Circuit> queue = turns.get(turn.rank);
-    while (!queue.isEmpty()
-        && (queue.getFirst().isClosed() || !queue.getFirst().sender.wants(turn))) {
-      queue.remove().scheduledClasses &= ~(1 << turn.rank);
-      packetsInTurn[turn.rank] = 0;
-    }
-    return !queue.isEmpty();
   }
 
   private void setAlarm(Circuit circuit) {

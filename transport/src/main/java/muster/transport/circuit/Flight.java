@@ -1,8 +1,6 @@
 package muster.transport.circuit;
 
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packets whose fate is unknown (RFC 9002, section 6). One is lost once a later one is
@@ -12,10 +10,7 @@ final class Flight {
   /** Silence doubles the probe timeout, up to this many times. */
   private static final int MAX_DOUBLINGS = 3;
 
-  private static final int REMEMBERED_LOSSES = 8;
   private static final long REORDER_STEP_MICROS = 4_000;
-
-  record Sent(long number, long atMicros, int bytes, List<Piece> pieces) {}
 
   /** What became of a packet. */
   enum Fate {
@@ -25,22 +20,30 @@ final class Flight {
     UNKNOWN
   }
 
+  /** Is told the fate of each packet, once. */
+  interface Listener {
+    void settled(Fate fate, int bytes, long sentAtMicros, @Nullable Piece pieces);
+  }
+
   private final RttEstimator rtt;
   private final LossRate loss;
-  private final BiConsumer<Sent, Fate> settled;
-  private final ArrayDeque<Sent> flying = new ArrayDeque<>(0);
-  private final ArrayDeque<Long> givenUp = new ArrayDeque<>(0);
+  private final Listener listener;
+  private final SentPackets flying = new SentPackets();
   private long newestAcked;
+
+  /** Bit {@code i} is set if packet {@code newestAcked - i} was taken for lost. */
+  private long givenUp;
+
   private int mends;
   private int bytes;
   private long reorderMicros;
   private int timeouts;
   private long timedOutAtMicros = Long.MIN_VALUE;
 
-  Flight(RttEstimator rtt, LossRate loss, BiConsumer<Sent, Fate> settled) {
+  Flight(RttEstimator rtt, LossRate loss, Listener listener) {
     this.rtt = rtt;
     this.loss = loss;
-    this.settled = settled;
+    this.listener = listener;
   }
 
   int bytes() {
@@ -52,35 +55,31 @@ final class Flight {
     return timeouts;
   }
 
-  void add(Sent sent) {
-    flying.add(sent);
+  void add(long number, int packetBytes, @Nullable Piece pieces, long nowMicros) {
+    flying.add(number, nowMicros, packetBytes, pieces);
     loss.sent();
-    bytes += sent.bytes();
+    bytes += packetBytes;
   }
 
   /** Says whether it tells of a later packet than any before. */
   boolean acknowledged(Ack ack) {
-    int mended = ack.newest() > newestAcked ? ack.mendsSince(mends) : 0;
-    mends += mended;
-    boolean turnedUp = !givenUp.isEmpty() && givenUp.removeIf(ack::covers);
-    loss.lost(mended - (turnedUp ? 1 : 0));
-    if (turnedUp && mended == 0) {
-      reorderMicros = Math.min(rtt.smoothedMicros() / 2, 2 * reorderMicros + REORDER_STEP_MICROS);
+    long ahead = ack.newest() - newestAcked;
+    if (ahead >= 0) {
+      givenUp = ahead < Long.SIZE ? givenUp << ahead : 0;
+      reviewLosses(ack.gaps(), ahead > 0 ? ack.mendsSince(mends) : 0);
     }
-    for (var each = flying.iterator(); each.hasNext(); ) {
-      Sent sent = each.next();
-      if (sent.number() > ack.newest()) {
+    for (int at = flying.first(); at != flying.end(); at = flying.next(at)) {
+      long number = flying.number(at);
+      if (number > ack.newest()) {
         break;
       }
-      if (ack.covers(sent.number())) {
-        each.remove();
-        settle(sent, Fate.ARRIVED);
-      } else if (sent.number() > newestAcked && !ack.tellsOf(sent.number())) {
-        each.remove();
-        settle(sent, Fate.UNKNOWN);
+      if (ack.covers(number)) {
+        settle(at, Fate.ARRIVED);
+      } else if (number > newestAcked && !ack.tellsOf(number)) {
+        settle(at, Fate.UNKNOWN);
       }
     }
-    if (ack.newest() <= newestAcked) {
+    if (ahead <= 0) {
       return false;
     }
     newestAcked = ack.newest();
@@ -89,15 +88,15 @@ final class Flight {
   }
 
   long dueAtMicros() {
-    Sent oldest = flying.peekFirst();
-    if (oldest == null) {
+    if (flying.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    if (oldest.number() < newestAcked) {
+    long oldestAtMicros = flying.atMicros(flying.first());
+    if (flying.number(flying.first()) < newestAcked) {
       boolean reorders = reorderMicros >= REORDER_STEP_MICROS / 4;
-      return oldest.atMicros() + (reorders ? rtt.smoothedMicros() + reorderMicros : 0);
+      return oldestAtMicros + (reorders ? rtt.smoothedMicros() + reorderMicros : 0);
     }
-    return Math.max(oldest.atMicros(), timedOutAtMicros)
+    return Math.max(oldestAtMicros, timedOutAtMicros)
         + (rtt.probeTimeoutMicros() << Math.min(timeouts, MAX_DOUBLINGS));
   }
 
@@ -107,26 +106,38 @@ final class Flight {
    */
   boolean expire(long nowMicros) {
     while (nowMicros >= dueAtMicros()) {
-      Sent oldest = flying.removeFirst();
-      if (oldest.number() > newestAcked) {
+      long behind = newestAcked - flying.number(flying.first());
+      if (behind < 0) {
         timeouts++;
         timedOutAtMicros = nowMicros;
-        settle(oldest, Fate.UNKNOWN);
+        settle(flying.first(), Fate.UNKNOWN);
         return true;
       }
-      settle(oldest, Fate.LOST);
+      settle(flying.first(), Fate.LOST);
       loss.lost(1);
       reorderMicros -= reorderMicros / 32;
-      givenUp.add(oldest.number());
-      if (givenUp.size() > REMEMBERED_LOSSES) {
-        givenUp.removeFirst();
-      }
+      givenUp |= behind < Long.SIZE ? 1L << behind : 0;
     }
     return false;
   }
 
-  private void settle(Sent sent, Fate fate) {
-    bytes -= sent.bytes();
-    settled.accept(sent, fate);
+  /** A packet that turns up after all was mended late, or else the path reorders. */
+  private void reviewLosses(long gaps, int mended) {
+    int turnedUp = Long.bitCount(givenUp & ~gaps);
+    givenUp &= gaps;
+    mends += mended;
+    if (turnedUp != mended) {
+      loss.lost(mended - turnedUp);
+    }
+    if (turnedUp > mended) {
+      reorderMicros = Math.min(rtt.smoothedMicros() / 2, 2 * reorderMicros + REORDER_STEP_MICROS);
+    }
+  }
+
+  private void settle(int at, Fate fate) {
+    int packetBytes = flying.bytes(at);
+    long sentAtMicros = flying.atMicros(at);
+    bytes -= packetBytes;
+    listener.settled(fate, packetBytes, sentAtMicros, flying.remove(at));
   }
 }

@@ -1,23 +1,26 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** Puts together one class of a circuit's messages, and delivers each once. */
 final class Inbox {
   /** How far past the oldest unfinished message a sender may be. */
   private static final int MAX_AHEAD = 1 << 15;
 
+  private static final String TOO_MANY = "too many messages are unfinished";
+
+  /** Stands for a message that was delivered before an earlier one. */
+  private static final Assembly DELIVERED = new Assembly(0);
+
   private final boolean ordered;
   private final int maxMessageBytes;
   private final Consumer<byte[]> deliver;
-  private final Map<Integer, Assembly> waiting = new HashMap<>();
-  private final Set<Integer> deliveredEarly = new HashSet<>();
+
+  /** A ring of the messages from the next on, by serial. Its length is a power of two. */
+  private @Nullable Assembly[] window = new Assembly[2];
 
   /** All before this one have been delivered. */
   private int next;
@@ -51,42 +54,61 @@ final class Inbox {
     int spareBits = Integer.SIZE - Piece.SERIAL_BITS;
     int ahead = ((label.serial() - next) << spareBits) >> spareBits;
     int serial = next + ahead;
-    if (ahead < 0 || (ahead > 0 && deliveredEarly.contains(serial))) {
+    if (ahead < 0) {
       return false;
     }
-    Assembly assembly = waiting.remove(serial);
-    heldBytes -= assembly == null ? 0 : assembly.heldBytes();
-    assembly = assembly == null ? new Assembly(label.messageBytes()) : assembly;
+    MalformedException.require(ahead < MAX_AHEAD, TOO_MANY);
+    if (ahead >= window.length) {
+      widen(2 * Integer.highestOneBit(ahead));
+    }
+    Assembly assembly = window[slot(serial)];
+    if (assembly == null) {
+      assembly = new Assembly(label.messageBytes());
+      window[slot(serial)] = assembly;
+    } else if (assembly.isWhole()) {
+      return false;
+    } else {
+      heldBytes -= assembly.heldBytes();
+    }
     MalformedException.require(
         assembly.messageBytes() == label.messageBytes(), "a message changed its size");
     boolean fresh = assembly.add(in.array(), from, label.offset(), label.length());
     takenBytes += fresh ? label.length() : 0;
-    settle(serial, assembly);
-    MalformedException.require(
-        ahead < MAX_AHEAD && heldBytes <= 3 * maxMessageBytes, "too many messages are unfinished");
+    heldBytes += assembly.heldBytes();
+    if (assembly.isWhole()) {
+      completed(serial, assembly);
+    }
+    MalformedException.require(heldBytes <= 3 * maxMessageBytes, TOO_MANY);
     return fresh;
   }
 
-  private void settle(int serial, Assembly assembly) {
-    if (!assembly.isWhole() || (ordered && serial != next)) {
-      waiting.put(serial, assembly);
-      heldBytes += assembly.heldBytes();
-      return;
+  private void completed(int serial, Assembly assembly) {
+    if (!ordered) {
+      window[slot(serial)] = DELIVERED;
+      release(assembly);
     }
-    deliver.accept(assembly.message());
-    if (serial != next) {
-      deliveredEarly.add(serial);
-      return;
-    }
-    while (true) {
-      Assembly following = waiting.get(++next);
-      if (following != null && following.isWhole()) {
-        waiting.remove(next);
-        heldBytes -= following.heldBytes();
-        deliver.accept(following.message());
-      } else if (!deliveredEarly.remove(next)) {
-        return;
+    for (Assembly first; (first = window[slot(next)]) != null && first.isWhole(); ) {
+      window[slot(next++)] = null;
+      if (ordered) {
+        release(first);
       }
     }
+  }
+
+  private void release(Assembly whole) {
+    heldBytes -= whole.heldBytes();
+    deliver.accept(whole.message());
+  }
+
+  private int slot(int serial) {
+    return serial & (window.length - 1);
+  }
+
+  private void widen(int length) {
+    @Nullable Assembly[] wider = new Assembly[length];
+    for (int ahead = 0; ahead < window.length; ahead++) {
+      wider[(next + ahead) & (length - 1)] = window[slot(next + ahead)];
+    }
+    window = wider;
   }
 }

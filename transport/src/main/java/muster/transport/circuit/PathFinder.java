@@ -85,7 +85,7 @@ final class PathFinder {
 
   /** The newest packet has come this way. Behind address translation, that is the only way back. */
   void cameBy(Carrier carrier, long nowMicros) {
-    if (!carrier.equals(stream) && !carrier.equals(candidate)) {
+    if (!carrier.equals(candidate) && !carrier.equals(stream)) {
       candidate = carrier;
       // A probe that is out keeps its turn, so changing addresses cannot draw more of them.
       if (awaited == null) {
@@ -139,9 +139,8 @@ final class PathFinder {
   }
 
   /** Large packets that are lost while none as large arrives show that the path has shrunk. */
-  void settled(Flight.Sent sent, boolean arrived, long nowMicros) {
-    int bytes = sent.bytes();
-    if (bytes <= SIZES.getFirst() / 2 || bytes > packetBytes()) {
+  void settled(int bytes, long sentAtMicros, boolean arrived, long nowMicros) {
+    if ((arrived && losses.isEmpty()) || bytes <= SIZES.getFirst() / 2 || bytes > packetBytes()) {
       return;
     }
     if (arrived) {
@@ -150,7 +149,7 @@ final class PathFinder {
     }
     Loss last = losses.isEmpty() ? new Loss(0, 0, Long.MIN_VALUE) : losses.getLast();
     losses.add(
-        sent.atMicros() < last.roundSinceMicros()
+        sentAtMicros < last.roundSinceMicros()
             ? new Loss(bytes, last.round(), last.roundSinceMicros())
             : new Loss(bytes, last.round() + 1, nowMicros));
     if (losses.size() >= LOSSES_FOR_A_BLACK_HOLE

@@ -1,9 +1,10 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Some bytes of a message, on their way out. */
-record Piece(Outgoing message, int offset, int length) {
+final class Piece {
   static final int MAX_LABEL_BYTES = 12;
   static final int SERIAL_BITS = 29;
 
@@ -30,6 +31,19 @@ record Piece(Outgoing message, int offset, int length) {
           (int) (place >>> SIZE_BITS & SIZE_MASK),
           (int) (place >>> (2 * SIZE_BITS)));
     }
+  }
+
+  final Outgoing message;
+  final int offset;
+  final int length;
+
+  /** The one after it in its packet. */
+  @Nullable Piece next;
+
+  Piece(Outgoing message, int offset, int length) {
+    this.message = message;
+    this.offset = offset;
+    this.length = length;
   }
 
   void write(ByteBuffer out) {

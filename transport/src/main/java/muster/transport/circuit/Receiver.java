@@ -113,7 +113,7 @@ final class Receiver {
 
   private void mended(long number, ByteBuffer pieces) {
     if (arrivals.mended(number)) {
-      endpoint.tally.mended.increment();
+      endpoint.tally.add(Tally.MENDED, 1);
       readPieces(pieces, heardAtMicros);
     }
   }
@@ -126,7 +126,7 @@ final class Receiver {
       if (inboxes.get(index).take(label, in)) {
         takenBytes += label.length();
       } else {
-        endpoint.tally.repeatedBytes.add(label.length());
+        endpoint.tally.add(Tally.REPEATED_BYTES, label.length());
       }
       arrivals.reportBy(nowMicros + sender.rtt.ackDelayMicros());
     }

@@ -4,10 +4,15 @@ import java.util.ArrayDeque;
 
 /** One class of a circuit's messages that wait to be sent, as a series of pieces. */
 final class SendQueue {
+  final TrafficClass trafficClass;
   private final ArrayDeque<Outgoing> waiting = new ArrayDeque<>(0);
   private final ArrayDeque<Piece> lost = new ArrayDeque<>(0);
   private int bytes;
   private int nextSerial;
+
+  SendQueue(TrafficClass trafficClass) {
+    this.trafficClass = trafficClass;
+  }
 
   void add(Outgoing message) {
     waiting.add(message);
@@ -17,7 +22,7 @@ final class SendQueue {
   /** A lost piece goes again before any new one. */
   void putBack(Piece piece) {
     lost.add(piece);
-    bytes += piece.length();
+    bytes += piece.length;
   }
 
   int bytes() {
@@ -30,13 +35,13 @@ final class SendQueue {
   }
 
   boolean hasLost() {
-    return !lost.isEmpty();
+    return bytes > 0 && !lost.isEmpty();
   }
 
   /** Takes the next piece, of at most that many bytes. The queue must not be empty. */
   Piece take(int maxBytes) {
     Piece piece = hasLost() ? takeLost(maxBytes) : takeNew(maxBytes);
-    bytes -= piece.length();
+    bytes -= piece.length;
     return piece;
   }
 
@@ -62,11 +67,11 @@ final class SendQueue {
 
   private Piece takeLost(int maxBytes) {
     Piece piece = lost.remove();
-    if (piece.length() <= maxBytes) {
-      return piece;
+    if (piece.length <= maxBytes) {
+      return new Piece(piece.message, piece.offset, piece.length);
     }
-    lost.addFirst(new Piece(piece.message(), piece.offset() + maxBytes, piece.length() - maxBytes));
-    return new Piece(piece.message(), piece.offset(), maxBytes);
+    lost.addFirst(new Piece(piece.message, piece.offset + maxBytes, piece.length - maxBytes));
+    return new Piece(piece.message, piece.offset, maxBytes);
   }
 
   private Piece takeNew(int maxBytes) {

@@ -1,8 +1,6 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import muster.transport.circuit.QueueDelay.RoundTrip;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +30,8 @@ final class Sender {
   final PathFinder path;
   private final Endpoint endpoint;
   final Circuit.Setup setup;
-  private final List<SendQueue> queues =
-      TrafficClass.ALL.stream().map(_ -> new SendQueue()).toList();
+  private final SendQueue[] queues =
+      TrafficClass.ALL.stream().map(SendQueue::new).toArray(SendQueue[]::new);
   private final Flight flight;
   private final CongestionWindow window;
   private final ParityPlan parity;
@@ -54,7 +52,7 @@ final class Sender {
   }
 
   SendQueue queue(TrafficClass trafficClass) {
-    return queues.get(trafficClass.rank);
+    return queues[trafficClass.rank];
   }
 
   int timeouts() {
@@ -79,13 +77,13 @@ final class Sender {
       queue.add(message);
       return true;
     }
-    endpoint.tally.dropped.increment();
+    endpoint.tally.add(Tally.DROPPED, 1);
     return message.trafficClass != TrafficClass.CONTROL;
   }
 
   void dropStale(long nowMicros) {
     if (isWindowFull()) {
-      endpoint.tally.dropped.add(queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
+      endpoint.tally.add(Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
     }
   }
 
@@ -105,18 +103,25 @@ final class Sender {
   void sendPacket(TrafficClass turn, int flags, long nowMicros) {
     ByteBuffer out = begin(flags, nowMicros);
     int from = out.position();
-    List<Piece> pieces = new ArrayList<>(2);
+    int end = piecesEnd();
+    Piece first = null;
+    Piece last = null;
     boolean guarded = false;
-    for (TrafficClass each : TrafficClass.ALL) {
-      SendQueue queue = queue(each);
-      while (takesPart(each, turn, flags == Packet.URGENT) && room(out) >= MIN_PIECE_BYTES) {
+    for (SendQueue queue : queues) {
+      TrafficClass each = queue.trafficClass;
+      while (end - out.position() >= MIN_PIECE_BYTES && takesPart(queue, turn, flags == Packet.URGENT)) {
         boolean again = queue.hasLost();
-        Piece piece = queue.take(room(out));
+        Piece piece = queue.take(end - out.position());
         piece.write(out);
-        pieces.add(piece);
-        (again ? endpoint.tally.resentBytes : endpoint.tally.of(each)).add(piece.length());
+        if (last == null) {
+          first = piece;
+        } else {
+          last.next = piece;
+        }
+        last = piece;
+        endpoint.tally.add(again ? Tally.RESENT_BYTES : each.rank, piece.length);
         // A second loss would cost every proof at the other hub one more round trip.
-        guarded |= piece.message().guarded || (again && each != TrafficClass.BULK);
+        guarded |= piece.message.guarded || (again && each != TrafficClass.BULK);
       }
     }
     // A group is of consecutive packets, so one that has begun takes this one whatever it holds.
@@ -124,10 +129,10 @@ final class Sender {
       joinGroup(out, from, guarded, nowMicros);
     }
     int bytes = finish(out, turn, true);
-    flight.add(new Flight.Sent(lastNumber, nowMicros, bytes, pieces));
+    flight.add(lastNumber, bytes, first, nowMicros);
     if (parity.hasBegun()
         && parity.ends(
-            !pieces.isEmpty() && continues(pieces.getLast().message(), guarded), guarded, nowMicros)) {
+            last != null && continues(last.message, guarded), guarded, nowMicros)) {
       sendParity(nowMicros);
     }
   }
@@ -226,15 +231,14 @@ final class Sender {
     return queue(trafficClass).hasLost() && !(isWindowFull() && window.isLossHeavy());
   }
 
-  private boolean takesPart(TrafficClass trafficClass, TrafficClass turn, boolean timedOut) {
-    SendQueue queue = queue(trafficClass);
+  private boolean takesPart(SendQueue queue, TrafficClass turn, boolean timedOut) {
     if (queue.bytes() == 0 || (timedOut && queue.hasLost())) {
       return queue.bytes() > 0;
     }
-    return switch (trafficClass) {
+    return switch (queue.trafficClass) {
       case CONTROL -> true;
       case REPAIR, LIVE ->
-          turn != TrafficClass.BULK && (!isWindowFull() || mayResend(trafficClass));
+          turn != TrafficClass.BULK && (!isWindowFull() || mayResend(queue.trafficClass));
       case BULK -> turn == TrafficClass.BULK;
     };
   }
@@ -245,13 +249,12 @@ final class Sender {
         || queue(last.trafficClass).hasLost();
   }
 
-  /** A packet's parity must fit a packet too. */
-  private int room(ByteBuffer out) {
+  /** The position in a packet up to which a piece's bytes would fit, were it not for its label. */
+  private int piecesEnd() {
     return path.packetBytes()
         - Packet.TAG_BYTES
         - parity.labelBytes()
-        - Piece.MAX_LABEL_BYTES
-        - out.position();
+        - Piece.MAX_LABEL_BYTES;
   }
 
   /** Ends the group, if one has begun. */
@@ -270,7 +273,7 @@ final class Sender {
       } else {
         group.writeWeighted(out);
       }
-      endpoint.tally.resentBytes.add(finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
+      endpoint.tally.add(Tally.RESENT_BYTES, finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
     }
     parity.clear();
   }
@@ -280,6 +283,7 @@ final class Sender {
     PathFinder.Probe probe = path.next(rtt.probeTimeoutMicros(), nowMicros);
     if (probe != null) {
       sendParity(nowMicros);
+      endpoint.makeRoomFor(probe.bytes());
       ByteBuffer out = beginBare(Packet.PROBE, nowMicros).putLong(probe.token());
       int end = probe.bytes() - Packet.TAG_BYTES;
       seal(out.put(new byte[end - out.position()]));
@@ -287,26 +291,27 @@ final class Sender {
     }
   }
 
-  private void settled(Flight.Sent sent, Flight.Fate fate) {
+  private void settled(Flight.Fate fate, int bytes, long sentAtMicros, @Nullable Piece pieces) {
     if (fate == Flight.Fate.ARRIVED) {
-
-      window.arrived(sent.bytes());
-      endpoint.uplink.loss.arrived(sent.bytes() + Packet.WIRE_HEADER_BYTES);
-      endpoint.uplink.delivered(sent.bytes() + Packet.WIRE_HEADER_BYTES);
-      for (Piece piece : sent.pieces()) {
-        piece.message().acknowledgedBytes += piece.length();
-        deliveredBytes += piece.length();
+      window.arrived(bytes);
+      endpoint.uplink.loss.arrived(bytes + Packet.WIRE_HEADER_BYTES);
+      endpoint.uplink.delivered(bytes + Packet.WIRE_HEADER_BYTES);
+    }
+    for (Piece piece = pieces; piece != null; piece = piece.next) {
+      if (fate == Flight.Fate.ARRIVED) {
+        piece.message.acknowledgedBytes += piece.length;
+        deliveredBytes += piece.length;
+      } else {
+        queue(piece.message.trafficClass).putBack(piece);
       }
-    } else {
-      sent.pieces().forEach(piece -> queue(piece.message().trafficClass).putBack(piece));
     }
     if (fate == Flight.Fate.LOST) {
-      window.lost(sent.bytes());
+      window.lost(bytes);
       endpoint.uplink.loss.lost(outward.usualMillis(), endpoint.nowMicros());
-      endpoint.tally.lost.increment();
+      endpoint.tally.add(Tally.LOST, 1);
     }
     if (fate != Flight.Fate.UNKNOWN) {
-      path.settled(sent, fate == Flight.Fate.ARRIVED, endpoint.nowMicros());
+      path.settled(bytes, sentAtMicros, fate == Flight.Fate.ARRIVED, endpoint.nowMicros());
     }
   }
 

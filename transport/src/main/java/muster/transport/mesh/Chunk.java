@@ -24,8 +24,9 @@ record Chunk(
     int serial = in.getInt();
     int index = Byte.toUnsignedInt(in.get());
     int count = Byte.toUnsignedInt(in.get());
-    List<Integer> forwardTo = new ArrayList<>(0);
-    for (int left = in.getChar(); left > 0; left--) {
+    int hubs = in.getChar();
+    List<Integer> forwardTo = hubs == 0 ? List.of() : new ArrayList<>();
+    while (forwardTo.size() < hubs) {
       forwardTo.add((int) in.getChar());
     }
     MalformedException.require(

@@ -70,8 +70,9 @@ public final class Mesh {
      *
      * @param neighbour the hub that gave its last chunk
      * @param origin the hub that its chunks name as their first sender
+     * @param message from 0 to its limit. Its array is the listener's to keep, and not to change.
      */
-    void broadcast(int neighbour, int origin, byte[] message);
+    void broadcast(int neighbour, int origin, ByteBuffer message);
 
     /** What to pass on in place of a chunk's bytes; null for nothing. */
     default @Nullable ByteBuffer relayed(ByteBuffer payload) {
@@ -212,7 +213,7 @@ public final class Mesh {
     } else if (origin != null && !chunk.forwardTo().isEmpty()) {
       relay(origin, chunk, nowMicros);
     }
-    byte[] message = reassembly.add(chunk, hub, nowMicros);
+    ByteBuffer message = reassembly.add(chunk, hub, nowMicros);
     if (message != null) {
       listener.broadcast(hub, chunk.origin(), message);
     }

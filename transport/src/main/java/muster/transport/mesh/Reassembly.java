@@ -43,11 +43,12 @@ final class Reassembly {
   }
 
   /** Returns the message, if this chunk completes it. */
-  byte @Nullable [] add(Chunk chunk, int neighbour, long nowMicros) {
-    Part part = new Part(neighbour, chunk.payload());
+  @Nullable ByteBuffer add(Chunk chunk, int neighbour, long nowMicros) {
     if (chunk.count() == 1) {
-      return join(List.of(part));
+      // Whoever keeps the message counts its own bytes, and not a long list of hubs before them.
+      return chunk.payload().arrayOffset() <= OVERHEAD_BYTES ? chunk.payload() : join(List.of(new Part(neighbour, chunk.payload())));
     }
+    Part part = new Part(neighbour, chunk.payload());
     while (!unfinished.isEmpty()
         && nowMicros - unfinished.firstEntry().getValue().movedAtMicros()
             > (isFull(neighbour) ? CROWDED_EXPIRE_MICROS : EXPIRE_MICROS)) {
@@ -76,7 +77,7 @@ final class Reassembly {
     return heldBytes.getOrDefault(neighbour, 0) > MAX_BYTES_FROM_A_NEIGHBOUR;
   }
 
-  private byte @Nullable [] join(Collection<Part> parts) {
+  private @Nullable ByteBuffer join(Collection<Part> parts) {
     long bytes = 0;
     for (Part part : parts) {
       bytes += part.payload().limit();
@@ -86,7 +87,7 @@ final class Reassembly {
     }
     ByteBuffer joined = ByteBuffer.allocate((int) bytes);
     parts.forEach(part -> joined.put(part.payload().duplicate()));
-    return joined.array();
+    return joined.flip();
   }
 
   private void release(Unfinished message) {

@@ -78,8 +78,8 @@ final class Cluster {
     }
 
     @Override
-    public void broadcast(int neighbour, int origin, byte[] message) {
-      arrivals.add(new Arrival(TrafficClass.LIVE, ByteBuffer.wrap(message), nowMicros));
+    public void broadcast(int neighbour, int origin, ByteBuffer message) {
+      arrivals.add(new Arrival(TrafficClass.LIVE, message, nowMicros));
     }
 
     @Override

@@ -1,0 +1,52 @@
+package muster.transport.circuit;
+
+import java.util.ArrayDeque;
+
+/** The circuits that have packets of one class to send, and take turns at it. */
+final class TurnQueue {
+  /**
+   * A circuit keeps its turn for this long, so that messages finish one by one and not together.
+   */
+  private static final int PACKETS_IN_A_TURN = 8;
+
+  final TrafficClass trafficClass;
+  private final int bit;
+  private final ArrayDeque<Circuit> circuits = new ArrayDeque<>(1);
+  private int packetsInTurn;
+
+  TurnQueue(TrafficClass trafficClass) {
+    this.trafficClass = trafficClass;
+    this.bit = 1 << trafficClass.rank;
+  }
+
+  /** Adds a circuit, if it wants a turn and is not yet waiting for one. */
+  void offer(Circuit circuit) {
+    if ((circuit.scheduledClasses & bit) == 0 && circuit.sender.wants(trafficClass)) {
+      circuit.scheduledClasses |= bit;
+      circuits.add(circuit);
+    }
+  }
+
+  /** Brings a circuit that still wants its turn to the front, if there is one. */
+  boolean isWanted() {
+    for (Circuit first; (first = circuits.peek()) != null; ) {
+      if (!first.isClosed() && first.sender.wants(trafficClass)) {
+        return true;
+      }
+      circuits.remove().scheduledClasses &= ~bit;
+      packetsInTurn = 0;
+    }
+    return false;
+  }
+
+  /** Has the circuit at the front send one packet, and returns it. */
+  Circuit sendPacket(long nowMicros) {
+    Circuit circuit = circuits.getFirst();
+    circuit.sender.sendPacket(trafficClass, 0, nowMicros);
+    if (++packetsInTurn == PACKETS_IN_A_TURN) {
+      packetsInTurn = 0;
+      circuits.add(circuits.remove());
+    }
+    return circuit;
+  }
+}
