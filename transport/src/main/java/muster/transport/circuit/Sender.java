@@ -15,9 +15,6 @@ final class Sender {
   /** For each class. It takes messages while it holds less, so the largest fits too. */
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
-  /** A path with such a queue has no room for the parity of live records. */
-  private static final int QUEUE_MILLIS = 25;
-
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -125,7 +122,7 @@ final class Sender {
       }
     }
     // A group is of consecutive packets, so one that has begun takes this one whatever it holds.
-    if (parity.hasBegun() || gainsByParity(guarded, turn, nowMicros)) {
+    if (parity.hasBegun() || gainsByParity(guarded, nowMicros)) {
       joinGroup(out, from, guarded, nowMicros);
     }
     int bytes = finish(out, turn, true);
@@ -216,13 +213,8 @@ final class Sender {
     parity.add(lastNumber + 1, out, from, guarded, nowMicros);
   }
 
-  private boolean gainsByParity(boolean guarded, TrafficClass turn, long nowMicros) {
-    // What is in flight has left in about one round trip.
-    int livePackets =
-        turn == TrafficClass.LIVE && outward.usualMillis() < QUEUE_MILLIS
-            ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
-            : 0;
-    return parity.isWorthAGroup(guarded, livePackets, nowMicros)
+  private boolean gainsByParity(boolean guarded, long nowMicros) {
+    return parity.isWorthAGroup(guarded, nowMicros)
         && endpoint.hasRoomForParity()
         && !window.isLossHeavy();
   }
