@@ -26,7 +26,9 @@ final class Broadcasts implements Port.BroadcastListener {
     try {
       ByteBuffer plain = Compression.expand(body);
       int bytes = plain.limit();
-      if (Wire.decode(new Decoder(plain.array(), plain.arrayOffset(), bytes)) instanceof Bundle bundle && bundle.origin() == origin) {
+      if (Wire.decode(new Decoder(plain.array(), plain.arrayOffset(), bytes))
+              instanceof Bundle bundle
+          && bundle.origin() == origin) {
         links.hubTraffic().messagesIn.increment();
         long arrivedAtMicros = Port.nowMicros();
         Runnable deliver = () -> deliver(neighbour, bundle, bytes, arrivedAtMicros);

@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
 import muster.transport.circuit.Circuit;
-import muster.transport.circuit.Packet;
 import muster.transport.circuit.Protection;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.mesh.Mesh;

@@ -1,7 +1,6 @@
 package muster.lab.timed;
 
 import java.nio.ByteBuffer;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

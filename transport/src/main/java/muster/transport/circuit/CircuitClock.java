@@ -27,7 +27,8 @@ public final class CircuitClock {
   /** Takes the newest packet's clock. A gap too long for its bits only makes readings older. */
   void heard(int stamp) {
     long last = heardMillis;
-    heardMillis = last < 0 ? stamp & Packet.CLOCK_MASK : last + Math.max(0, Packet.wrap(stamp - last));
+    heardMillis =
+        last < 0 ? stamp & Packet.CLOCK_MASK : last + Math.max(0, Packet.wrap(stamp - last));
   }
 
   /** The other end's clock, as of its newest packet; null before the first. */

@@ -10,7 +10,10 @@ final class ParityPlan {
   /** A path that loses less gets no parity. */
   private static final double CLEAN_LOSS = 0.001;
 
-  /** On a unit's link, whose bytes are few, a second parity packet follows if one would leave over this share of the groups unmended. */
+  /**
+   * On a unit's link, whose bytes are few, a second parity packet follows if one would leave over
+   * this share of the groups unmended.
+   */
   private static final double UNMENDED_SHARE = 0.0005;
 
   /** But only if it adds no more than one byte for this many. */
@@ -49,8 +52,7 @@ final class ParityPlan {
   boolean isWorthAGroup(boolean guarded, long nowMicros) {
     // A unit's messages arrive in order, so any that is lost holds up the next guarded one.
     boolean inTheWay = !betweenHubs && nowMicros - guardedAtMicros < rtt.smoothedMicros();
-    return (guarded || inTheWay)
-        && loss.share() > CLEAN_LOSS;
+    return (guarded || inTheWay) && loss.share() > CLEAN_LOSS;
   }
 
   /** Adds the pieces of a packet, from that position up to the buffer's. */
@@ -87,7 +89,8 @@ final class ParityPlan {
     }
     double pairs = group.packets() * (group.packets() + 1) / 2.0;
     return pairs * loss.share() * loss.share() > UNMENDED_SHARE
-            && costsOneIn(BYTES_FOR_SECOND) && !betweenHubs
+            && costsOneIn(BYTES_FOR_SECOND)
+            && !betweenHubs
         ? 2
         : 1;
   }

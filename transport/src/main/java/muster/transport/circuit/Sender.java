@@ -15,6 +15,9 @@ final class Sender {
   /** For each class. It takes messages while it holds less, so the largest fits too. */
   private static final int MAX_QUEUED_BYTES = 8 << 20;
 
+  /** A path with such a queue has a full link somewhere, and no room for parity. */
+  private static final int QUEUE_MILLIS = 100;
+
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -80,7 +83,8 @@ final class Sender {
 
   void dropStale(long nowMicros) {
     if (isWindowFull()) {
-      endpoint.tally.add(Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
+      endpoint.tally.add(
+          Tally.DROPPED, queue(TrafficClass.LIVE).dropBefore(nowMicros - STALE_MICROS));
     }
   }
 
@@ -106,7 +110,8 @@ final class Sender {
     boolean guarded = false;
     for (SendQueue queue : queues) {
       TrafficClass each = queue.trafficClass;
-      while (end - out.position() >= MIN_PIECE_BYTES && takesPart(queue, turn, flags == Packet.URGENT)) {
+      while (end - out.position() >= MIN_PIECE_BYTES
+          && takesPart(queue, turn, flags == Packet.URGENT)) {
         boolean again = queue.hasLost();
         Piece piece = queue.take(end - out.position());
         piece.write(out);
@@ -128,8 +133,7 @@ final class Sender {
     int bytes = finish(out, turn, true);
     flight.add(lastNumber, bytes, first, nowMicros);
     if (parity.hasBegun()
-        && parity.ends(
-            last != null && continues(last.message, guarded), guarded, nowMicros)) {
+        && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
       sendParity(nowMicros);
     }
   }
@@ -216,6 +220,7 @@ final class Sender {
   private boolean gainsByParity(boolean guarded, long nowMicros) {
     return parity.isWorthAGroup(guarded, nowMicros)
         && endpoint.hasRoomForParity()
+        && outward.usualMillis() < QUEUE_MILLIS + 2 * outward.jitterMillis()
         && !window.isLossHeavy();
   }
 
@@ -243,10 +248,7 @@ final class Sender {
 
   /** The position in a packet up to which a piece's bytes would fit, were it not for its label. */
   private int piecesEnd() {
-    return path.packetBytes()
-        - Packet.TAG_BYTES
-        - parity.labelBytes()
-        - Piece.MAX_LABEL_BYTES;
+    return path.packetBytes() - Packet.TAG_BYTES - parity.labelBytes() - Piece.MAX_LABEL_BYTES;
   }
 
   /** Ends the group, if one has begun. */
@@ -265,7 +267,8 @@ final class Sender {
       } else {
         group.writeWeighted(out);
       }
-      endpoint.tally.add(Tally.RESENT_BYTES, finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
+      endpoint.tally.add(
+          Tally.RESENT_BYTES, finish(out, TrafficClass.CONTROL, false) - Packet.MIN_BYTES);
     }
     parity.clear();
   }

@@ -46,7 +46,9 @@ final class Reassembly {
   @Nullable ByteBuffer add(Chunk chunk, int neighbour, long nowMicros) {
     if (chunk.count() == 1) {
       // Whoever keeps the message counts its own bytes, and not a long list of hubs before them.
-      return chunk.payload().arrayOffset() <= OVERHEAD_BYTES ? chunk.payload() : join(List.of(new Part(neighbour, chunk.payload())));
+      return chunk.payload().arrayOffset() <= OVERHEAD_BYTES
+          ? chunk.payload()
+          : join(List.of(new Part(neighbour, chunk.payload())));
     }
     Part part = new Part(neighbour, chunk.payload());
     while (!unfinished.isEmpty()
