@@ -211,7 +211,7 @@ final class ProofPicker {
     if (need.challenge() != null) {
       node.accept(new Event.Challenge(need.challenge()));
     }
-    node.accept(new Event.FreshRead());
+    node.accept(new Event.FreshRead(need.unit(), need.size()));
     SharedProof proof = desk.await(need, wait);
     return proof != null
         ? new Basis(proof, maxAgeMillis, null)

@@ -13,6 +13,8 @@ import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.DiskFile;
 import muster.io.folder.ClusterPlan;
+import muster.proof.claim.Inventory;
+import muster.proof.claim.Standing;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -21,17 +23,23 @@ import muster.proof.log.Head;
 import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.log.Sizes;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
+import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
 import muster.protocol.intake.WorkShare;
 import muster.protocol.node.Turn;
+import muster.protocol.view.ReceivedInventory;
+import muster.protocol.view.WitnessLog;
+import muster.protocol.wire.Echo;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.protocol.wire.Statement;
 import muster.protocol.wire.Wire;
 import muster.testkit.MemoryDisk;
 import org.assertj.core.api.Assertions;
@@ -92,16 +100,13 @@ class LivePathTest {
     OneHub hub = new OneHub();
     hub.checks.begin();
     hub.checks.finish();
-    for (int i = 0; i < 200; i++) {
-      hub.push(authors.next());
-    }
-    hub.sync();
+    hub.pushMany(authors);
     Entry asked = hub.ledger.stored().entriesAt(1).getFirst();
     Entry other = hub.ledger.stored().entriesAt(2).getFirst();
 
     hub.checks.arrived(
         new Bundle(0, 1, List.of(), List.of(asked), List.of()), new WorkShare(1, hub.turn));
-    assertThat(hub.checks.dueAtMillis()).isZero();
+    assertThat(hub.checks.dueAtMillis()).isNotPositive();
     hub.checks.begin();
     hub.checks.finish();
 
@@ -109,8 +114,43 @@ class LivePathTest {
         .map(hub.ledger.holdings()::holds)
         .containsExactly(true, false);
     assertThat(hub.checks.dueAtMillis()).isEqualTo(250);
-    hub.checks.setReadWaits(true);
+    hub.plan.setWaiting(true, false);
     assertThat(hub.checks.dueAtMillis()).isEqualTo(5);
+  }
+
+  @Test
+  void aFreshReadHasOnlyWhatItsWitnessesListCheckedUntilItIsOverdue() throws IOException {
+    Authors authors = new Authors(new SplittableRandom(1));
+    OneHub hub = new OneHub();
+    hub.checks.begin();
+    hub.checks.finish();
+    hub.plan.freshRead(0, 0, 80);
+    hub.plan.setWaiting(true, false);
+
+    Sizes early = hub.pushMany(authors);
+    assertThat(hub.shownAt(39)).isLessThan(early.get(1));
+    assertThat(hub.shownAt(40)).isEqualTo(early.get(1));
+
+    Sizes listed = hub.pushMany(authors);
+    assertThat(hub.shownAt(60)).isEqualTo(early.get(1));
+    hub.witnesses.add(new WitnessLog(List.of(inventory(listed))));
+    assertThat(hub.shownAt(80)).isEqualTo(listed.get(1));
+
+    Sizes later = hub.pushMany(authors);
+    hub.witnesses.replaceAll(log -> log.with(inventory(later), 30_000));
+    assertThat(hub.shownAt(200)).isEqualTo(listed.get(1));
+    assertThat(hub.shownAt(240)).isEqualTo(later.get(1));
+  }
+
+  /** One that was made after the first millisecond. */
+  private static ReceivedInventory inventory(Sizes sizes) {
+    Hash none = Hash.ZERO;
+    var fields = new Inventory.Fields(0, 1, 0, 0, none, 0, none, none, none, 0, none);
+    Statement said =
+        new Statement(Inventory.sign(none, PLAN.keyOf("h0"), fields), Standing.sound(ROSTER));
+    Moment after = new Moment(1_000_000, 0);
+    return new ReceivedInventory(
+        said, sizes, Map.of(), new Echo(0, List.of(), 0, true), null, after, after);
   }
 
   private static void disturb(OneHub hub, Authors authors, SplittableRandom random) {
@@ -184,6 +224,8 @@ class LivePathTest {
     final Turn turn = new Turn(new Moment(0, 0));
     final Ledger ledger;
     final Intake intake;
+    final List<WitnessLog> witnesses = new ArrayList<>();
+    final CheckPlan plan;
     final HeadChecks checks;
 
     OneHub() throws IOException {
@@ -192,7 +234,8 @@ class LivePathTest {
       store.commit();
       ledger = new Ledger(store, store.mark(), null, Assertions::fail);
       intake = new Intake(store, ledger, turn);
-      checks = new HeadChecks(ledger, intake, () -> 20_000, (_, _) -> {}, turn);
+      plan = new CheckPlan(ledger, () -> witnesses, () -> 20_000, turn);
+      checks = new HeadChecks(ledger, intake, plan, (_, _) -> {}, turn);
     }
 
     void push(Run run) {
@@ -204,6 +247,25 @@ class LivePathTest {
       while (store.commit()) {
         ledger.synced(store.status().syncedMark());
       }
+    }
+
+    /** Returns what is then stored. */
+    Sizes pushMany(Authors authors) {
+      for (int i = 0; i < 200; i++) {
+        push(authors.next());
+      }
+      sync();
+      return ledger.stored().sizes();
+    }
+
+    /** How much of the first unit's log readers see, after any round that is due at that time. */
+    long shownAt(long millis) {
+      turn.begin(new Moment(millis * 1_000_000, 0));
+      if (millis >= checks.dueAtMillis()) {
+        checks.begin();
+        checks.finish();
+      }
+      return ledger.holdings().sizeAt(1);
     }
 
     void waitOutWariness() {

@@ -21,6 +21,7 @@ import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
+import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
 import muster.protocol.intake.Ledger;
@@ -257,7 +258,11 @@ class UncheckedRunsTest {
     intake = new Intake(store, ledger, turn);
     checks =
         new HeadChecks(
-            ledger, intake, () -> 0, (bundle, _) -> bundle.runs().forEach(intake::push), turn);
+            ledger,
+            intake,
+            new CheckPlan(ledger, List::of, () -> 0, turn),
+            (bundle, _) -> bundle.runs().forEach(intake::push),
+            turn);
   }
 
   private void pushAndSync(Run... runs) {

@@ -69,7 +69,7 @@ final class VirtualProver {
       if (challenge != null) {
         node.accept(new Event.Challenge(challenge));
       }
-      node.accept(new Event.FreshRead());
+      node.accept(new Event.FreshRead(unit, size));
       var met = builder.meeting(new Need(computer.now(), unit, size, challenge));
       answer(met, true, true, reader);
       computer.later(

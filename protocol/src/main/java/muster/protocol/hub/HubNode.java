@@ -13,6 +13,7 @@ import muster.protocol.Moment;
 import muster.protocol.confirm.ConfirmationGatherer;
 import muster.protocol.confirm.Confirmer;
 import muster.protocol.confirm.Wanted;
+import muster.protocol.intake.CheckPlan;
 import muster.protocol.intake.Costs;
 import muster.protocol.intake.HeadChecks;
 import muster.protocol.intake.Intake;
@@ -100,6 +101,7 @@ public final class HubNode implements Node {
   private final ReceiptSigner signer;
 
   private final Bundler bundler;
+  private final CheckPlan checkPlan;
   private final HeadChecks checks;
   private final SharedRoom room;
   private final UnitDesk desk;
@@ -160,9 +162,9 @@ public final class HubNode implements Node {
     signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
     Fanout fanout = new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, turn);
     bundler = new Bundler(peers, fanout, monitor, gatherer, signer, random, turn);
-    checks =
-        new HeadChecks(
-            ledger, intake, () -> monitor.batching().recordsPerSecond(), this::bundle, turn);
+    checkPlan =
+        new CheckPlan(ledger, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
+    checks = new HeadChecks(ledger, intake, checkPlan, this::bundle, turn);
     room = new SharedRoom(replica, ledger, intake, peers, witnesses, turn);
     Admission admission = new Admission(ledger, intake, room, bundler, peers, monitor, turn);
     publisher = new Publisher(ledger, currentStanding, intake, peers, witnesses, announcer, turn);
@@ -217,7 +219,7 @@ public final class HubNode implements Node {
       case Event.DiskState(boolean writable) -> diskState(writable);
       case Event.DamageFound _ -> damageFound();
       case Event.Challenge(Hash nonce) -> announcer.challenge(nonce);
-      case Event.FreshRead _ -> announcer.requests().readBegun();
+      case Event.FreshRead(long unit, long size) -> freshRead(unit, size);
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
       case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
           confirmations.seek(ticket, wanted);
@@ -402,6 +404,11 @@ public final class HubNode implements Node {
     ingestion.synced();
   }
 
+  private void freshRead(long unit, long size) {
+    announcer.requests().readBegun();
+    checkPlan.freshRead(unit, size, monitor.roundTripMillis());
+  }
+
   private void checked() {
     checks.finish();
     signer.synced();
@@ -476,7 +483,7 @@ public final class HubNode implements Node {
       confirmations.tick();
     }
     confirmer.tick(ledger.holdings());
-    checks.setReadWaits(readWaits || confirmer.isWaiting());
+    checkPlan.setWaiting(readWaits, confirmer.isWaiting());
     if (now >= checks.dueAtMillis()) {
       checks.begin();
     }

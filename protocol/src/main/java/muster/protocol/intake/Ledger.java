@@ -298,6 +298,10 @@ public final class Ledger {
     return log;
   }
 
+  LogState stateAt(int ordinal) {
+    return onRoster.get(ordinal);
+  }
+
   int uncheckedLogs() {
     return tails.size();
   }

@@ -52,7 +52,12 @@ public sealed interface Event {
   record DamageFound() implements Event {}
 
   /** A reader has just asked for a proof as of now. */
-  record FreshRead() implements Event {}
+  record FreshRead(long unit, long size) implements Event {
+    /** One that does not also wait for so many records of some unit. */
+    public FreshRead() {
+      this(0, 0);
+    }
+  }
 
   /** A checker's nonce, to be mixed into the next inventory. It does not bring that one forward. */
   record Challenge(Hash nonce) implements Event {}
