@@ -46,6 +46,7 @@ import muster.protocol.save.Fanout;
 import muster.protocol.save.ReceiptGatherer;
 import muster.protocol.save.ReceiptSigner;
 import muster.protocol.save.SharedRoom;
+import muster.protocol.save.SignerChoice;
 import muster.protocol.save.UnitDesk;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
@@ -100,6 +101,7 @@ public final class HubNode implements Node {
   private final ReceiptGatherer gatherer;
   private final ReceiptSigner signer;
 
+  private final SignerChoice signers;
   private final Bundler bundler;
   private final CheckPlan checkPlan;
   private final HeadChecks checks;
@@ -160,7 +162,9 @@ public final class HubNode implements Node {
     recovery = new StandingRecovery(identity, rosterRepair, turn);
     gatherer = new ReceiptGatherer(ledger, intake, turn);
     signer = new ReceiptSigner(ledger, intake, currentStanding, peers, monitor, gatherer, turn);
-    Fanout fanout = new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, turn);
+    signers = new SignerChoice(peers, monitor, turn);
+    Fanout fanout =
+        new Fanout(() -> ledger.roster().quorum().receipts(), peers, monitor, signers, turn);
     bundler = new Bundler(peers, fanout, monitor, gatherer, signer, random, turn);
     checkPlan =
         new CheckPlan(ledger, witnesses::all, () -> monitor.batching().recordsPerSecond(), turn);
@@ -269,6 +273,7 @@ public final class HubNode implements Node {
     switch (message) {
       case Bundle bundle -> checks.arrived(bundle, share);
       case BundleReceipt receipt -> receipt(peer, receipt, true);
+      case PeerMessage.Signing word -> signer.told(peer, word);
       case Report report -> listener.receive(peer, report, share);
       case Pull pull -> pull(peer, pull, share);
       case Pulled pulled -> puller.receive(peer, pulled);
@@ -312,6 +317,7 @@ public final class HubNode implements Node {
         && !(message instanceof Pull
             || message instanceof RouteOffer
             || message instanceof PeerMessage.Room
+            || message instanceof PeerMessage.Signing
             || message instanceof Greeting
             || message.carriesRecords())) {
       fromPeer(source, message, share);
@@ -360,6 +366,13 @@ public final class HubNode implements Node {
   private void receipt(Peer peer, BundleReceipt message, boolean firstHand) {
     Receipt receipt = message.receipt();
     Standing standing = witnesses.standing(peer.hub(), receipt.standing());
+    Roster roster = ledger.roster();
+    if (firstHand
+        && standing != null
+        && receipt.except().isEmpty()
+        && standing.countsFor(peer.hub(), roster, roster.quorum().epoch())) {
+      signers.signed(peer.hub(), message.counter());
+    }
     if (standing != null
         && receipt.hub() == peer.hub()
         && !gatherer.add(message, standing, firstHand)
@@ -400,6 +413,7 @@ public final class HubNode implements Node {
     }
     intake.resume();
     signer.synced();
+    bundler.joinReceipts();
     desk.synced();
     ingestion.synced();
   }
@@ -512,7 +526,7 @@ public final class HubNode implements Node {
         intake.addedBytes() - puller.pulledBytes(),
         new FeedingChoice.Progress(intake.addedRecords(), behindRecords, intake.writable(), now),
         intake.pressure(),
-        ledger.roster().quorum().liars());
+        ledger.roster().quorum());
     greetings.tick();
     routes.tick(monitor.roundTripMillis());
 

@@ -43,6 +43,7 @@ public final class Costs {
       case PeerMessage.Bundle bundle ->
           bundle.runs().size() + bundle.asks().size() + bundle.heartbeats().size();
       case PeerMessage.BundleReceipt receipt -> SIGNATURE + receipt.receipt().except().size();
+      case PeerMessage.Signing _ -> 0;
       case PeerMessage.Greeting greeting ->
           SIGNATURE + (greeting.yours() == null ? 0 : ofStanding(greeting.yours().standing()));
       case PeerMessage.RoutedGreeting routed -> 2 * SIGNATURE + ofContents(routed.greeting());

@@ -2,6 +2,7 @@ package muster.protocol.link;
 
 import java.util.HashSet;
 import java.util.Set;
+import muster.proof.roster.Quorum;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.transport.flow.Batching;
@@ -89,7 +90,7 @@ public final class LinkMonitor {
       long liveBytes,
       FeedingChoice.Progress progress,
       double diskPressure,
-      int liars) {
+      Quorum quorum) {
     long now = turn.millis();
     records.follow(liveRecords, now);
     bytes.follow(liveBytes, now);
@@ -115,7 +116,7 @@ public final class LinkMonitor {
         Math.min(MAX_LAG_RISE_MILLIS, links.median(HubLoad::lagMillis) - usualLagMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
-    feeding.review(links, liars, roundTripMillis, progress);
+    feeding.review(links, quorum.liars(), roundTripMillis, progress);
     Set<Integer> suspects = new HashSet<>();
     for (Peer peer : peers.all()) {
       if (peer.suspicion(now) != null || peer.seemsToWithhold(now)) {
@@ -126,7 +127,8 @@ public final class LinkMonitor {
         (int)
             Math.max(
                 lateMillis, diskPressure < 1 ? FULL_DISK_MILLIS * diskPressure : FULL_DISK_MILLIS);
-    Mesh.Advice advice = new Mesh.Advice(feeding.feeding(), lagMillis, suspects);
+    Mesh.Advice advice =
+        new Mesh.Advice(feeding.feeding(), lagMillis, suspects, quorum.receipts() - 1);
     if (!advice.equals(advised)) {
       advised = advice;
       turn.emit(new Effect.Advise(advice));

@@ -15,6 +15,7 @@ import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.save.Pushes.Push;
 import muster.protocol.wire.PeerMessage.Bundle;
+import muster.transport.flow.Batching;
 
 /** Gathers what units have sent into bundles. At low rates each run leaves at once. */
 public final class Bundler {
@@ -23,6 +24,9 @@ public final class Bundler {
 
   /** Heartbeats are in no hurry, and ride with the next bundle or wait this long. */
   private static final long HEARTBEAT_MILLIS = 5_000;
+
+  /** Of the time from one bundle to the next. */
+  private static final double NEARLY_DUE = 0.7;
 
   private final Peers peers;
   private final Fanout fanout;
@@ -35,10 +39,9 @@ public final class Bundler {
   private final Map<UnitSession, Entry> olderAsks = new HashMap<>();
   private final Map<Long, Head> heartbeats = new LinkedHashMap<>();
   private long counter;
-  private long nextAtMillis;
-
-  /** Of the bundles that have left with no wait between them. */
-  private long burstBytes;
+  private Batching batching;
+  private long sentAtMillis = Long.MIN_VALUE / 2;
+  private long spacingMillis;
 
   private long heartbeatsAtMillis;
 
@@ -58,7 +61,7 @@ public final class Bundler {
     this.signer = signer;
     this.turn = turn;
     this.counter = random.nextLong(1L << 34);
-    this.nextAtMillis = turn.millis();
+    this.batching = monitor.batching();
     this.heartbeatsAtMillis = turn.millis();
   }
 
@@ -102,17 +105,28 @@ public final class Bundler {
 
   public long dueAtMillis() {
     if (!pushes.isEmpty() || !asks.isEmpty()) {
-      return nextAtMillis;
+      return nextAtMillis();
     }
-    return heartbeats.isEmpty() ? Long.MAX_VALUE : Math.max(nextAtMillis, heartbeatsAtMillis);
+    return heartbeats.isEmpty() ? Long.MAX_VALUE : Math.max(nextAtMillis(), heartbeatsAtMillis);
+  }
+
+  private long nextAtMillis() {
+    return sentAtMillis + Math.max(spacingMillis, batching.bundleMillis(pushes.bytes()));
+  }
+
+  /** Receipts are leaving for many peers. A bundle that is nearly due shares their packets. */
+  public void joinReceipts() {
+    if (!pushes.isEmpty()
+        && turn.millis() - sentAtMillis >= NEARLY_DUE * (nextAtMillis() - sentAtMillis)) {
+      flush();
+    }
   }
 
   /** Sends one bundle. */
   public void flush() {
-    burstBytes += pushes.bytes();
-    List<Push> taken =
-        pushes.take(monitor.batching().bundleBytes(monitor.links().lossShare()), MAX_ENTRIES);
-    burstBytes -= pushes.bytes();
+    batching = monitor.batching();
+    List<Push> taken = pushes.take(batching.bundleBytes(monitor.links().lossShare()), MAX_ENTRIES);
+
     List<UnitSession> sessions = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     for (Push push : taken) {
@@ -137,11 +151,9 @@ public final class Bundler {
     heartbeatsAtMillis = turn.millis() + (heartbeats.isEmpty() ? HEARTBEAT_MILLIS : 0);
     Bundle bundle = new Bundle(self(), ++counter, runs, asked, heads);
     fanout.send(bundle, false);
-    nextAtMillis = turn.millis();
-    if (pushes.isEmpty()) {
-      nextAtMillis += Math.max(monitor.batching().bundleMillis(burstBytes), fanout.spacingMillis());
-      burstBytes = 0;
-    }
+    // What did not fit follows with no wait.
+    sentAtMillis = pushes.isEmpty() ? turn.millis() : Long.MIN_VALUE / 2;
+    spacingMillis = fanout.spacingMillis();
     if (!sessions.isEmpty()) {
       gatherer.expect(bundle, sessions);
       signer.consider(bundle, null);

@@ -19,10 +19,13 @@ public final class Fanout {
   private final IntSupplier receipts;
   private final Peers peers;
   private final LinkMonitor monitor;
+  private final SignerChoice signers;
   private final Turn turn;
 
   /** {@code receipts} says how many it takes to save a record. */
-  public Fanout(IntSupplier receipts, Peers peers, LinkMonitor monitor, Turn turn) {
+  public Fanout(
+      IntSupplier receipts, Peers peers, LinkMonitor monitor, SignerChoice signers, Turn turn) {
+    this.signers = signers;
     this.receipts = receipts;
     this.peers = peers;
     this.monitor = monitor;
@@ -73,7 +76,8 @@ public final class Fanout {
       }
     }
     if (!pushedTo.isEmpty()) {
-      turn.emit(new Effect.Broadcast(pushedTo, bundle));
+      turn.emit(
+          new Effect.Broadcast(signers.order(pushedTo, bundle, receipts.getAsInt() - 1), bundle));
     }
   }
 }

@@ -20,9 +20,9 @@ import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
 import muster.protocol.standing.CurrentStanding;
 import muster.protocol.view.Holdings;
+import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.BundleReceipt;
-import muster.transport.flow.LinkState;
 import org.jspecify.annotations.Nullable;
 
 /** Signs for each bundle once its entries are durable and listed here, and never before. */
@@ -86,6 +86,7 @@ public final class ReceiptSigner {
   private final LinkMonitor monitor;
   private final ReceiptGatherer gatherer;
   private final Turn turn;
+  private final SigningDuty duty = new SigningDuty();
 
   /** Waiting for the sync of what came with them. */
   private final Deque<Request> syncing = new ArrayDeque<>();
@@ -128,13 +129,18 @@ public final class ReceiptSigner {
     if (entries > 0
         && syncingEntries + entries <= MAX_SYNCING_ENTRIES
         && syncing.size() < MAX_WAITING
-        && !leavesToOthers(bundle)) {
+        && isWanted(bundle)) {
       Request request = new Request(bundle, payer, turn.millis(), intake.mark());
       request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
       syncing.add(request);
       syncingEntries += entries;
       drain();
     }
+  }
+
+  /** Takes an origin's word, which must have come by its own link. */
+  public void told(Peer origin, PeerMessage.Signing word) {
+    duty.told(origin.hub(), word, turn.millis());
   }
 
   /** A head takes the memory of two more entries. */
@@ -175,20 +181,10 @@ public final class ReceiptSigner {
         || (request.payer != null && request.payer.isSpent());
   }
 
-  /**
-   * A hub with a thin uplink or a slow machine saves itself the work, while enough hubs with far
-   * more room are there to sign. It still signs when the origin has to ask again.
-   */
-  private boolean leavesToOthers(Bundle bundle) {
-    return bundle.asks().isEmpty()
-        && bundle.carriesRecords()
-        && bundle.origin() != peers.self()
-        && isOutdone(monitor.links(), ledger.roster().quorum().receipts());
-  }
-
-  /** Whether a hub that sees these links leaves the signing to others. */
-  static boolean isOutdone(LinkState links, int receipts) {
-    return 2 * links.roomierPeers() > 3 * receipts;
+  private boolean isWanted(Bundle bundle) {
+    return bundle.origin() == peers.self()
+        || duty.includes(
+            bundle, monitor.links(), ledger.roster().quorum().receipts(), turn.millis());
   }
 
   /** A long list is a hub far behind, which has better things to do than go through it. */

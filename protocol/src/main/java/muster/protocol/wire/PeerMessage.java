@@ -102,7 +102,12 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public boolean carriesRecords() {
-      return runs.stream().anyMatch(run -> !run.records().isEmpty());
+      for (Run run : runs) {
+        if (run.end() > run.start()) {
+          return true;
+        }
+      }
+      return false;
     }
 
     @Override
@@ -131,6 +136,20 @@ public sealed interface PeerMessage extends Message {
     public void write(Encoder out) {
       out.varint(counter).hash(manifest);
       receipt.write(out);
+    }
+  }
+
+  /**
+   * Whether the sender wants the receiver to sign for its bundles. One that is excused still signs
+   * for a bundle that asks again.
+   */
+  record Signing(boolean wanted) implements PeerMessage {
+    /** After this long it is forgotten. */
+    public static final long HOLDS_MILLIS = 10_000;
+
+    @Override
+    public void write(Encoder out) {
+      out.bool(wanted);
     }
   }
 

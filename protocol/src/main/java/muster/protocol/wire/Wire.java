@@ -107,6 +107,7 @@ public final class Wire {
       case Greeting _ -> 10;
       case Bundle _ -> 11;
       case BundleReceipt _ -> 12;
+      case PeerMessage.Signing _ -> 56;
       case Report _ -> 13;
       case Explain _ -> 14;
       case Resync _ -> 15;
@@ -159,6 +160,7 @@ public final class Wire {
       case 10 -> Greeting.read(in);
       case 11 -> Bundle.read(in);
       case 12 -> new BundleReceipt(in.varint(), Hash.read(in), Receipt.read(in));
+      case 56 -> new PeerMessage.Signing(in.bool());
       case 13 -> Report.read(in);
       case 14 -> new Explain(in.list(MAX_ITEMS, Decoder::i64));
       case 15 -> new Resync(in.bool());

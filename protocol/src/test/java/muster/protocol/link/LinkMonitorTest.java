@@ -2,7 +2,9 @@ package muster.protocol.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
+import muster.proof.roster.Quorum;
 import muster.protocol.Moment;
 import muster.protocol.node.Turn;
 import muster.transport.flow.Batching;
@@ -32,7 +34,12 @@ class LinkMonitorTest {
         new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, lagMillis), Map.of()));
     for (long end = turn.millis() + millis; turn.millis() < end; ) {
       turn.begin(new Moment((turn.millis() + 25) * 1_000_000, 0));
-      monitor.tick(0, 0, new FeedingChoice.Progress(0, 0, true, turn.millis()), 0, 0);
+      monitor.tick(
+          0,
+          0,
+          new FeedingChoice.Progress(0, 0, true, turn.millis()),
+          0,
+          new Quorum(0, List.of(0), 0, 0, false));
     }
     return monitor.batching().unitMillis(0);
   }

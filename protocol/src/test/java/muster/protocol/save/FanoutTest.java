@@ -59,7 +59,8 @@ class FanoutTest {
             load(Feeding.PUSHED),
             Map.of(
                 1, load(Feeding.PUSHED), 2, load(Feeding.CATCHING_UP), 3, load(Feeding.OUTRUN))));
-    new Fanout(() -> receipts, peers, monitor, turn).send(bundle, unlisted);
+    new Fanout(() -> receipts, peers, monitor, new SignerChoice(peers, monitor, turn), turn)
+        .send(bundle, unlisted);
     return turn.end();
   }
 

@@ -34,11 +34,14 @@ public record Batching(
   /** Neither inventories nor units' receipts take more of the uplink than this. */
   private static final double CONTROL_SHARE = 0.2;
 
-  /** From this rate on, bundles wait twice as long, and so share more heads. */
+  /** From this rate on, the smallest bundles wait their longest. */
   private static final double BUSY_RECORDS_PER_SECOND = 12_000;
 
-  /** Smaller ones need no relay, so they can wait longer and still be saved first. */
-  private static final int SMALL_BUNDLE_BYTES = 16 << 10;
+  /** A bundle of this size waits for the usual time. The next two are shares of that time. */
+  private static final int USUAL_BUNDLE_BYTES = 6 << 10;
+
+  private static final double SHORTEST = 0.7;
+  private static final double LONGEST_EXTRA = 0.75;
 
   private static final double LOSSES_IN_A_BUNDLE = 0.16;
 
@@ -71,13 +74,16 @@ public record Batching(
         : MAX_BUNDLE_BYTES;
   }
 
-  /** After a bundle of that size, until the next. */
-  public long bundleMillis(long lastBytes) {
+  /**
+   * After a bundle, until the next, if so much waits for that. A bundle costs the same however few
+   * records it hastens, so a large one leaves sooner, and a small one later.
+   */
+  public long bundleMillis(long waitingBytes) {
     long usual = Math.max(Math.clamp(peers / 2, 2, 20), roundTripMillis / 5);
-    double longer =
-        Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND)
-            + (isBusy() && lastBytes < SMALL_BUNDLE_BYTES ? 1 : 0);
-    return (long) (usual * (1 + longer)) + strainMillis();
+    double longest = 1 + LONGEST_EXTRA * Math.min(1, recordsPerSecond / BUSY_RECORDS_PER_SECOND);
+    double share =
+        Math.clamp(USUAL_BUNDLE_BYTES / (1.0 + waitingBytes), isBusy() ? SHORTEST : 1, longest);
+    return (long) (usual * share) + strainMillis();
   }
 
   /**

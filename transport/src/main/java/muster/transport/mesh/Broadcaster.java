@@ -10,7 +10,6 @@ import java.util.random.RandomGenerator;
 import muster.transport.circuit.Outgoing;
 import muster.transport.circuit.TrafficClass;
 import muster.transport.flow.LinkState;
-import muster.transport.flow.TokenBucket;
 
 /**
  * Gets this hub's live records to the others. It sends as many copies as fit its share of its own
@@ -18,21 +17,6 @@ import muster.transport.flow.TokenBucket;
  * message goes in chunks by different ways, so a thin hub sends each byte once.
  */
 final class Broadcaster {
-  /** The share of the uplink for own copies. The rest is for control, bursts and relaying. */
-  private static final double OWN_SHARE = 0.45;
-
-  /** Beyond a rate that costs little, they stay within this share of what every hub receives. */
-  private static final double OWN_STREAMS = 1.3;
-
-  private static final double CHEAP_BYTES_PER_SECOND = 12e6;
-
-  /**
-   * With more, the hubs that get a bundle second-hand would wait for what witnesses already list.
-   */
-  private static final int MAX_RELAYS = 6;
-
-  /** Copies that would take the uplink longer than this are quicker through relays. */
-  private static final long BURST_MILLIS = 100;
 
   /** A relay forwards a chunk only once it is whole, and then to many hubs in turn. */
   private static final int MIN_CHUNK_BYTES = 8 << 10;
@@ -51,7 +35,7 @@ final class Broadcaster {
   private record Draw(Neighbour relay, double weight, double rank) {}
 
   private final RandomGenerator random;
-  private final TokenBucket ownCopies;
+  private final CopyBudget budget;
   private final Handovers handovers = new Handovers();
   private final Bottleneck bottleneck = new Bottleneck();
   private Set<Integer> suspects = Set.of();
@@ -61,13 +45,13 @@ final class Broadcaster {
 
   Broadcaster(double uplinkBytesPerSecond, RandomGenerator random, long nowMicros) {
     this.random = random;
-    this.ownCopies =
-        new TokenBucket(OWN_SHARE * uplinkBytesPerSecond, BURST_MILLIS, nowMicros / 1000);
+    this.budget = new CopyBudget(uplinkBytesPerSecond, nowMicros / 1000);
     this.serial = random.nextInt();
   }
 
-  void setSuspects(Set<Integer> hubs) {
-    suspects = hubs;
+  void follow(Mesh.Advice advice) {
+    suspects = advice.suspects();
+    budget.setSavers(advice.savers());
   }
 
   void send(int self, byte[] message, List<Neighbour> targets, long nowMicros) {
@@ -78,14 +62,7 @@ final class Broadcaster {
     List<Neighbour> near = new ArrayList<>(targets);
     near.removeAll(far);
     int farCopies = Math.min(1, far.size());
-    double affordable = ownCopies.balance(nowMicros / 1000) / message.length;
-    int copies =
-        affordable - farCopies >= near.size()
-            ? near.size()
-            : Math.clamp((long) affordable - farCopies, 1, MAX_RELAYS);
-    // The copies that must go are not held against later messages.
-    ownCopies.spend(
-        Math.clamp(affordable, 0, copies + farCopies) * message.length, nowMicros / 1000);
+    int copies = budget.take(message.length, near.size(), farCopies, nowMicros / 1000);
     int count =
         copies == targets.size()
             ? 1
@@ -114,14 +91,7 @@ final class Broadcaster {
       long strainMillis,
       List<Neighbour> answering,
       long nowMicros) {
-    double uplink = links.uplinkBytesPerSecond();
-    // Beside far wider hubs, a thin one does better to keep its link clear.
-    double width = Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond());
-    ownCopies.setPerSecond(
-        Math.min(
-                OWN_SHARE * Math.sqrt(width) * uplink,
-                Math.max(CHEAP_BYTES_PER_SECOND, OWN_STREAMS * streamBytesPerSecond))
-            * Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis));
+    budget.follow(links, streamBytesPerSecond, strainMillis);
     chunkBytes =
         Math.clamp((long) (CHUNK_SECONDS * streamBytesPerSecond), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     long[] roundTrips =
@@ -156,29 +126,57 @@ final class Broadcaster {
       sendPlain(chunk, targets, nowMicros);
       return;
     }
-    List<Draw> draws = new ArrayList<>(targets.size());
-    for (Neighbour target : targets) {
-      double weight = weightOf(target, nowMicros);
-      draws.add(new Draw(target, weight, random.nextExponential() / weight));
+    if (budget.savesInOneHop(copies)) {
+      List<Neighbour> rest = targets.subList(copies, targets.size());
+      int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
+      List<Neighbour> firstHand = targets.subList(0, copies);
+      share(chunk, firstHand, draw(firstHand, nowMicros).subList(0, relays), rest, nowMicros);
+    } else {
+      List<Draw> draws = draw(targets, nowMicros);
+      List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
+      share(
+          chunk,
+          drawn.subList(0, copies),
+          draws.subList(0, copies),
+          drawn.subList(copies, drawn.size()),
+          nowMicros);
+    }
+  }
+
+  /** Puts hubs in a random order, in which those with more room tend to come first. */
+  private List<Draw> draw(List<Neighbour> hubs, long nowMicros) {
+    List<Draw> draws = new ArrayList<>(hubs.size());
+    for (Neighbour hub : hubs) {
+      double weight = weightOf(hub, nowMicros);
+      draws.add(new Draw(hub, weight, random.nextExponential() / weight));
     }
     draws.sort(Comparator.comparingDouble(Draw::rank));
-    List<Draw> relays = draws.subList(0, copies);
-    List<Neighbour> rest = new ArrayList<>();
-    draws.subList(copies, draws.size()).forEach(draw -> rest.add(draw.relay()));
+    return draws;
+  }
+
+  /**
+   * Sends the first-hand copies. The relays are among those, and share the others by their room.
+   */
+  private void share(
+      Chunk chunk,
+      List<Neighbour> firstHand,
+      List<Draw> relays,
+      List<Neighbour> others,
+      long nowMicros) {
+    List<Neighbour> rest = new ArrayList<>(others);
     Collections.shuffle(rest, random);
     double total = relays.stream().mapToDouble(Draw::weight).sum();
     double share = random.nextDouble() / rest.size();
     int dealt = 0;
-    List<Neighbour> leaves = new ArrayList<>();
+    List<Neighbour> leaves = new ArrayList<>(firstHand);
     for (Draw draw : relays) {
       share += draw.weight() / total;
       int upTo =
           draw.equals(relays.getLast())
               ? rest.size()
               : Math.min(rest.size(), (int) (share * rest.size()));
-      if (upTo == dealt) {
-        leaves.add(draw.relay());
-      } else {
+      if (upTo > dealt) {
+        leaves.remove(draw.relay());
         handOver(chunk, draw.relay(), rest.subList(dealt, upTo), nowMicros);
       }
       dealt = upTo;

@@ -42,7 +42,9 @@ final class Confirmations {
   /** Sends them if they are due or have company, and returns when they will be due. */
   long send(Circuit circuit, long nowMicros) {
     if (dueAtMicros != Long.MAX_VALUE
-        && (nowMicros >= dueAtMicros || circuit.queuedBytes(TrafficClass.CONTROL) > 0)) {
+        && (nowMicros >= dueAtMicros
+            || circuit.queuedBytes(TrafficClass.CONTROL) > 0
+            || circuit.queuedBytes(TrafficClass.LIVE) > 0)) {
       circuit.send(
           TrafficClass.CONTROL, Arrays.copyOf(ids.array(), ids.position()), false, nowMicros);
       ids.position(Character.BYTES);

@@ -85,8 +85,9 @@ public final class Mesh {
    *
    * @param lagMillis how far the processor or the disk is behind
    * @param suspects hubs that are not to relay
+   * @param savers how many other hubs must hold a record to save it
    */
-  public record Advice(Feeding feeding, int lagMillis, Set<Integer> suspects) {}
+  public record Advice(Feeding feeding, int lagMillis, Set<Integer> suspects, int savers) {}
 
   private final Endpoint endpoint;
   private final Listener listener;
@@ -100,7 +101,7 @@ public final class Mesh {
   private final RateMeter lostPackets;
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
   private final Set<Neighbour> confirming = new LinkedHashSet<>();
-  private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of());
+  private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of(), 0);
   private LinkState state = LinkState.UNMEASURED;
   private long tickAtMicros;
   private long leastWaitMicros = Long.MAX_VALUE;
@@ -161,14 +162,14 @@ public final class Mesh {
     return circuit;
   }
 
-  /** Sends live records to those of these hubs that are linked. */
+  /** Sends live records to those of these hubs that are linked. The first are the most urgent. */
   public void broadcast(int self, List<Integer> hubs, byte[] message, long nowMicros) {
     broadcaster.send(self, message, linked(hubs), nowMicros);
   }
 
   public void advise(Advice next) {
     advice = next;
-    broadcaster.setSuspects(next.suspects());
+    broadcaster.follow(next);
   }
 
   /** A broadcast message has waited this long between its arrival and the protocol. */

@@ -12,8 +12,12 @@ class BatchingTest {
   }
 
   @Test
-  void aBusyClusterGathersLargerBundles() {
-    assertThat(bundleMillis(0, 20_000)).isGreaterThan(bundleMillis(0, 100));
+  void atPeakEveryBundleLeavesWithinHalfARoundTripAndTheLargestSoonest() {
+    Batching busy = new Batching(59, 80, 0, 20_000, 30e6);
+
+    assertThat(busy.bundleMillis(700)).isBetween(30L, 40L);
+    assertThat(busy.bundleMillis(6_000)).isEqualTo(20);
+    assertThat(busy.bundleMillis(1_000_000)).isBetween(10L, 15L);
   }
 
   @Test
