@@ -106,9 +106,7 @@ class LivePathTest {
 
     hub.checks.arrived(
         new Bundle(0, 1, List.of(), List.of(asked), List.of()), new WorkShare(1, hub.turn));
-    assertThat(hub.checks.dueAtMillis()).isNotPositive();
-    hub.checks.begin();
-    hub.checks.finish();
+    assertThat(List.of(hub.shownAt(0), hub.shownAt(5))).containsOnly(asked.size());
 
     assertThat(List.of(asked, other))
         .map(hub.ledger.holdings()::holds)
