@@ -1,9 +1,10 @@
 // "Checking a proof file" in docs/formats.md, with one function for each step.
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, tag, varint } from './codec.mjs';
-import { verifies } from './ed25519.mjs';
+import { signedAs } from './ed25519.mjs';
 import { QUERY_TYPES } from './merge/answer.mjs';
 import { MAX_NOTICES, proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
+import { isShort, judgeShort } from './short.mjs';
 import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs';
 
 /**
@@ -13,6 +14,7 @@ import { entryOrder, leaf, logRoot, rootFromPath, stateRoot } from './trees.mjs'
  */
 export function check(data, cluster, challenge = null, pin = null, recompute = null) {
   try {
+    if (isShort(data)) return shortVerdict(judgeShort(data, cluster, pin), pin, recompute);
     return judge(parse(data, proofFile), cluster, challenge, pin, recompute);
   } catch (error) {
     if (error instanceof Invalid) return { valid: false, reason: error.message };
@@ -22,6 +24,18 @@ export function check(data, cluster, challenge = null, pin = null, recompute = n
 
 /** The second byte of a query is its type, and that of an answer starts its number of rows. */
 const showsDoubt = ({ query, answer }) => /doubts$/.test(QUERY_TYPES[query[1]]) && answer[1] > 0;
+
+const shortVerdict = ({ reads, ...shown }, pin, recompute) => ({
+  valid: true,
+  kind: 'short',
+  status: 'complete',
+  ...shown,
+  in_doubt: reads.some(showsDoubt),
+  roster_pinned: pin !== null,
+  current: true,
+  after_challenge: false,
+  ...(recompute && { could_not_check: 'the answers, since a short proof does not list its frontier' }),
+});
 
 function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompute) {
   demand(proof.cluster.equals(cluster), 'the proof is of another cluster');
@@ -42,6 +56,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
   const lacked = [...context.roster.units].filter(([id, { cutOff }]) => cutOff && called.has(id));
   return {
     valid: true,
+    kind: 'full',
     status,
     hub: hub.name,
     confirmed_by: confirmers.map(({ name }) => name),
@@ -67,9 +82,6 @@ function logsOf(entries) {
   entries.forEach(({ unit }, index) => logs.get(unit).push(index));
   return logs;
 }
-
-const signedAs = (name, cluster, key, { encoded, signature }) =>
-  verifies(key, join(tag(name), cluster, encoded), signature);
 
 function checkRoster({ cluster, entries, branches }, logs) {
   demand(logs.get(0n)?.length === branches.length, 'log 0 lacks an entry or a branch');

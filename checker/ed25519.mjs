@@ -1,7 +1,7 @@
 // The rule of "Signatures" in docs/formats.md. OpenSSL checks the equation and compares R by its
 // bytes, which leaves the order of the key, the range of S, and that R is not the identity.
 import { createPublicKey, verify } from 'node:crypto';
-import { hex } from './codec.mjs';
+import { hex, join, tag } from './codec.mjs';
 
 const P = 2n ** 255n - 19n;
 const L = 2n ** 252n + 27742317777372353535851937790883648493n;
@@ -60,3 +60,6 @@ export function verifies(key, message, signature) {
   const s = littleEndian(signature.subarray(32));
   return usable(key) !== null && r !== 1n && s < L && verify(null, message, usable(key), signature);
 }
+
+export const signedAs = (name, cluster, key, { encoded, signature }) =>
+  verifies(key, join(tag(name), cluster, encoded), signature);

@@ -2,6 +2,7 @@
 import { closeSync, openSync, readSync } from 'node:fs';
 import { ENDS_EARLY, Invalid, demand, parse } from './codec.mjs';
 import { MAX_FILE_BYTES, envelope } from './parse.mjs';
+import { MAX_SHORT_BYTES, isShort } from './short.mjs';
 
 const MAX_TRUST_BYTES = 4096;
 const FIRST_READ_BYTES = 1 << 20;
@@ -41,9 +42,10 @@ export function readTrust(pathOrId) {
   if (![1, 2].includes(trust?.version)) throw unusable;
   const cluster = hashFromHex(trust.cluster, 'The cluster id');
   if (trust.version === 1 && trust.roster === undefined) return { cluster, pin: null };
-  const { size, root } = trust.roster ?? {};
+  const { size, root, hubs } = trust.roster ?? {};
   if (!Number.isInteger(size) || size < 1) throw new Error('The pinned roster has no size.');
-  return { cluster, pin: { unit: 0n, size: BigInt(size), root: hashFromHex(root, "The pinned roster's root") } };
+  const pin = { unit: 0n, size: BigInt(size), root: hashFromHex(root, "The pinned roster's root") };
+  return { cluster, pin: { ...pin, hubs: HASH.test(hubs) ? Buffer.from(hubs, 'hex') : null } };
 }
 
 /** Reads on only while what has come could start a proof file, and otherwise throws Invalid. */
@@ -54,6 +56,7 @@ export const readProofFile = (path) =>
       const more = readUpTo(wanted);
       data = Buffer.concat([data, more]);
       if (more.length < wanted) return data;
+      if (isShort(data)) return Buffer.concat([data, readUpTo(MAX_SHORT_BYTES)]);
       demand(data.length <= MAX_FILE_BYTES, 'the file is over 1 GiB');
       try {
         parse(data, envelope);

@@ -16,7 +16,7 @@ export const hubId = (r) => r.upTo(MAX_HUBS - 1);
 /** `encoded` is what the signature covers. */
 const signed = (r, fields) => ({ ...r.keeping(fields), signature: r.signature() });
 
-function standing(r) {
+export function standing(r) {
   const notice = () => signed(r, () => ({ hub: hubId(r), nonce: r.hash() }));
   const body = r.keeping(() => ({
     roster: entry(r),
@@ -33,7 +33,7 @@ function standing(r) {
   return { ...body, hash: sha256(tag('standing'), body.encoded) };
 }
 
-function inventory(r) {
+export function inventory(r) {
   const body = signed(r, () => ({
     hub: hubId(r),
     counter: r.varint(),
@@ -133,6 +133,8 @@ function read(r) {
   return { ...attestation, answer: r.bytes() };
 }
 
+export const confirmation = (r) => ({ hub: hubId(r), signature: r.signature() });
+
 /** A proof file, with its proof still as bytes. */
 export function envelope(r) {
   demand(r.raw(8).toString('latin1') === 'MUSTERPF', 'this is not a proof file');
@@ -140,7 +142,7 @@ export function envelope(r) {
   const proofBytes = r.bytes(64 * MIB);
   const reads = r.list(65536, read);
   demand(reads.length > 0, 'there is no attestation');
-  const confirmations = confirmed ? r.list(MAX_HUBS, () => ({ hub: hubId(r), signature: r.signature() })) : [];
+  const confirmations = confirmed ? r.list(MAX_HUBS, confirmation) : [];
   demand(!confirmed || confirmations.length > 0, 'the confirmations are missing');
   return { proofBytes, reads, confirmations };
 }

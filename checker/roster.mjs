@@ -4,7 +4,7 @@ import { MAX_HUBS, hubId } from './parse.mjs';
 import { entry } from './record.mjs';
 import { EMPTY_ROOT, logRoot } from './trees.mjs';
 
-const MAX_UNITS = 100_000;
+export const MAX_UNITS = 100_000;
 const MAX_AGE_MILLIS = 365 * 86_400_000;
 
 const text = (r) => r.text(255);

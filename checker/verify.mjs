@@ -23,14 +23,22 @@ function readOptions() {
   };
 }
 
+const quoted = (names) => names.map((name) => JSON.stringify(name)).join(', ');
+
+function signers({ kind, status, hub, signed_by: signedBy, confirmed_by: confirmedBy }) {
+  if (kind === 'short') return [`Valid short proof, complete, signed by ${quoted(signedBy)}.`, "They checked the heads and the witnesses' frontiers."];
+  return [
+    `Valid, and labeled ${status} by hub ${quoted([hub])}. It is a full proof.`,
+    confirmedBy.length > 0 ? `Its answers are confirmed by ${quoted(confirmedBy)}.` : "Any answer in it is one hub's word.",
+  ];
+}
+
 function describe(verdict, unanswered) {
   if (!verdict.valid) return `INVALID: ${verdict.reason}.`;
   const asOf = new Date(verdict.as_of_ms).toJSON();
+  const lackedCutOffs = verdict.lacked_cut_off_count ?? verdict.lacked_cut_offs.length;
   return [
-    `Valid, and labeled ${verdict.status} by hub ${JSON.stringify(verdict.hub)}.`,
-    verdict.confirmed_by.length > 0
-      ? `Its answers are confirmed by ${verdict.confirmed_by.map((name) => JSON.stringify(name)).join(', ')}.`
-      : "Any answer in it is one hub's word.",
+    ...signers(verdict),
     verdict.in_doubt && 'Its answer is IN DOUBT. `muster verify` says why.',
     unanswered && 'COULD NOT CHECK that it is current: it does not answer your challenge.',
     verdict.signer_retired && 'A hub that signed IS RETIRED, and its key can sign any answer.',
@@ -38,8 +46,8 @@ function describe(verdict, unanswered) {
     `State root: ${verdict.root}`,
     verdict.current ? `Current as of ${asOf}, by the witnesses' clocks.` : 'Not shown to be current.',
     verdict.after_challenge && 'Current as of your challenge, by no clock.',
-    verdict.unaccounted.length > 0 && `Logs unaccounted for: ${verdict.unaccounted.length}.`,
-    verdict.lacked_cut_offs.length > 0 && `Revoked units whose cut-off is not shown: ${verdict.lacked_cut_offs.length}.`,
+    verdict.unaccounted?.length > 0 && `Logs unaccounted for: ${verdict.unaccounted.length}.`,
+    lackedCutOffs > 0 && `Revoked units whose cut-off is not shown: ${lackedCutOffs}.`,
     verdict.roster_forked && 'The roster is forked.',
     verdict.forced && 'A change of hubs was forced, so older records may have been lost.',
     verdict.answer_recomputed && 'Its answers follow from the records.',

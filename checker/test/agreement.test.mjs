@@ -48,7 +48,7 @@ async function assertBothSay(expected, data, trust) {
   assert.equal(our.valid, their.valid);
   if (!our.valid) return assert.match(our.reason, expected);
   assert.equal(our.status, expected);
-  for (const field of ['status', 'root', 'confirmed_by', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
+  for (const field of ['kind', 'signed_by', 'status', 'root', 'confirmed_by', 'forced', 'signer_retired', 'roster_pinned', 'lacked_cut_offs']) assert.deepEqual(our[field], their[field], field);
   assert.equal(our.as_of_ms, their.as_of ? Date.parse(their.as_of) : null);
 }
 
@@ -103,6 +103,7 @@ async function proofsOfRealHubs(cluster) {
   const line = (_, value) => JSON.stringify({ kind: 'supply', key: 'water', op: 'add', value });
   await muster('append', `${cluster}/units/u0`, save(Array.from({ length: 13 }, line).join('\n')), '--wait', '2m');
   await muster('query', hub, '--kind', 'supply', '--fresh', '60s', '-o', complete);
+  await muster('query', hub, '--kind', 'supply', '--fresh', '60s', '--short', '-o', `${folder}/short`);
   await muster('export', hub, '-o', `${folder}/export`);
   await muster('prove', hub, '--at', complete, '-o', historical);
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
@@ -140,7 +141,19 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   assert.equal((await withRecords(save(flipped(exported, exported.lastIndexOf('water'))))).code, 3);
   complete.forEach((_, i) => assert.equal(check(flipped(complete, i), id).valid, false, `byte ${i}`));
 
+  const short = readFileSync(`${folder}/short`);
+  assert.equal(check(short, id).signed_by.length, 2);
+  short.forEach((_, i) => assert.equal(check(flipped(short, i), id).valid, false, `byte ${i} of the short proof`));
+  const pinned = save(readFileSync(trust));
+  await muster('verify', save(complete), '--trust', pinned, '--pin');
+  await assertBothSay('complete', short, pinned);
+  const pinning = (hubs) => save(JSON.stringify(JSON.parse(readFileSync(pinned), (name, value) => (name === 'hubs' ? hubs : value))));
+  await assertBothSay(/pin again/, short, pinning(undefined));
+  await assertBothSay(/lacks the pinned/, short, pinning(hex(CHALLENGE)));
+
   await Promise.all([
+    ['short', 'complete', short],
+    ['an altered short proof', /not of this claim/, flipped(short, short.length - 135)],
     ['complete', 'complete', complete],
     ['historical', 'historical', historical],
     ['challenged', 'complete', challenged],

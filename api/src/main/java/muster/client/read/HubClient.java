@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.proof.file.ShortProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -202,6 +203,22 @@ public final class HubClient implements HubReads {
       return ConfirmationReply.none(
           "This hub runs Muster 0.3, which asks for none. Ask another hub.");
     }
+  }
+
+  /**
+   * A short proof of complete readings that cite one proof, best read with {@link
+   * ReadOptions#confirmable}. Check it with {@code ShortVerdict}.
+   *
+   * @throws MalformedException if the hub sends something else
+   */
+  public ShortProof shorten(List<Evidence> readings, Duration wait) throws IOException {
+    Answers answers = Answers.of(readings.stream().map(Evidence::attested).toList());
+    Encoder body = new Encoder();
+    answers.write(body);
+    Map<String, @Nullable Object> parameters = Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
+    ShortProof proof = ShortProof.fromBytes(whole(connection.open("/v1/shorten", parameters, body.toByteArray(), wait)));
+    MalformedException.require(proof.hashedAnswers().equals(answers), "its short proof is of other answers");
+    return proof;
   }
 
   /**

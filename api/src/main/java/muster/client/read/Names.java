@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import java.util.function.LongFunction;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,11 +14,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Turns ids into the names that readers use, and back. A revoked unit whose name has been taken
  * again is {@code NAME@ORDINAL}.
+ *
+ * @param unlisted names a unit that the roster lacks
  */
-public record Names(Roster roster) {
+public record Names(Roster roster, LongFunction<String> unlisted) {
   private static final Pattern WITH_ORDINAL = Pattern.compile("(?s)(.+)@([1-9][0-9]{0,8})");
 
   /** A unit that this roster lacks is shown by its id. */
+public Names(Roster roster) {
+this(roster, Long::toHexString);
+}
+
   public String unit(long id) {
     UnitInfo unit = roster.unit(id);
     if (unit != null) {
@@ -26,7 +33,7 @@ public record Names(Roster roster) {
           ? unit.name()
           : unit.name() + "@" + UnitId.ordinal(id);
     }
-    return id == 0 ? "(roster)" : Long.toHexString(id);
+    return id == 0 ? "(roster)" : unlisted.apply(id);
   }
 
   public List<String> units(List<Long> ids) {

@@ -38,8 +38,12 @@ public final class ResultJson {
 
   /** {@code withBlobs} says whether to show the blobs that the answer carries. */
   public ResultJson(Roster roster, boolean withBlobs) {
+this(new Names(roster), withBlobs);
+}
+
+public ResultJson(Names names, boolean withBlobs) {
     this.withBlobs = withBlobs;
-    this.names = new Names(roster);
+    this.names = names;
   }
 
   public List<JsonNode> of(Answer answer) {

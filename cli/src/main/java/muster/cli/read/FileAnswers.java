@@ -1,5 +1,7 @@
 package muster.cli.read;
 
+import muster.proof.codec.Bytes;
+import muster.proof.file.Answers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,14 +29,15 @@ final class FileAnswers {
   private boolean whole = true;
 
   FileAnswers(ProofFile file, Names names) {
+    this(Answers.of(file.reads()).queries(), file.reads().stream().filter(read -> read.attestation().hasQuery()).map(Attested::answer).toList(), names);
+  }
+
+  FileAnswers(List<Bytes> queries, List<Bytes> answers, Names names) {
     @Nullable Place expected = null;
     Set<Keys> examined = new HashSet<>();
-    for (Attested read : file.reads()) {
-      if (!read.attestation().hasQuery()) {
-        continue;
-      }
-      Query query = Query.decode(read.attestation().query().toArray());
-      Answer answer = Answer.decode(read.answer().toArray());
+    for (int page = 0; page < queries.size(); page++) {
+      Query query = Query.decode(queries.get(page).toArray());
+      Answer answer = Answer.decode(answers.get(page).toArray());
       if (query instanceof Query.Doubts(Keys keys, _, _)) {
         doubts.addAll(KeyDoubt.firstIn(answer, keys, names));
         examined.add(keys);

@@ -1,5 +1,7 @@
 package muster.cli.read;
 
+import java.io.InputStream;
+import muster.proof.file.ShortProof;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -41,6 +43,16 @@ public final class ProofFiles {
     }
   }
 
+  /** A pipe cannot be looked into. */
+  static boolean isShort(Path file) throws IOException {
+    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return ShortProof.startsWith(in.readNBytes(ShortProof.MAGIC_BYTES));
+    }
+  }
+
   public static Frontier frontierOf(Path file) throws IOException {
     try {
       return read(file).proof().frontier();
@@ -73,7 +85,10 @@ public final class ProofFiles {
   }
 
   static void write(Path file, ProofFile proof, Output output) throws IOException {
-    byte[] bytes = proof.toBytes();
+write(file, proof.toBytes(), output);
+}
+
+static void write(Path file, byte[] bytes, Output output) throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       // A pipe or a device cannot be replaced.
       Files.write(file, bytes);

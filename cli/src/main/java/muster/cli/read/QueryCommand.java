@@ -63,6 +63,9 @@ public final class QueryCommand implements Callable<Integer> {
   @Option(names = "--one-hub", description = "With -o: ask no other hub to confirm the answer.")
   private boolean oneHub;
 
+  @Option(names = "--short", description = "With -o: write a short proof, for a thin link. It cannot be audited.")
+  private boolean shortProof;
+
   @Mixin private CurrencyOptions currency;
   @Mixin private FollowOptions following;
   @Mixin private FormatOptions format;
@@ -79,6 +82,9 @@ public final class QueryCommand implements Callable<Integer> {
       subject.subject(file != null);
     }
     ReadOptions options = currency.toReadOptions();
+    if (shortProof && (file == null || oneHub || options.at() != null)) {
+      throw CommandFailure.badInput("--short needs -o, and goes with neither --one-hub nor --at.", "Several hubs sign that a short proof is current.");
+    }
     FormatOptions.Start printing = format.printer(output);
     try {
       return following.wanted()
@@ -100,7 +106,7 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private ReadOptions forFile(ReadOptions options) {
-    return options.withProof().withConfirmable(!oneHub);
+    return (shortProof ? options : options.withProof()).withConfirmable(!oneHub);
   }
 
   /** With no place to go on from, it prints the answer, and goes on from that answer's frontier. */
@@ -222,6 +228,9 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** Writes the proof file first, if one is wanted. */
   private int exitCode(HubClient client, Reading first, ReadOptions options) throws IOException {
+    if (file != null && shortProof) {
+      return writeShort(client, file, options);
+    }
     if (file != null && !oneHub && !evidence.isEmpty() && !fileIsProvisional) {
       return writeConfirmed(client, file, options) ? ReadingText.exitCode(first) : Exit.NOT_YET;
     }
@@ -238,17 +247,28 @@ public final class QueryCommand implements Callable<Integer> {
     return ReadingText.exitCode(first);
   }
 
+  private int writeShort(HubClient client, Path path, ReadOptions options) throws IOException {
+    if (evidence.isEmpty() || fileIsProvisional) {
+      output.progress("Only a complete answer has a short proof, so " + path + " was not written.");
+      return Exit.NOT_YET;
+    }
+    ProofFiles.write(path, client.shorten(evidence, confirmWait(options)).toBytes(), output);
+    return Exit.DONE;
+  }
+
+  /** Another hub must work out every page, as this one has just done. */
+  private Duration confirmWait(ReadOptions options) {
+    Duration wait = Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT).plusNanos(System.nanoTime() - startNanos);
+    return Collections.min(List.of(wait, ReadOptions.MAX_FRESH));
+  }
+
   /** False if a confirmation was due and did not come. The hubs of a past frontier may be gone. */
   private boolean writeConfirmed(HubClient client, Path path, ReadOptions options)
       throws IOException {
     ProofFile proof = Evidence.toFile(evidence);
-    // Another hub must work out every page, as this one has just done.
-    Duration wait =
-        Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT)
-            .plusNanos(System.nanoTime() - startNanos);
     ConfirmationReply reply;
     try {
-      reply = client.confirm(proof, Collections.min(List.of(wait, ReadOptions.MAX_FRESH)), false);
+      reply = client.confirm(proof, confirmWait(options), false);
     } catch (IOException e) {
       reply = new ConfirmationReply(List.of(), e.getMessage(), true, false, null);
     }

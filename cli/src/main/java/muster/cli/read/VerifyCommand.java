@@ -1,5 +1,8 @@
 package muster.cli.read;
 
+import java.io.InputStream;
+import muster.proof.check.ShortVerdict;
+import muster.proof.file.ShortProof;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
@@ -107,7 +110,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Instant now = Instant.now();
     VerifyReport report = new VerifyReport(now);
     try {
-      int exitCode = verify(trust, report, now);
+      int exitCode = ProofFiles.isShort(path) ? verifyShort(trust, report) : verify(trust, report, now);
       print(report, true);
       return exitCode;
     } catch (MalformedException e) {
@@ -178,9 +181,23 @@ public final class VerifyCommand implements Callable<Integer> {
     new DecisionReport(report, valid, now).add(decisions, answers.asksForDecisions());
     MalformedException.require(!decisions.anyFails(), "a decision in it does not hold");
     if (pin) {
-      pin(trust, rosterToPin(audited));
+      pin(rosterToPin(audited));
     }
     return valid.label() == Label.PROVISIONAL || !report.checkedAll() ? Exit.NOT_YET : Exit.DONE;
+  }
+
+  private int verifyShort(Trust trust, VerifyReport report) throws IOException {
+    if (pin || hub != null) {
+      throw CommandFailure.badInput(path + " is a short proof, and --pin and --audit need a full one.", "Query again without --short.");
+    }
+    try (InputStream in = Files.newInputStream(path)) {
+      ShortProof proof = ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1));
+      report.claims(ShortVerdict.of(proof, trust), trust);
+      if (maxAge != null) {
+        requireRecent(proof.claim().asOfMillis(), maxAge);
+      }
+    }
+    return report.checkedAll() ? Exit.DONE : Exit.NOT_YET;
   }
 
   private ProofFile readFile() throws IOException {
@@ -216,11 +233,11 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   /** Others may read the same file, under this name or another. */
-  private void pin(Trust trust, Roster roster) throws IOException {
+  private void pin(Roster roster) throws IOException {
     Path shared = Path.of(trusted).toRealPath();
     Set<PosixFilePermission> mode = Files.getPosixFilePermissions(shared);
     try (NewFile file = new NewFile(shared)) {
-      file.out().write(TrustFile.encode(new Trust(trust.cluster(), roster.entry())));
+      file.out().write(TrustFile.encode(Trust.pinning(roster)));
       file.commit();
     }
     Files.setPosixFilePermissions(shared, mode);

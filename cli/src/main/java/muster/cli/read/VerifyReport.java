@@ -1,5 +1,8 @@
 package muster.cli.read;
 
+import muster.proof.check.ShortVerdict;
+import muster.proof.file.ShortClaim;
+import muster.proof.file.ShortProof;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class VerifyReport {
   private static final int MAX_RESULTS = 1_000;
   private static final int MAX_RESULT_LINES = 20;
+private static final String NOT_PINNED = "not pinned: if the hubs have changed since, retired keys could have made this proof";
 
   private final Instant now;
   private final List<String> lines = new ArrayList<>();
@@ -102,7 +106,7 @@ final class VerifyReport {
         "%s, %s",
         Words.count(roster.size(), "record"),
         pin == null
-            ? "not pinned: if the hubs have changed since, retired keys could have made this proof"
+            ? NOT_PINNED
             : "and it has the " + pin.size() + " pinned");
     signer(proof.hub(), proof);
     proof.confirmedBy().forEach(hub -> signer(hub, proof));
@@ -123,7 +127,7 @@ final class VerifyReport {
             .filter(e -> e.unit() != 0)
             .mapToLong(e -> e.size())
             .sum();
-    json.put("status", proof.label().text()).put("hub", proof.hub().name()).put("root", root);
+    json.put("kind", "full").put("status", proof.label().text()).put("hub", proof.hub().name()).put("root", root);
     boolean forked = isForked(proof);
     json.put("units", roster.units().size()).put(forked ? "records_at_most" : "records", records);
     String label = proof.label() == Label.PROVISIONAL ? "but PROVISIONAL" : proof.label().text();
@@ -139,6 +143,35 @@ final class VerifyReport {
         (forked ? "at most " : "") + Words.count(records, "record"),
         Words.count(roster.units().size(), "unit"));
     currency(proof.currency(), new Names(roster));
+    fact("Proof", "full: every head and witness was checked here");
+  }
+
+  /** All that there is to say of a short proof. */
+  void claims(ShortVerdict verdict, Trust trust) {
+    ShortProof proof = verdict.proof();
+    ShortClaim claim = proof.claim();
+    Roster hubs = verdict.roster();
+    Names names = new Names(hubs, id -> claim.names().getOrDefault(id, Long.toHexString(id)));
+    List<String> signers = verdict.signers().stream().map(HubInfo::name).toList();
+    json.put("kind", "short").put("status", Label.COMPLETE.text()).put("root", claim.stateRoot().hex());
+    json.put("roster_pinned", trust.roster() != null).put("lacked_cut_off_count", claim.lackedCutOffs());
+    signers.forEach(json.putArray("signed_by")::add);
+    lines.add("Valid short proof, complete, signed by " + String.join(", ", signers) + ".");
+    fact("Complete", "at root %s", claim.stateRoot().hex());
+    List<Integer> witnesses = proof.witnesses().stream().map(one -> one.inventory().hub()).toList();
+    currency(new Currency(claim.asOfMillis(), false, List.of(), witnesses, hubs.quorum().witnesses(), false, hubs.lastForcedEpoch() > 0, List.of()), names);
+    json.remove("lacked_cut_offs");
+    if (claim.lackedCutOffs() > 0) {
+      cutOffsLacked(Words.count(claim.lackedCutOffs(), "revoked unit"));
+    }
+    fact("Proof", "short: its signers checked the heads and the witnesses' frontiers, and %d may lie", hubs.quorum().liars());
+    fact("Roster", "its hubs alone, %s", trust.roster() == null ? NOT_PINNED : "as pinned or later");
+    FileAnswers answers = new FileAnswers(proof.queries(), proof.answers(), names);
+    json.put("answer_recomputed", false);
+    answers(answers, names, "signed by " + Words.count(signers.size(), "hub") + ", not recomputed");
+    if (answers.asksForDecisions()) {
+      couldNotCheck("the decisions in it, which takes a full proof");
+    }
   }
 
   /** A proof does not show how many records the branches of a log share. */
@@ -173,12 +206,13 @@ final class VerifyReport {
     List<String> lacked = names.units(currency.lackedCutOffs());
     lacked.forEach(json.putArray("lacked_cut_offs")::add);
     if (!lacked.isEmpty()) {
-      fact(
-          "Cut-off",
-          "not shown for %s, so a thief's records below it may count",
-          Words.some(lacked));
-    }
-  }
+      cutOffsLacked(Words.some(lacked));
+}
+}
+
+private void cutOffsLacked(String units) {
+fact("Cut-off", "not shown for %s, so a thief's records below it may count", units);
+}
 
   void challenge(Verdict.@Nullable Valid reply, Verdict.Valid file) {
     boolean current = reply != null && reply.label() == Label.COMPLETE;
@@ -229,7 +263,8 @@ final class VerifyReport {
             rest);
       }
     }
-    answers(proof, answers);
+    json.put("answer_recomputed", proof.answerRecomputed());
+answers(answers, new Names(proof.roster()), proof.answerRecomputed() ? "recomputed from the records" : signers(proof) + ", not recomputed (--audit HUB --full does that)");
   }
 
   private static String signers(Verdict.Valid proof) {
@@ -238,9 +273,8 @@ final class VerifyReport {
         : "signed by " + (proof.confirmedBy().size() + 1) + " hubs";
   }
 
-  private void answers(Verdict.Valid proof, FileAnswers answers) {
-    List<String> questions = answers.questions(new Names(proof.roster()));
-    json.put("answer_recomputed", proof.answerRecomputed());
+  private void answers(FileAnswers answers, Names names, String howKnown) {
+List<String> questions = answers.questions(names);
     if (questions.isEmpty()) {
       fact("Answer", "none in this file");
       return;
@@ -250,15 +284,12 @@ final class VerifyReport {
     fact(
         "Answer",
         "to %s: %s%s",
-        String.join("; ", questions),
-        proof.answerRecomputed()
-            ? "recomputed from the records"
-            : signers(proof) + ", not recomputed (--audit HUB --full does that)",
+        String.join("; ", questions), howKnown,
         answers.whole() ? "" : "; SOME PAGES ARE NOT IN THIS FILE");
     if (!answers.whole()) {
       warn("Its answer is CUT SHORT.");
     }
-    ResultJson render = new ResultJson(proof.roster(), false);
+    ResultJson render = new ResultJson(names, false);
     ArrayNode results = json.putArray("results");
     List<Result> shown = answers.results().stream().limit(MAX_RESULTS).toList();
     shown.forEach(result -> results.add(render.of(result)));

@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import muster.proof.file.ShortProof;
 import java.io.IOException;
 import java.time.Duration;
 import muster.client.read.ApiException;
@@ -65,7 +66,12 @@ class ForwardingReads implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+return honest.shorten(proof, answers, wait);
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     return honest.proof(hash);
   }
 

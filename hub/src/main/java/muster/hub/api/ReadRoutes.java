@@ -29,8 +29,9 @@ final class ReadRoutes {
     JSON,
     /** Two lengths, the JSON, and then any proof as it is, which spares it base64. */
     SPLIT,
-    FILE
-  }
+    FILE,
+SHORT
+}
 
   private static final long CONFIRM_WAIT_MILLIS = 5_000;
 
@@ -63,7 +64,8 @@ final class ReadRoutes {
                 Set.of("proof", "wait_ms", "newest"),
                 inTurn(this::confirm))
             .disclosing(Disclosure.GRANTED_KINDS),
-        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
+        Route.post("/v1/shorten", Role.READ, Set.of("proof", "wait_ms"), inTurn(this::shorten)).disclosing(Disclosure.GRANTED_KINDS),
+Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
             .disclosing(Disclosure.NO_RECORDS),
@@ -84,7 +86,7 @@ final class ReadRoutes {
     Reading reading =
         reads.query(
             ReadParameters.question(request),
-            format == Format.FILE ? options.withProof() : options);
+            format == Format.FILE ? options.withProof() : forFormat(options, format));
     if (!takesAbridged && isAbridged(reading)) {
       throw new ApiException(
           HttpURLConnection.HTTP_NOT_ACCEPTABLE,
@@ -102,15 +104,35 @@ final class ReadRoutes {
   private Reply prove(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
     Format format = format(request);
-    return reply(reads.prove(ReadParameters.options(request, at)), format, request.hash("have"));
+    return reply(reads.prove(forFormat(ReadParameters.options(request, at), format)), format, request.hash("have"));
   }
 
   private Reply confirm(Request request) throws ApiException, InterruptedException {
+    return Reply.json(reads.confirm(citedProof(request), answers(request), confirmWait(request), request.flag("newest")));
+  }
+
+  private Reply shorten(Request request) throws ApiException, InterruptedException {
+    return Reply.binary(reads.shorten(citedProof(request), answers(request), confirmWait(request)).toBytes());
+  }
+
+  private static ReadOptions forFormat(ReadOptions options, Format format) {
+    return format == Format.SHORT ? options.withConfirmable(true) : options;
+  }
+
+  private static Hash citedProof(Request request) throws ApiException {
     Hash proof = request.hash("proof");
     if (proof == null) {
       throw ApiException.badRequest("Give proof, the proof_hash that the answers cite.");
     }
+    return proof;
+  }
+
+  private static Duration confirmWait(Request request) throws ApiException {
     Long waitMillis = request.number("wait_ms", ReadOptions.MAX_FRESH.toMillis());
+    return Duration.ofMillis(Objects.requireNonNullElse(waitMillis, CONFIRM_WAIT_MILLIS));
+  }
+
+  private static Answers answers(Request request) throws ApiException {
     Answers answers = request.body("queries and their answers' hashes", ReadRoutes::readAnswers);
     // Even a refusal would tell whether a guess at an answer was right.
     for (Bytes query : answers.queries()) {
@@ -121,8 +143,7 @@ final class ReadRoutes {
         throw new ApiException(403, "This token may not read all that those queries ask for.");
       }
     }
-    Duration wait = Duration.ofMillis(Objects.requireNonNullElse(waitMillis, CONFIRM_WAIT_MILLIS));
-    return Reply.json(reads.confirm(proof, answers, wait, request.flag("newest")));
+    return answers;
   }
 
   private static Answers readAnswers(Decoder in) {
@@ -154,15 +175,17 @@ final class ReadRoutes {
       case "json" -> Format.JSON;
       case "split" -> Format.SPLIT;
       case "file" -> Format.FILE;
-      default -> throw ApiException.badRequest("format must be json, split or file.");
+      case "short" -> Format.SHORT;
+default -> throw ApiException.badRequest("format must be json, split, file or short.");
     };
   }
 
-  private Reply reply(Reading reading, Format format, @Nullable Hash held) throws ApiException {
+  private Reply reply(Reading reading, Format format, @Nullable Hash held) throws ApiException, InterruptedException {
     return switch (format) {
       case JSON -> Reply.json(patched(reading, held));
       case SPLIT -> split(patched(reading, held));
-      case FILE -> file(reading);
+      case FILE -> Reply.binary(Evidence.toFile(List.of(evidenceOf(reading))).toBytes());
+case SHORT -> shortened(reading);
     };
   }
 
@@ -187,11 +210,20 @@ final class ReadRoutes {
     return new Reply.Whole(200, Reply.BINARY, body);
   }
 
-  private static Reply file(Reading reading) throws ApiException {
+  private Reply shortened(Reading reading) throws ApiException, InterruptedException {
+    if (!reading.complete()) {
+      throw new ApiException(409, ("Only a complete read has a short proof. " + String.join(" ", reading.reasons())).strip());
+    }
+    Evidence evidence = evidenceOf(reading);
+    Answers answers = Answers.of(List.of(evidence.attested()));
+    return Reply.binary(reads.shorten(Hash.fromHex(evidence.proofHash()), answers, Duration.ofMillis(CONFIRM_WAIT_MILLIS)).toBytes());
+  }
+
+  private static Evidence evidenceOf(Reading reading) throws ApiException {
     Evidence evidence = reading.evidence();
     if (evidence == null) {
       throw new ApiException(409, String.join(" ", reading.reasons()));
     }
-    return Reply.binary(Evidence.toFile(List.of(evidence)).toBytes());
+    return evidence;
   }
 }

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -43,7 +44,8 @@ public final class ReadService implements Reads, AutoCloseable {
   private final LongAdder reads = new LongAdder();
   private final SentProofs sent = new SentProofs();
   private final Supplier<Moment> clock;
-  private final Moment started;
+  private final SigningKey key;
+private final Moment started;
   private final PauseWatch pauses;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
@@ -71,7 +73,8 @@ public final class ReadService implements Reads, AutoCloseable {
       Consumer<Event> node,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
-    this.clock = clock;
+    this.key = key;
+this.clock = clock;
     this.started = clock.get();
     this.pauses = pauses;
     this.index = index;
@@ -149,7 +152,12 @@ public final class ReadService implements Reads, AutoCloseable {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+return confirming.shorten(picker.named(proof, state()), answers, wait, state().view(), key);
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     Proof proof = picker.named(hash, state()).claim().proof();
     sent.add(proof);
     return proof.bytes();

@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import muster.proof.file.ShortProof;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -27,6 +28,9 @@ public interface Reads {
   /** Has other hubs sign answers that this one gave from that proof. */
   ConfirmationReply confirm(Hash proof, Answers answers, Duration wait, boolean withNewest)
       throws ApiException, InterruptedException;
+
+  /** The same answers under a short proof. */
+  ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException;
 
   /** A proof that a recent reading cited. */
   byte[] proof(Hash hash) throws ApiException;

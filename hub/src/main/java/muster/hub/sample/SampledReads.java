@@ -1,5 +1,6 @@
 package muster.hub.sample;
 
+import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +46,12 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+return reads.shorten(proof, answers, wait);
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     return reads.proof(hash);
   }
 

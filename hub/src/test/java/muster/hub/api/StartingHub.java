@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.proof.file.ShortProof;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -41,7 +42,12 @@ class StartingHub implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+    throw starting();
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     throw starting();
   }
 

@@ -73,8 +73,8 @@ public final class TrustFile {
     if (!size.isInt() || size.intValue() < 1 || !root.matches(HASH)) {
       throw unusable(file, "pins a roster, but not as {\"size\": RECORDS, \"root\": HEX}");
     }
-    return new Trust(
-        Hash.fromHex(cluster), new Entry(UnitId.ROSTER, size.intValue(), Hash.fromHex(root)));
+    String hubs = pin.path("hubs").asText();
+return new Trust(Hash.fromHex(cluster), new Entry(UnitId.ROSTER, size.intValue(), Hash.fromHex(root)), hubs.matches(HASH) ? Hash.fromHex(hubs) : null);
   }
 
   /** The content of the file for a cluster. */
@@ -90,7 +90,11 @@ public final class TrustFile {
             .put("cluster", trust.cluster().hex());
     if (pin != null) {
       json.putObject("roster").put("size", pin.size()).put("root", pin.root().hex());
-    }
+}
+Hash hubs = trust.hubs();
+if (hubs != null) {
+json.withObjectProperty("roster").put("hubs", hubs.hex());
+}
     return (json + "\n").getBytes(UTF_8);
   }
 

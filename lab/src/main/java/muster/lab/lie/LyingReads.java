@@ -1,5 +1,6 @@
 package muster.lab.lie;
 
+import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +62,12 @@ public final class LyingReads implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+return real.shorten(proof, answers, wait);
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     return real.proof(hash);
   }
 

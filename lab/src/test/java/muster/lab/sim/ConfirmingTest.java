@@ -1,5 +1,14 @@
 package muster.lab.sim;
 
+import java.util.ArrayList;
+import muster.proof.file.HubRoster;
+import muster.proof.file.Proof;
+import muster.proof.file.ShortClaim;
+import muster.proof.roster.Roster;
+import muster.protocol.confirm.ShortClaims;
+import muster.protocol.view.Holdings;
+import muster.protocol.wire.ConfirmMessage;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -162,6 +171,47 @@ class ConfirmingTest {
     assertThat(lean.proof().frontier().entriesOf(stage.unit(0).id))
         .containsExactly(Entry.empty(stage.unit(0).id));
     assertThat(confirm(0, lean.proof().frontier()).confirmations()).hasSize(1);
+  }
+
+  @Test
+  void aPeerSignsAShortProofOnlyIfTheWitnessesShowThatFrontierAtThatTime() {
+    Proof stale = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
+    stage.add(stage.unit(1), 5);
+    stage.awaitSaved(stage.unit(1));
+    stage.run(3_000);
+    Proof current = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
+    ShortClaim claim = ShortClaims.of(stage.view(0).holdings(), current.frontier(), shortening(current));
+    var redated = new ShortClaim(stale.frontier().root(), claim.asOfMillis(), 0, claim.names());
+
+    assertThat(claim.names()).containsValue("u1");
+    assertThat(shorten(current.frontier(), current, claim).confirmations()).hasSize(1);
+    assertThat(shorten(stale.frontier(), current, redated).confirmations()).isEmpty();
+    assertThat(shorten(stale.frontier(), stale, redated).confirmations()).isEmpty();
+    assertThatThrownBy(() -> ShortClaims.of(stage.view(0).holdings(), stale.frontier(), shortening(current))).hasMessageContaining("not those that it signed");
+  }
+
+  @Test
+  void noShortProofHasAPrefixThatPosesAsABranch() {
+    stage.add(stage.unit(1), 5, 6);
+    stage.settle();
+    Holdings held = stage.view(0).holdings();
+    Proof proof = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
+    List<Entry> entries = new ArrayList<>(proof.frontier().entries());
+    entries.add(Objects.requireNonNull(held.prefixAt(held.ordinalOf(stage.unit(1).id), 1)));
+
+    assertThatThrownBy(() -> ShortClaims.of(held, Frontier.of(entries), shortening(proof))).hasMessageContaining("prefix of another");
+  }
+
+  private ConfirmMessage.Shortening shortening(Proof witnessed) {
+    return new ConfirmMessage.Shortening(Objects.requireNonNull(witnessed.layout()).currency(), List.of(stage.unit(1).id));
+  }
+
+  private Gathered shorten(Frontier frontier, Proof witnessed, ShortClaim claim) {
+    Roster roster = stage.view(0).roster();
+    var answers = new Answers(List.of(Bytes.of(TOTAL.encode())), List.of(answer(0, frontier)));
+    Hash digest = claim.digest(HubRoster.rootOf(roster), answers);
+    stage.hub(0).handle(new Event.ConfirmationsWanted(++tickets, new Wanted(roster, frontier, answers, 1, WAIT_MILLIS, shortening(witnessed), digest)));
+    return outcome(0, tickets);
   }
 
   private Frontier held(int hub) {

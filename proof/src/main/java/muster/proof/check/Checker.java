@@ -124,23 +124,24 @@ public final class Checker {
     }
     Roster roster = proof.rosters().roster();
     Hash digest = Answers.of(file.reads()).digest(proof.frontier().root());
-    List<HubInfo> confirmers = new ArrayList<>();
-    for (Confirmation one : file.confirmations()) {
-      MalformedException.require(
-          confirmers.isEmpty() || confirmers.getLast().id() < one.hub(),
-          "confirmations are repeated or out of order");
-      MalformedException.require(
-          one.holds(roster, digest),
-          "a confirmation is not a serving hub's, or not of these answers");
-      confirmers.add(roster.hubs().get(one.hub()));
-      MalformedException.require(
-          !confirmers.getLast().key().equals(attester.key()), "a hub confirms its own answer");
-    }
+    List<HubInfo> confirmers = signers(file.confirmations(), roster, digest);
+    MalformedException.require(confirmers.stream().noneMatch(hub -> hub.key().equals(attester.key())), "a hub confirms its own answer");
     int needed = Confirmation.needed(roster, attester);
     MalformedException.require(
         confirmers.size() >= needed,
         "it has only %d of %d confirmations".formatted(confirmers.size(), needed));
-    return List.copyOf(confirmers);
+    return confirmers;
+  }
+
+  /** The hubs that signed a digest, all of which must be in service. */
+  static List<HubInfo> signers(List<Confirmation> signatures, Roster roster, Hash digest) {
+    List<HubInfo> signers = new ArrayList<>();
+    for (Confirmation one : signatures) {
+      MalformedException.require(signers.isEmpty() || signers.getLast().id() < one.hub(), "confirmations are repeated or out of order");
+      MalformedException.require(one.holds(roster, digest), "a confirmation is not a serving hub's, or not of these answers");
+      signers.add(roster.hubs().get(one.hub()));
+    }
+    return List.copyOf(signers);
   }
 
   private Examined examine(ProofContents proof) {

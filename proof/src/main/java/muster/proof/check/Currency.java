@@ -1,5 +1,7 @@
 package muster.proof.check;
 
+import muster.proof.file.ProofContents;
+import muster.proof.roster.Roster;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,15 @@ public record Currency(
     boolean rosterForked,
     boolean forced,
     List<Long> lackedCutOffs) {
+
+  /**
+   * The roll call of a frontier whose claim 1 is known, under a roster that is not forked.
+   *
+   * @throws muster.proof.codec.MalformedException if a witness or the anchor is forged
+   */
+  public static Currency of(ProofContents proof, Roster roster) {
+    return RollCall.of(proof, roster, false);
+  }
 
   public boolean isShown() {
     return asOfMillis != null;

@@ -1,5 +1,7 @@
 package muster.proof.check;
 
+import muster.proof.file.HubRoster;
+import muster.proof.roster.Roster;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,8 +17,18 @@ import org.jspecify.annotations.Nullable;
  * can prove an old one current. Only a checker that knows a later roster can tell.
  *
  * @param roster a prefix of log 0 that a proof must have; null to take any roster
+ * @param hubs {@link HubRoster#rootOf} that prefix, for short proofs; null in an older pin
  */
-public record Trust(Hash cluster, @Nullable Entry roster) {
+public record Trust(Hash cluster, @Nullable Entry roster, @Nullable Hash hubs) {
+  public Trust(Hash cluster, @Nullable Entry roster) {
+    this(cluster, roster, null);
+  }
+
+  /** Takes no proof of either kind from before that roster. */
+  public static Trust pinning(Roster roster) {
+    return new Trust(roster.cluster(), roster.entry(), HubRoster.rootOf(roster));
+  }
+
   /** Throws {@link MalformedException} with the reason, unless the proof is valid and will do. */
   public Verdict.Valid require(Verdict verdict) {
     Verdict.Valid proof = verdict.orThrow();

@@ -16,7 +16,8 @@ public enum Domain {
   DECISION("decision"),
   STRIPE("stripe"),
   GREETING("greeting"),
-  CONFIRMATION("confirmation");
+  CONFIRMATION("confirmation"),
+  SHORT("short");
 
   private static final int VERSION = 1;
   private static final int USUAL_BYTES = 128;

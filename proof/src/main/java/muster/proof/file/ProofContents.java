@@ -1,5 +1,9 @@
 package muster.proof.file;
 
+import java.util.function.BiFunction;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.roster.Roster;
 import java.util.List;
 import java.util.Map;
 import muster.proof.crypto.Hash;
@@ -22,6 +26,16 @@ public record ProofContents(
     List<Log> logs,
     List<Testimony> testimonies,
     @Nullable Anchor anchor) {
+  /**
+   * A proof's {@link ProofLayout#currency} alone, as read by a hub that holds its frontier. The
+   * result has no heads, and no records of the roster.
+   *
+   * @param rootAt the root of an entry's prefix of some size
+   */
+  public static ProofContents over(Bytes currency, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
+    return Decoder.whole(currency.toArray(), in -> ProofReader.readOver(in, roster, frontier, rootAt));
+  }
+
 
   /**
    * One entry of the frontier.

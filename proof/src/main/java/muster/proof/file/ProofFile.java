@@ -76,8 +76,9 @@ public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> co
   }
 
   public static ProofFile read(Decoder in) {
-    MalformedException.require(
-        in.remaining() >= MAGIC.length && Arrays.equals(in.raw(MAGIC.length), MAGIC),
+    byte[] magic = in.raw(Math.min(in.remaining(), MAGIC.length));
+MalformedException.require(!ShortProof.startsWith(magic), "this is a short proof, which does not list its frontier");
+MalformedException.require(Arrays.equals(magic, MAGIC),
         "this is not a Muster proof file");
     int version = in.u8();
     MalformedException.require(

@@ -1,5 +1,7 @@
 package muster.proof.file;
 
+import java.util.function.BiFunction;
+import muster.proof.roster.UnitInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -61,18 +63,41 @@ final class ProofReader {
     List<List<FieldRecord>> branches =
         in.list(Roster.MAX_BRANCHES, _ -> in.list(MAX_ROSTER_RECORDS, FieldRecord::read));
     List<Outline> outlines = in.list(Frontier.MAX_ENTRIES, _ -> outline());
+    return witnessed(cluster, branches, outlines.size(), Roster.MAX_HUBS, (place, cuts) -> fold(place, outlines.get(place), cuts));
+  }
+
+  /** See {@link ProofContents#over}. */
+  static ProofContents readOver(Decoder in, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
+    List<Entry> entries = frontier.entries();
+    return new ProofReader(in).witnessed(roster.cluster(), List.of(), entries.size(), roster.hubs().size(), (place, cuts) -> {
+      Entry entry = entries.get(place);
+      UnitInfo unit = roster.unit(entry.unit());
+      Entry cutOff = unit == null ? null : unit.cutOff();
+      List<Long> listed = cutOff != null && cutOff.size() > 0 && cutOff.size() < entry.size() ? List.of(cutOff.size()) : List.of();
+      Map<Long, Entry> prefixes = new HashMap<>();
+      prefixes.put(0L, Entry.empty(entry.unit()));
+      prefixes.put(entry.size(), entry);
+      for (long cut : cuts.of(place, entry.size(), listed)) {
+        prefixes.put(cut, new Entry(entry.unit(), cut, rootAt.apply(entry, cut)));
+      }
+      return new Log(entry, null, prefixes);
+    });
+  }
+
+  /** Reads on from the anchor. {@code logAt} is asked for each place, in order. */
+  private ProofContents witnessed(Hash cluster, List<List<FieldRecord>> branches, int entryCount, int maxHubs, BiFunction<Integer, Cuts, Log> logAt) {
     Anchor anchor = in.optional(Anchor::read);
     Map<Hash, Standing> standings = new HashMap<>();
     in.list(Roster.MAX_HUBS, Standing::read).forEach(s -> standings.put(s.hash(), s));
-    int maxWitnesses = Proof.MAX_WITNESSED_ENTRIES / Math.max(1, outlines.size());
+    int maxWitnesses = Proof.MAX_WITNESSED_ENTRIES / Math.max(1, entryCount);
     List<Offer> offers =
         in.list(
-            Math.min(Roster.MAX_HUBS, maxWitnesses), _ -> offer(outlines.size(), anchor != null));
+            Math.min(maxHubs, maxWitnesses), _ -> offer(entryCount, anchor != null));
 
     Cuts cuts = new Cuts(offers.stream().map(Offer::below).toArray(long[][]::new));
-    List<Log> logs = new ArrayList<>(outlines.size());
-    for (Outline outline : outlines) {
-      logs.add(fold(logs.size(), outline, cuts));
+    List<Log> logs = new ArrayList<>(entryCount);
+while (logs.size() < entryCount) {
+logs.add(logAt.apply(logs.size(), cuts));
     }
     List<Entry> entries = logs.stream().map(Log::entry).toList();
     Frontier frontier = Frontier.of(entries);

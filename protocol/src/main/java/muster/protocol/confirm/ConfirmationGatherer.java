@@ -128,8 +128,8 @@ public final class ConfirmationGatherer {
     Round(long ticket, long id, Wanted wanted) {
       this.ticket = ticket;
       this.wanted = wanted;
-      this.digest = wanted.answers().digest(wanted.frontier().root());
-      this.request = Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries());
+      this.digest = wanted.digest();
+      this.request = Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries()).with(wanted.shortening());
       this.sizes = request.sizes();
       this.endMillis = turn.millis() + wanted.waitMillis();
     }
@@ -190,8 +190,7 @@ public final class ConfirmationGatherer {
       peers.send(
           peer,
           toldInFull.contains(peer.hub())
-              ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries())
-              : request);
+              ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries()).with(wanted.shortening()) : request);
     }
 
     private List<Peer> askNext(int count) {

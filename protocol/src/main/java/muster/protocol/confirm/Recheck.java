@@ -1,5 +1,9 @@
 package muster.protocol.confirm;
 
+import muster.proof.file.HubRoster;
+import java.util.function.Function;
+import muster.proof.file.ShortClaim;
+import muster.protocol.wire.ConfirmMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,11 +45,13 @@ public final class Recheck {
   private List<Bytes> queries = List.of();
   private @Nullable Frontier frontier;
   private @Nullable Roster roster;
-  private State state = State.OPEN;
+  private Function<Answers, Hash> digestOf;
+private State state = State.OPEN;
 
   Recheck(Confirm request, Holdings held) {
     this.request = request;
     this.held = held;
+this.digestOf = answers -> answers.digest(request.stateRoot());
   }
 
   /** Answers one more query, and says whether any is left. No request makes it throw. */
@@ -61,6 +67,12 @@ public final class Recheck {
       }
       if (roster == null) {
         roster = Prover.rosterAt(held, frontier);
+ConfirmMessage.Shortening shortening = request.shortening();
+if (shortening != null) {
+ShortClaim claim = ShortClaims.of(held, frontier, shortening);
+Hash hubs = HubRoster.rootOf(roster);
+digestOf = answers -> claim.digest(hubs, answers);
+}
       }
       if (hashes.size() < queries.size()) {
         Query query = Query.decode(queries.get(hashes.size()).toArray());
@@ -79,7 +91,7 @@ public final class Recheck {
   }
 
   Hash digest() {
-    return new Answers(queries, hashes).digest(request.stateRoot());
+    return digestOf.apply(new Answers(queries, hashes));
   }
 
   /** Null unless this hub holds all of it. */

@@ -1,5 +1,8 @@
 package muster.protocol.confirm;
 
+import muster.proof.crypto.Hash;
+import muster.protocol.wire.ConfirmMessage;
+import org.jspecify.annotations.Nullable;
 import muster.proof.file.Answers;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
@@ -9,6 +12,13 @@ import muster.proof.roster.Roster;
  *
  * @param roster the roster at the frontier
  * @param needed how many hubs must confirm
+ * @param shortening null unless they are for a short proof
+ * @param digest what they are to sign
  */
 public record Wanted(
-    Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis) {}
+    Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis, ConfirmMessage.@Nullable Shortening shortening, Hash digest) {
+  /** For a full proof. */
+  public Wanted(Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis) {
+    this(roster, frontier, answers, needed, waitMillis, null, answers.digest(frontier.root()));
+  }
+}

@@ -234,11 +234,14 @@ public final class Prover {
 
   /** The roster that governs a frontier which the hub holds. */
   public static Roster rosterAt(Holdings held, Frontier frontier) {
-    List<Roster> branches =
-        frontier.entriesOf(UnitId.ROSTER).stream()
+    return Roster.governing(rostersAt(held, frontier), frontier);
+  }
+
+  /** Each of the roster's branches there. */
+  public static List<Roster> rostersAt(Holdings held, Frontier frontier) {
+    return frontier.entriesOf(UnitId.ROSTER).stream()
             .map(entry -> ProvedLogs.rosterWith(held, entry).at(entry.size()))
             .toList();
-    return Roster.governing(branches, frontier);
   }
 
   private Claim claim(

@@ -1,5 +1,7 @@
 package muster.protocol.wire;
 
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.codec.Bytes;
@@ -22,16 +24,33 @@ public sealed interface ConfirmMessage extends Message {
   long id();
 
   /**
+   * What a hub needs to make the claim of a short proof.
+   *
+   * @param currency the anchor, standings and witnesses of the full proof, as that has them
+   * @param units those whose names it is to give
+   */
+  record Shortening(Bytes currency, List<Long> units) {
+    void write(Encoder out) {
+      currency.write(out);
+      out.list(units, (unit, to) -> to.i64(unit));
+    }
+
+    static Shortening read(Decoder in) {
+      return new Shortening(Bytes.read(in, Wire.MAX_FRAME_BYTES), in.list(Roster.MAX_UNITS, Decoder::i64));
+    }
+  }
+
+  /**
    * Asks for a confirmation of the answers to some queries, at the frontier with that state root. A
    * few bytes can stand for a long list, so two stay packed until the sender's share has paid.
    *
    * @param packedSizes {@link Deltas} by ordinal, for each log that is not spelled out. The
    *     receiver has the hashes.
    * @param spelled all the entries of some logs
+   * @param shortening unless null, the signature is for a short proof
    */
   record Confirm(
-      long id, Hash stateRoot, Bytes packedSizes, List<Entry> spelled, Bytes packedQueries)
-      implements ConfirmMessage {
+      long id, Hash stateRoot, Bytes packedSizes, List<Entry> spelled, Bytes packedQueries, @Nullable Shortening shortening) implements ConfirmMessage {
     private static final int MAX_PROMPT_BYTES = 16 << 10;
 
     /** Spells out only the logs that have forked. */
@@ -60,8 +79,12 @@ public sealed interface ConfirmMessage extends Message {
       Encoder deltas = new Encoder();
       Deltas.write(deltas, sizes);
       byte[] listed = new Encoder().list(queries, Bytes::write).toByteArray();
-      return new Confirm(id, stateRoot, Bytes.of(deltas.toByteArray()), spelled, Bytes.of(listed));
-    }
+      return new Confirm(id, stateRoot, Bytes.of(deltas.toByteArray()), spelled, Bytes.of(listed), null);
+}
+
+public Confirm with(@Nullable Shortening wanted) {
+  return new Confirm(id, stateRoot, packedSizes, spelled, packedQueries, wanted);
+}
 
     /** Throws {@link MalformedException} if they do not parse. */
     public long[] sizes() {
@@ -80,14 +103,16 @@ public sealed interface ConfirmMessage extends Message {
           + packedSizes.length()
           + 96L * spelled.size()
           + 96L * countIn(packedQueries, ProofFile.MAX_READS)
-          + 2L * packedQueries.length();
+          + 2L * packedQueries.length()
+ + (shortening == null ? 0 : shortening.currency().length() + 32L * shortening.units().size());
     }
 
     @Override
     public void write(Encoder out) {
       packedSizes.write(out.i64(id).hash(stateRoot));
       packedQueries.write(out.list(spelled, Entry::write));
-    }
+out.optional(shortening, Shortening::write);
+}
 
     /** A large one must not hold up inventories. */
     @Override
@@ -101,7 +126,7 @@ public sealed interface ConfirmMessage extends Message {
           Hash.read(in),
           Bytes.read(in, Wire.MAX_FRAME_BYTES),
           in.list(Frontier.MAX_ENTRIES, Entry::read),
-          Bytes.read(in, Wire.MAX_FRAME_BYTES));
+Bytes.read(in, Wire.MAX_FRAME_BYTES), in.optional(Shortening::read));
     }
 
     /** Of a list that does not start with a sound count, the most that it could be. */

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** How far a proof reaches when it may leave out what no witness lists. */
-class ShortProofTest {
+class ProofReachTest {
   private final ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
   private HubView withOne;
   private HubView withTwo;
