@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.proof.file.ShortProof;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -28,6 +27,7 @@ import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.file.ProofPatch;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -215,9 +215,13 @@ public final class HubClient implements HubReads {
     Answers answers = Answers.of(readings.stream().map(Evidence::attested).toList());
     Encoder body = new Encoder();
     answers.write(body);
-    Map<String, @Nullable Object> parameters = Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
-    ShortProof proof = ShortProof.fromBytes(whole(connection.open("/v1/shorten", parameters, body.toByteArray(), wait)));
-    MalformedException.require(proof.hashedAnswers().equals(answers), "its short proof is of other answers");
+    Map<String, @Nullable Object> parameters =
+        Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
+    ShortProof proof =
+        ShortProof.fromBytes(
+            whole(connection.open("/v1/shorten", parameters, body.toByteArray(), wait)));
+    MalformedException.require(
+        proof.hashedAnswers().equals(answers), "its short proof is of other answers");
     return proof;
   }
 

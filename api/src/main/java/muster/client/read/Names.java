@@ -1,7 +1,7 @@
 package muster.client.read;
 
-import java.util.function.LongFunction;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.log.UnitId;
@@ -21,9 +21,9 @@ public record Names(Roster roster, LongFunction<String> unlisted) {
   private static final Pattern WITH_ORDINAL = Pattern.compile("(?s)(.+)@([1-9][0-9]{0,8})");
 
   /** A unit that this roster lacks is shown by its id. */
-public Names(Roster roster) {
-this(roster, Long::toHexString);
-}
+  public Names(Roster roster) {
+    this(roster, Long::toHexString);
+  }
 
   public String unit(long id) {
     UnitInfo unit = roster.unit(id);

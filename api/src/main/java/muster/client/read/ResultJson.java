@@ -38,10 +38,10 @@ public final class ResultJson {
 
   /** {@code withBlobs} says whether to show the blobs that the answer carries. */
   public ResultJson(Roster roster, boolean withBlobs) {
-this(new Names(roster), withBlobs);
-}
+    this(new Names(roster), withBlobs);
+  }
 
-public ResultJson(Names names, boolean withBlobs) {
+  public ResultJson(Names names, boolean withBlobs) {
     this.withBlobs = withBlobs;
     this.names = names;
   }

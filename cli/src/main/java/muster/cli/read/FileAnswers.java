@@ -1,7 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.codec.Bytes;
-import muster.proof.file.Answers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -11,6 +9,8 @@ import java.util.Set;
 import muster.client.decision.Decision;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
+import muster.proof.codec.Bytes;
+import muster.proof.file.Answers;
 import muster.proof.file.Attested;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
@@ -29,7 +29,13 @@ final class FileAnswers {
   private boolean whole = true;
 
   FileAnswers(ProofFile file, Names names) {
-    this(Answers.of(file.reads()).queries(), file.reads().stream().filter(read -> read.attestation().hasQuery()).map(Attested::answer).toList(), names);
+    this(
+        Answers.of(file.reads()).queries(),
+        file.reads().stream()
+            .filter(read -> read.attestation().hasQuery())
+            .map(Attested::answer)
+            .toList(),
+        names);
   }
 
   FileAnswers(List<Bytes> queries, List<Bytes> answers, Names names) {

@@ -1,10 +1,9 @@
 package muster.cli.read;
 
-import java.io.InputStream;
-import muster.proof.file.ShortProof;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +17,7 @@ import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +85,10 @@ public final class ProofFiles {
   }
 
   static void write(Path file, ProofFile proof, Output output) throws IOException {
-write(file, proof.toBytes(), output);
-}
+    write(file, proof.toBytes(), output);
+  }
 
-static void write(Path file, byte[] bytes, Output output) throws IOException {
+  static void write(Path file, byte[] bytes, Output output) throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       // A pipe or a device cannot be replaced.
       Files.write(file, bytes);

@@ -63,7 +63,9 @@ public final class QueryCommand implements Callable<Integer> {
   @Option(names = "--one-hub", description = "With -o: ask no other hub to confirm the answer.")
   private boolean oneHub;
 
-  @Option(names = "--short", description = "With -o: write a short proof, for a thin link. It cannot be audited.")
+  @Option(
+      names = "--short",
+      description = "With -o: write a short proof, for a thin link. It cannot be audited.")
   private boolean shortProof;
 
   @Mixin private CurrencyOptions currency;
@@ -83,7 +85,9 @@ public final class QueryCommand implements Callable<Integer> {
     }
     ReadOptions options = currency.toReadOptions();
     if (shortProof && (file == null || oneHub || options.at() != null)) {
-      throw CommandFailure.badInput("--short needs -o, and goes with neither --one-hub nor --at.", "Several hubs sign that a short proof is current.");
+      throw CommandFailure.badInput(
+          "--short needs -o, and goes with neither --one-hub nor --at.",
+          "Several hubs sign that a short proof is current.");
     }
     FormatOptions.Start printing = format.printer(output);
     try {
@@ -258,7 +262,9 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** Another hub must work out every page, as this one has just done. */
   private Duration confirmWait(ReadOptions options) {
-    Duration wait = Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT).plusNanos(System.nanoTime() - startNanos);
+    Duration wait =
+        Objects.requireNonNullElse(options.fresh(), CONFIRM_WAIT)
+            .plusNanos(System.nanoTime() - startNanos);
     return Collections.min(List.of(wait, ReadOptions.MAX_FRESH));
   }
 

@@ -1,9 +1,7 @@
 package muster.cli.read;
 
-import java.io.InputStream;
-import muster.proof.check.ShortVerdict;
-import muster.proof.file.ShortProof;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -24,12 +22,14 @@ import muster.client.read.Names;
 import muster.client.read.Words;
 import muster.io.folder.TrustFile;
 import muster.proof.check.Checker;
+import muster.proof.check.ShortVerdict;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Label;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,8 @@ public final class VerifyCommand implements Callable<Integer> {
     Instant now = Instant.now();
     VerifyReport report = new VerifyReport(now);
     try {
-      int exitCode = ProofFiles.isShort(path) ? verifyShort(trust, report) : verify(trust, report, now);
+      int exitCode =
+          ProofFiles.isShort(path) ? verifyShort(trust, report) : verify(trust, report, now);
       print(report, true);
       return exitCode;
     } catch (MalformedException e) {
@@ -188,7 +189,9 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int verifyShort(Trust trust, VerifyReport report) throws IOException {
     if (pin || hub != null) {
-      throw CommandFailure.badInput(path + " is a short proof, and --pin and --audit need a full one.", "Query again without --short.");
+      throw CommandFailure.badInput(
+          path + " is a short proof, and --pin and --audit need a full one.",
+          "Query again without --short.");
     }
     try (InputStream in = Files.newInputStream(path)) {
       ShortProof proof = ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1));

@@ -1,8 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.check.ShortVerdict;
-import muster.proof.file.ShortClaim;
-import muster.proof.file.ShortProof;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,9 +17,12 @@ import muster.client.read.Words;
 import muster.proof.check.Audit;
 import muster.proof.check.Currency;
 import muster.proof.check.Findings;
+import muster.proof.check.ShortVerdict;
 import muster.proof.check.Trust;
 import muster.proof.check.Verdict;
 import muster.proof.file.Label;
+import muster.proof.file.ShortClaim;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.merge.Result;
 import muster.proof.roster.HubInfo;
@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class VerifyReport {
   private static final int MAX_RESULTS = 1_000;
   private static final int MAX_RESULT_LINES = 20;
-private static final String NOT_PINNED = "not pinned: if the hubs have changed since, retired keys could have made this proof";
+  private static final String NOT_PINNED =
+      "not pinned: if the hubs have changed since, retired keys could have made this proof";
 
   private final Instant now;
   private final List<String> lines = new ArrayList<>();
@@ -105,9 +106,7 @@ private static final String NOT_PINNED = "not pinned: if the hubs have changed s
         "Roster",
         "%s, %s",
         Words.count(roster.size(), "record"),
-        pin == null
-            ? NOT_PINNED
-            : "and it has the " + pin.size() + " pinned");
+        pin == null ? NOT_PINNED : "and it has the " + pin.size() + " pinned");
     signer(proof.hub(), proof);
     proof.confirmedBy().forEach(hub -> signer(hub, proof));
   }
@@ -127,7 +126,10 @@ private static final String NOT_PINNED = "not pinned: if the hubs have changed s
             .filter(e -> e.unit() != 0)
             .mapToLong(e -> e.size())
             .sum();
-    json.put("kind", "full").put("status", proof.label().text()).put("hub", proof.hub().name()).put("root", root);
+    json.put("kind", "full")
+        .put("status", proof.label().text())
+        .put("hub", proof.hub().name())
+        .put("root", root);
     boolean forked = isForked(proof);
     json.put("units", roster.units().size()).put(forked ? "records_at_most" : "records", records);
     String label = proof.label() == Label.PROVISIONAL ? "but PROVISIONAL" : proof.label().text();
@@ -153,19 +155,36 @@ private static final String NOT_PINNED = "not pinned: if the hubs have changed s
     Roster hubs = verdict.roster();
     Names names = new Names(hubs, id -> claim.names().getOrDefault(id, Long.toHexString(id)));
     List<String> signers = verdict.signers().stream().map(HubInfo::name).toList();
-    json.put("kind", "short").put("status", Label.COMPLETE.text()).put("root", claim.stateRoot().hex());
-    json.put("roster_pinned", trust.roster() != null).put("lacked_cut_off_count", claim.lackedCutOffs());
+    json.put("kind", "short")
+        .put("status", Label.COMPLETE.text())
+        .put("root", claim.stateRoot().hex());
+    json.put("roster_pinned", trust.roster() != null)
+        .put("lacked_cut_off_count", claim.lackedCutOffs());
     signers.forEach(json.putArray("signed_by")::add);
     lines.add("Valid short proof, complete, signed by " + String.join(", ", signers) + ".");
     fact("Complete", "at root %s", claim.stateRoot().hex());
     List<Integer> witnesses = proof.witnesses().stream().map(one -> one.inventory().hub()).toList();
-    currency(new Currency(claim.asOfMillis(), false, List.of(), witnesses, hubs.quorum().witnesses(), false, hubs.lastForcedEpoch() > 0, List.of()), names);
+    currency(
+        new Currency(
+            claim.asOfMillis(),
+            false,
+            List.of(),
+            witnesses,
+            hubs.quorum().witnesses(),
+            false,
+            hubs.lastForcedEpoch() > 0,
+            List.of()),
+        names);
     json.remove("lacked_cut_offs");
     if (claim.lackedCutOffs() > 0) {
       cutOffsLacked(Words.count(claim.lackedCutOffs(), "revoked unit"));
     }
-    fact("Proof", "short: its signers checked the heads and the witnesses' frontiers, and %d may lie", hubs.quorum().liars());
-    fact("Roster", "its hubs alone, %s", trust.roster() == null ? NOT_PINNED : "as pinned or later");
+    fact(
+        "Proof",
+        "short: its signers checked the heads and the witnesses' frontiers, and %d may lie",
+        hubs.quorum().liars());
+    fact(
+        "Roster", "its hubs alone, %s", trust.roster() == null ? NOT_PINNED : "as pinned or later");
     FileAnswers answers = new FileAnswers(proof.queries(), proof.answers(), names);
     json.put("answer_recomputed", false);
     answers(answers, names, "signed by " + Words.count(signers.size(), "hub") + ", not recomputed");
@@ -207,12 +226,12 @@ private static final String NOT_PINNED = "not pinned: if the hubs have changed s
     lacked.forEach(json.putArray("lacked_cut_offs")::add);
     if (!lacked.isEmpty()) {
       cutOffsLacked(Words.some(lacked));
-}
-}
+    }
+  }
 
-private void cutOffsLacked(String units) {
-fact("Cut-off", "not shown for %s, so a thief's records below it may count", units);
-}
+  private void cutOffsLacked(String units) {
+    fact("Cut-off", "not shown for %s, so a thief's records below it may count", units);
+  }
 
   void challenge(Verdict.@Nullable Valid reply, Verdict.Valid file) {
     boolean current = reply != null && reply.label() == Label.COMPLETE;
@@ -264,7 +283,12 @@ fact("Cut-off", "not shown for %s, so a thief's records below it may count", uni
       }
     }
     json.put("answer_recomputed", proof.answerRecomputed());
-answers(answers, new Names(proof.roster()), proof.answerRecomputed() ? "recomputed from the records" : signers(proof) + ", not recomputed (--audit HUB --full does that)");
+    answers(
+        answers,
+        new Names(proof.roster()),
+        proof.answerRecomputed()
+            ? "recomputed from the records"
+            : signers(proof) + ", not recomputed (--audit HUB --full does that)");
   }
 
   private static String signers(Verdict.Valid proof) {
@@ -274,7 +298,7 @@ answers(answers, new Names(proof.roster()), proof.answerRecomputed() ? "recomput
   }
 
   private void answers(FileAnswers answers, Names names, String howKnown) {
-List<String> questions = answers.questions(names);
+    List<String> questions = answers.questions(names);
     if (questions.isEmpty()) {
       fact("Answer", "none in this file");
       return;
@@ -284,7 +308,8 @@ List<String> questions = answers.questions(names);
     fact(
         "Answer",
         "to %s: %s%s",
-        String.join("; ", questions), howKnown,
+        String.join("; ", questions),
+        howKnown,
         answers.whole() ? "" : "; SOME PAGES ARE NOT IN THIS FILE");
     if (!answers.whole()) {
       warn("Its answer is CUT SHORT.");

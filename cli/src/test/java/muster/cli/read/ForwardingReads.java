@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.file.ShortProof;
 import java.io.IOException;
 import java.time.Duration;
 import muster.client.read.ApiException;
@@ -12,6 +11,7 @@ import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -66,12 +66,13 @@ class ForwardingReads implements Reads {
   }
 
   @Override
-public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
-return honest.shorten(proof, answers, wait);
-}
+  public ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException {
+    return honest.shorten(proof, answers, wait);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     return honest.proof(hash);
   }
 

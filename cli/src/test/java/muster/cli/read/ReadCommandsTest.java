@@ -1,7 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.file.Proof;
-import muster.proof.file.ProofPatch;
 import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +27,9 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
+import muster.proof.file.ProofPatch;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.junit.jupiter.api.AfterAll;
@@ -75,12 +75,17 @@ class ReadCommandsTest {
     Path file = temp.resolve("short.proof");
     muster("query", hub, "--kind", "road", "--fresh", "60s", "--short", "-o", file).exitedWith(0);
 
-    assertThat(muster("verify", file, "--trust", trust).exitedWith(0).out()).startsWith("Valid short proof, complete, signed by h0.").contains("R12 closed, from u0");
-    assertThat(muster("verify", file, "--trust", trust, "--audit", hub).exitedWith(2).err()).contains("need a full one");
-    assertThat(muster("query", hub, "--kind", "road", "--at", file).exitedWith(2).err()).contains("short proof");
+    assertThat(muster("verify", file, "--trust", trust).exitedWith(0).out())
+        .startsWith("Valid short proof, complete, signed by h0.")
+        .contains("R12 closed, from u0");
+    assertThat(muster("verify", file, "--trust", trust, "--audit", hub).exitedWith(2).err())
+        .contains("need a full one");
+    assertThat(muster("query", hub, "--kind", "road", "--at", file).exitedWith(2).err())
+        .contains("short proof");
     muster("query", hub, "--kind", "road", "--short").exitedWith(2);
     muster("query", hub, "--kind", "road", "-o", file).exitedWith(0);
-    assertThat(muster("verify", file, "--trust", trust, "--json").json().path("kind").asText()).isEqualTo("full");
+    assertThat(muster("verify", file, "--trust", trust, "--json").json().path("kind").asText())
+        .isEqualTo("full");
   }
 
   @Test
@@ -89,17 +94,24 @@ class ReadCommandsTest {
     muster("prove", hub, "-o", file).exitedWith(0);
     Proof first = ProofFile.fromBytes(Files.readAllBytes(file)).proof();
 
-    JsonNode evidence = ApiJson.MAPPER.readTree(fetch("/v1/prove?fresh_ms=60000&have=" + first.hash().hex())).path("evidence");
+    JsonNode evidence =
+        ApiJson.MAPPER
+            .readTree(fetch("/v1/prove?fresh_ms=60000&have=" + first.hash().hex()))
+            .path("evidence");
     muster("prove", hub, "--fresh", "60s", "-o", file).exitedWith(0);
 
-    assertThat(Hash.of(ProofPatch.apply(evidence.path("proof").binaryValue(), first.bytes())).hex()).isEqualTo(evidence.path("proof_hash").asText());
+    assertThat(Hash.of(ProofPatch.apply(evidence.path("proof").binaryValue(), first.bytes())).hex())
+        .isEqualTo(evidence.path("proof_hash").asText());
     assertThat(ProofFile.fromBytes(Files.readAllBytes(file)).proof()).isNotEqualTo(first);
     muster("verify", file, "--trust", trust).exitedWith(0);
   }
 
   @Test
   void oneRequestGivesAShortProof() throws Exception {
-    Path file = Files.write(temp.resolve("fetched.proof"), fetch("/v1/query?kind=road&fresh_ms=60000&format=short"));
+    Path file =
+        Files.write(
+            temp.resolve("fetched.proof"),
+            fetch("/v1/query?kind=road&fresh_ms=60000&format=short"));
 
     assertThat(muster("verify", file, "--trust", trust).exitedWith(0).out()).contains("R12 closed");
   }

@@ -30,8 +30,8 @@ final class ReadRoutes {
     /** Two lengths, the JSON, and then any proof as it is, which spares it base64. */
     SPLIT,
     FILE,
-SHORT
-}
+    SHORT
+  }
 
   private static final long CONFIRM_WAIT_MILLIS = 5_000;
 
@@ -64,8 +64,9 @@ SHORT
                 Set.of("proof", "wait_ms", "newest"),
                 inTurn(this::confirm))
             .disclosing(Disclosure.GRANTED_KINDS),
-        Route.post("/v1/shorten", Role.READ, Set.of("proof", "wait_ms"), inTurn(this::shorten)).disclosing(Disclosure.GRANTED_KINDS),
-Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
+        Route.post("/v1/shorten", Role.READ, Set.of("proof", "wait_ms"), inTurn(this::shorten))
+            .disclosing(Disclosure.GRANTED_KINDS),
+        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units"), this::status)
             .disclosing(Disclosure.NO_RECORDS),
@@ -104,15 +105,21 @@ Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
   private Reply prove(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
     Format format = format(request);
-    return reply(reads.prove(forFormat(ReadParameters.options(request, at), format)), format, request.hash("have"));
+    return reply(
+        reads.prove(forFormat(ReadParameters.options(request, at), format)),
+        format,
+        request.hash("have"));
   }
 
   private Reply confirm(Request request) throws ApiException, InterruptedException {
-    return Reply.json(reads.confirm(citedProof(request), answers(request), confirmWait(request), request.flag("newest")));
+    return Reply.json(
+        reads.confirm(
+            citedProof(request), answers(request), confirmWait(request), request.flag("newest")));
   }
 
   private Reply shorten(Request request) throws ApiException, InterruptedException {
-    return Reply.binary(reads.shorten(citedProof(request), answers(request), confirmWait(request)).toBytes());
+    return Reply.binary(
+        reads.shorten(citedProof(request), answers(request), confirmWait(request)).toBytes());
   }
 
   private static ReadOptions forFormat(ReadOptions options, Format format) {
@@ -176,16 +183,17 @@ Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
       case "split" -> Format.SPLIT;
       case "file" -> Format.FILE;
       case "short" -> Format.SHORT;
-default -> throw ApiException.badRequest("format must be json, split, file or short.");
+      default -> throw ApiException.badRequest("format must be json, split, file or short.");
     };
   }
 
-  private Reply reply(Reading reading, Format format, @Nullable Hash held) throws ApiException, InterruptedException {
+  private Reply reply(Reading reading, Format format, @Nullable Hash held)
+      throws ApiException, InterruptedException {
     return switch (format) {
       case JSON -> Reply.json(patched(reading, held));
       case SPLIT -> split(patched(reading, held));
       case FILE -> Reply.binary(Evidence.toFile(List.of(evidenceOf(reading))).toBytes());
-case SHORT -> shortened(reading);
+      case SHORT -> shortened(reading);
     };
   }
 
@@ -212,11 +220,18 @@ case SHORT -> shortened(reading);
 
   private Reply shortened(Reading reading) throws ApiException, InterruptedException {
     if (!reading.complete()) {
-      throw new ApiException(409, ("Only a complete read has a short proof. " + String.join(" ", reading.reasons())).strip());
+      throw new ApiException(
+          409,
+          ("Only a complete read has a short proof. " + String.join(" ", reading.reasons()))
+              .strip());
     }
     Evidence evidence = evidenceOf(reading);
     Answers answers = Answers.of(List.of(evidence.attested()));
-    return Reply.binary(reads.shorten(Hash.fromHex(evidence.proofHash()), answers, Duration.ofMillis(CONFIRM_WAIT_MILLIS)).toBytes());
+    return Reply.binary(
+        reads
+            .shorten(
+                Hash.fromHex(evidence.proofHash()), answers, Duration.ofMillis(CONFIRM_WAIT_MILLIS))
+            .toBytes());
   }
 
   private static Evidence evidenceOf(Reading reading) throws ApiException {

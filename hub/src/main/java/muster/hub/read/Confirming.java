@@ -1,23 +1,12 @@
 package muster.hub.read;
 
-import muster.proof.file.HubRoster;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import muster.client.read.ResultJson;
-import muster.proof.crypto.SigningKey;
-import muster.proof.file.Proof;
-import muster.proof.file.ShortClaim;
-import muster.proof.file.ShortProof;
-import muster.proof.log.Frontier;
-import muster.proof.merge.Answer;
-import muster.protocol.confirm.ShortClaims;
-import muster.protocol.replica.Branch;
-import muster.protocol.wire.ConfirmMessage;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -25,23 +14,34 @@ import java.util.function.Function;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Names;
+import muster.client.read.ResultJson;
 import muster.client.read.Words;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
 import muster.proof.file.Confirmation;
+import muster.proof.file.HubRoster;
+import muster.proof.file.Proof;
+import muster.proof.file.ShortClaim;
+import muster.proof.file.ShortProof;
+import muster.proof.log.Frontier;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.ShortClaims;
 import muster.protocol.confirm.Wanted;
+import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.ConfirmMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Gets a reader other hubs' signatures on this hub's answers. */
@@ -51,8 +51,8 @@ final class Confirming {
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
-/** With the queries and the units, they must fit one message to a peer. */
-private static final int MAX_CURRENCY_BYTES = 768 << 10;
+  /** With the queries and the units, they must fit one message to a peer. */
+  private static final int MAX_CURRENCY_BYTES = 768 << 10;
 
   private static final Duration INDEX_WAIT = Duration.ofSeconds(2);
 
@@ -74,7 +74,8 @@ private static final int MAX_CURRENCY_BYTES = 768 << 10;
     if (needed == 0) {
       return new ConfirmationReply(List.of(), null, false, false, null);
     }
-    CompletableFuture<Gathered> asked = ask(new Wanted(roster, proof.frontier(), answers, needed, wait.toMillis()));
+    CompletableFuture<Gathered> asked =
+        ask(new Wanted(roster, proof.frontier(), answers, needed, wait.toMillis()));
     List<byte[]> newest = withNewest ? newest(answers, proof, view.holdings()) : null;
     Gathered got = await(asked);
     return new ConfirmationReply(
@@ -86,34 +87,57 @@ private static final int MAX_CURRENCY_BYTES = 768 << 10;
   }
 
   /** Has other hubs check the proof's currency too, and signs with them. */
-  ShortProof shorten(SharedProof proof, Answers answers, Duration wait, HubView view, SigningKey key) throws ApiException, InterruptedException {
+  ShortProof shorten(
+      SharedProof proof, Answers answers, Duration wait, HubView view, SigningKey key)
+      throws ApiException, InterruptedException {
     Roster roster = proof.claim().roster();
     Branch rosterLog = view.holdings().branchWith(roster.entry());
-    if (proof.claim().asOf() == null || rosterLog == null || !roster.quorum().contains(view.hub())) {
-      throw new ApiException(409, "Only a complete read at a hub in service has a short proof. Read again, or ask another hub.");
+    if (proof.claim().asOf() == null
+        || rosterLog == null
+        || !roster.quorum().contains(view.hub())) {
+      throw new ApiException(
+          409,
+          "Only a complete read at a hub in service has a short proof. Read again, or ask another hub.");
     }
     HubRoster hubs = HubRoster.of(roster, rosterLog.seal(), rosterLog);
     Roster hubsAlone = hubs.fold(roster.cluster());
     List<Bytes> pages = answerAgain(answers, proof);
     Proof full = proof.claim().proof();
-    var shortening = new ConfirmMessage.Shortening(Objects.requireNonNull(full.layout()).currency(), unitsIn(pages, hubsAlone));
+    var shortening =
+        new ConfirmMessage.Shortening(
+            Objects.requireNonNull(full.layout()).currency(), unitsIn(pages, hubsAlone));
     if (shortening.currency().length() > MAX_CURRENCY_BYTES) {
-      throw new ApiException(503, "This proof's witnesses are too far apart for a short proof. Read again.");
+      throw new ApiException(
+          503, "This proof's witnesses are too far apart for a short proof. Read again.");
     }
     ShortClaim claim = ShortClaims.of(view.holdings(), proof.frontier(), shortening);
     Hash digest = claim.digest(hubsAlone.entry().root(), answers);
-    List<Confirmation> signatures = new ArrayList<>(List.of(Confirmation.sign(roster.cluster(), key, view.hub(), digest)));
+    List<Confirmation> signatures =
+        new ArrayList<>(List.of(Confirmation.sign(roster.cluster(), key, view.hub(), digest)));
     int needed = roster.quorum().liars();
     if (needed > 0) {
-      Gathered got = await(ask(new Wanted(roster, proof.frontier(), answers, needed, wait.toMillis(), shortening, digest)));
+      Gathered got =
+          await(
+              ask(
+                  new Wanted(
+                      roster,
+                      proof.frontier(),
+                      answers,
+                      needed,
+                      wait.toMillis(),
+                      shortening,
+                      digest)));
       if (got.confirmations().isEmpty()) {
         throw new ApiException(503, reason(got, needed, new Names(roster)));
       }
       signatures.addAll(got.confirmations());
     }
     signatures.sort(Comparator.comparingInt(Confirmation::hub));
-    List<ShortProof.Bare> witnesses = full.parse().testimonies().stream().map(one -> new ShortProof.Bare(one.witness().inventory(), one.witness().standing()))
-        .filter(witness -> witness.inventory().timeMillis() >= claim.asOfMillis()).toList();
+    List<ShortProof.Bare> witnesses =
+        full.parse().testimonies().stream()
+            .map(one -> new ShortProof.Bare(one.witness().inventory(), one.witness().standing()))
+            .filter(witness -> witness.inventory().timeMillis() >= claim.asOfMillis())
+            .toList();
     return new ShortProof(hubs, witnesses, claim, answers.queries(), pages, signatures);
   }
 
@@ -121,7 +145,9 @@ private static final int MAX_CURRENCY_BYTES = 768 << 10;
   private List<Bytes> answerAgain(Answers answers, SharedProof proof) throws ApiException {
     List<byte[]> pages = answersAt(answers, proof.frontier(), proof.claim().roster());
     if (pages.size() < answers.queries().size()) {
-      throw new ApiException(503, "The answer is over 16 MiB, or cannot be read here now. Narrow the query, or ask another hub.");
+      throw new ApiException(
+          503,
+          "The answer is over 16 MiB, or cannot be read here now. Narrow the query, or ask another hub.");
     }
     if (!pages.stream().map(Hash::of).toList().equals(answers.hashes())) {
       throw ApiException.badRequest("Those are not this hub's answers at that proof.");
@@ -132,14 +158,16 @@ private static final int MAX_CURRENCY_BYTES = 768 << 10;
   /** The units that a reader is shown by name. */
   private static List<Long> unitsIn(List<Bytes> pages, Roster withoutUnits) {
     Map<Long, String> units = new TreeMap<>();
-    ResultJson render = new ResultJson(new Names(withoutUnits, id -> units.computeIfAbsent(id, _ -> "")), false);
+    ResultJson render =
+        new ResultJson(new Names(withoutUnits, id -> units.computeIfAbsent(id, _ -> "")), false);
     pages.forEach(page -> Answer.decode(page.toArray()).results().forEach(render::utf8));
     return units.keySet().stream().limit(Roster.MAX_UNITS).toList();
   }
 
   private CompletableFuture<Gathered> ask(Wanted wanted) throws ApiException {
     if (!places.tryAcquire()) {
-      throw new ApiException(503, "This hub is waiting for too many confirmations. Try again, or ask another hub.");
+      throw new ApiException(
+          503, "This hub is waiting for too many confirmations. Try again, or ask another hub.");
     }
     CompletableFuture<Gathered> asked = protocol.apply(wanted);
     var _ = asked.whenComplete((_, _) -> places.release());
@@ -175,8 +203,8 @@ private static final int MAX_CURRENCY_BYTES = 768 << 10;
       }
     } catch (IndexBehindException | DamagedException _) {
       return List.of();
-}
-return pages;
+    }
+    return pages;
   }
 
   private static Gathered await(CompletableFuture<Gathered> asked)

@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,6 +20,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Answers;
 import muster.proof.file.Proof;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.merge.Query;
 import muster.protocol.Moment;
@@ -45,7 +45,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final SentProofs sent = new SentProofs();
   private final Supplier<Moment> clock;
   private final SigningKey key;
-private final Moment started;
+  private final Moment started;
   private final PauseWatch pauses;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
@@ -74,7 +74,7 @@ private final Moment started;
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
       Supplier<HubGauges> gauges) {
     this.key = key;
-this.clock = clock;
+    this.clock = clock;
     this.started = clock.get();
     this.pauses = pauses;
     this.index = index;
@@ -152,12 +152,13 @@ this.clock = clock;
   }
 
   @Override
-public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
-return confirming.shorten(picker.named(proof, state()), answers, wait, state().view(), key);
-}
+  public ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException {
+    return confirming.shorten(picker.named(proof, state()), answers, wait, state().view(), key);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     Proof proof = picker.named(hash, state()).claim().proof();
     sent.add(proof);
     return proof.bytes();

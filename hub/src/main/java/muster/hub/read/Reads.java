@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.file.ShortProof;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -10,6 +9,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,8 @@ public interface Reads {
       throws ApiException, InterruptedException;
 
   /** The same answers under a short proof. */
-  ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException;
+  ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException;
 
   /** A proof that a recent reading cited. */
   byte[] proof(Hash hash) throws ApiException;

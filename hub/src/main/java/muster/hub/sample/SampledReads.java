@@ -1,6 +1,5 @@
 package muster.hub.sample;
 
-import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +13,7 @@ import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +46,13 @@ public record SampledReads(Reads reads, Sampler sampler) implements Reads {
   }
 
   @Override
-public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
-return reads.shorten(proof, answers, wait);
-}
+  public ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException {
+    return reads.shorten(proof, answers, wait);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     return reads.proof(hash);
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import muster.proof.file.ShortProof;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -11,6 +10,7 @@ import muster.client.read.Reading;
 import muster.hub.read.Reads;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
 
@@ -42,12 +42,13 @@ class StartingHub implements Reads {
   }
 
   @Override
-public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
+  public ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException {
     throw starting();
-}
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     throw starting();
   }
 

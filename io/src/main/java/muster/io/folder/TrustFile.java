@@ -74,7 +74,10 @@ public final class TrustFile {
       throw unusable(file, "pins a roster, but not as {\"size\": RECORDS, \"root\": HEX}");
     }
     String hubs = pin.path("hubs").asText();
-return new Trust(Hash.fromHex(cluster), new Entry(UnitId.ROSTER, size.intValue(), Hash.fromHex(root)), hubs.matches(HASH) ? Hash.fromHex(hubs) : null);
+    return new Trust(
+        Hash.fromHex(cluster),
+        new Entry(UnitId.ROSTER, size.intValue(), Hash.fromHex(root)),
+        hubs.matches(HASH) ? Hash.fromHex(hubs) : null);
   }
 
   /** The content of the file for a cluster. */
@@ -90,11 +93,11 @@ return new Trust(Hash.fromHex(cluster), new Entry(UnitId.ROSTER, size.intValue()
             .put("cluster", trust.cluster().hex());
     if (pin != null) {
       json.putObject("roster").put("size", pin.size()).put("root", pin.root().hex());
-}
-Hash hubs = trust.hubs();
-if (hubs != null) {
-json.withObjectProperty("roster").put("hubs", hubs.hex());
-}
+    }
+    Hash hubs = trust.hubs();
+    if (hubs != null) {
+      json.withObjectProperty("roster").put("hubs", hubs.hex());
+    }
     return (json + "\n").getBytes(UTF_8);
   }
 

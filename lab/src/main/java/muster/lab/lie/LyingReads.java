@@ -1,6 +1,5 @@
 package muster.lab.lie;
 
-import muster.proof.file.ShortProof;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +19,7 @@ import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Label;
 import muster.proof.file.Proof;
+import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.merge.Query;
 import muster.protocol.replica.Branch;
@@ -62,12 +62,13 @@ public final class LyingReads implements Reads {
   }
 
   @Override
-public ShortProof shorten(Hash proof, Answers answers, Duration wait) throws ApiException, InterruptedException {
-return real.shorten(proof, answers, wait);
-}
+  public ShortProof shorten(Hash proof, Answers answers, Duration wait)
+      throws ApiException, InterruptedException {
+    return real.shorten(proof, answers, wait);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     return real.proof(hash);
   }
 

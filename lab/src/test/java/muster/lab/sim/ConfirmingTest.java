@@ -1,16 +1,9 @@
 package muster.lab.sim;
 
-import java.util.ArrayList;
-import muster.proof.file.HubRoster;
-import muster.proof.file.Proof;
-import muster.proof.file.ShortClaim;
-import muster.proof.roster.Roster;
-import muster.protocol.confirm.ShortClaims;
-import muster.protocol.view.Holdings;
-import muster.protocol.wire.ConfirmMessage;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -23,18 +16,25 @@ import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
 import muster.proof.file.Confirmation;
+import muster.proof.file.HubRoster;
+import muster.proof.file.Proof;
+import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.confirm.Gathered;
+import muster.protocol.confirm.ShortClaims;
 import muster.protocol.confirm.Wanted;
 import muster.protocol.node.Event;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
+import muster.protocol.view.Holdings;
 import muster.protocol.view.SyncStatus;
+import muster.protocol.wire.ConfirmMessage;
 import org.junit.jupiter.api.Test;
 
 /** Hubs ask each other for confirmations, in virtual time. One hub may be down, and one may lie. */
@@ -180,14 +180,17 @@ class ConfirmingTest {
     stage.awaitSaved(stage.unit(1));
     stage.run(3_000);
     Proof current = Prover.prove(stage.view(0), stage.hub(0).now(), Long.MAX_VALUE).proof();
-    ShortClaim claim = ShortClaims.of(stage.view(0).holdings(), current.frontier(), shortening(current));
+    ShortClaim claim =
+        ShortClaims.of(stage.view(0).holdings(), current.frontier(), shortening(current));
     var redated = new ShortClaim(stale.frontier().root(), claim.asOfMillis(), 0, claim.names());
 
     assertThat(claim.names()).containsValue("u1");
     assertThat(shorten(current.frontier(), current, claim).confirmations()).hasSize(1);
     assertThat(shorten(stale.frontier(), current, redated).confirmations()).isEmpty();
     assertThat(shorten(stale.frontier(), stale, redated).confirmations()).isEmpty();
-    assertThatThrownBy(() -> ShortClaims.of(stage.view(0).holdings(), stale.frontier(), shortening(current))).hasMessageContaining("not those that it signed");
+    assertThatThrownBy(
+            () -> ShortClaims.of(stage.view(0).holdings(), stale.frontier(), shortening(current)))
+        .hasMessageContaining("not those that it signed");
   }
 
   @Test
@@ -199,18 +202,26 @@ class ConfirmingTest {
     List<Entry> entries = new ArrayList<>(proof.frontier().entries());
     entries.add(Objects.requireNonNull(held.prefixAt(held.ordinalOf(stage.unit(1).id), 1)));
 
-    assertThatThrownBy(() -> ShortClaims.of(held, Frontier.of(entries), shortening(proof))).hasMessageContaining("prefix of another");
+    assertThatThrownBy(() -> ShortClaims.of(held, Frontier.of(entries), shortening(proof)))
+        .hasMessageContaining("prefix of another");
   }
 
   private ConfirmMessage.Shortening shortening(Proof witnessed) {
-    return new ConfirmMessage.Shortening(Objects.requireNonNull(witnessed.layout()).currency(), List.of(stage.unit(1).id));
+    return new ConfirmMessage.Shortening(
+        Objects.requireNonNull(witnessed.layout()).currency(), List.of(stage.unit(1).id));
   }
 
   private Gathered shorten(Frontier frontier, Proof witnessed, ShortClaim claim) {
     Roster roster = stage.view(0).roster();
     var answers = new Answers(List.of(Bytes.of(TOTAL.encode())), List.of(answer(0, frontier)));
     Hash digest = claim.digest(HubRoster.rootOf(roster), answers);
-    stage.hub(0).handle(new Event.ConfirmationsWanted(++tickets, new Wanted(roster, frontier, answers, 1, WAIT_MILLIS, shortening(witnessed), digest)));
+    stage
+        .hub(0)
+        .handle(
+            new Event.ConfirmationsWanted(
+                ++tickets,
+                new Wanted(
+                    roster, frontier, answers, 1, WAIT_MILLIS, shortening(witnessed), digest)));
     return outcome(0, tickets);
   }
 

@@ -125,7 +125,9 @@ public final class Checker {
     Roster roster = proof.rosters().roster();
     Hash digest = Answers.of(file.reads()).digest(proof.frontier().root());
     List<HubInfo> confirmers = signers(file.confirmations(), roster, digest);
-    MalformedException.require(confirmers.stream().noneMatch(hub -> hub.key().equals(attester.key())), "a hub confirms its own answer");
+    MalformedException.require(
+        confirmers.stream().noneMatch(hub -> hub.key().equals(attester.key())),
+        "a hub confirms its own answer");
     int needed = Confirmation.needed(roster, attester);
     MalformedException.require(
         confirmers.size() >= needed,
@@ -137,8 +139,12 @@ public final class Checker {
   static List<HubInfo> signers(List<Confirmation> signatures, Roster roster, Hash digest) {
     List<HubInfo> signers = new ArrayList<>();
     for (Confirmation one : signatures) {
-      MalformedException.require(signers.isEmpty() || signers.getLast().id() < one.hub(), "confirmations are repeated or out of order");
-      MalformedException.require(one.holds(roster, digest), "a confirmation is not a serving hub's, or not of these answers");
+      MalformedException.require(
+          signers.isEmpty() || signers.getLast().id() < one.hub(),
+          "confirmations are repeated or out of order");
+      MalformedException.require(
+          one.holds(roster, digest),
+          "a confirmation is not a serving hub's, or not of these answers");
       signers.add(roster.hubs().get(one.hub()));
     }
     return List.copyOf(signers);

@@ -1,8 +1,8 @@
 package muster.proof.check;
 
+import java.util.List;
 import muster.proof.file.ProofContents;
 import muster.proof.roster.Roster;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,7 +24,8 @@ public record ShortVerdict(ShortProof proof, Roster roster, List<HubInfo> signer
     requireWitnesses(proof, roster);
     Hash digest = proof.claim().digest(roster.entry().root(), proof.hashedAnswers());
     List<HubInfo> signers = Checker.signers(proof.signatures(), roster, digest);
-    MalformedException.require(signers.size() > roster.quorum().liars(),
+    MalformedException.require(
+        signers.size() > roster.quorum().liars(),
         "it has only %d of %d signatures".formatted(signers.size(), roster.quorum().liars() + 1));
     if (trust.roster() != null) {
       requirePinned(roster, trust.hubs());
@@ -40,20 +41,25 @@ public record ShortVerdict(ShortProof proof, Roster roster, List<HubInfo> signer
       Inventory inventory = witness.inventory();
       MalformedException.require(inventory.hub() > last, "witnesses are repeated or out of order");
       last = inventory.hub();
-      MalformedException.require(quorum.contains(last)
+      MalformedException.require(
+          quorum.contains(last)
               && inventory.standing().equals(witness.standing().hash())
               && inventory.verifies(roster.cluster(), roster.hubs().get(last).key()),
           "hub " + last + " is not in service, or did not sign its inventory");
-      MalformedException.require(!witness.standing().lost() && witness.standing().settledEpoch() == quorum.epoch()
+      MalformedException.require(
+          !witness.standing().lost()
+              && witness.standing().settledEpoch() == quorum.epoch()
               && inventory.timeMillis() >= proof.claim().asOfMillis(),
           "hub " + last + " is no witness of these hubs at that time");
     }
-    MalformedException.require(proof.witnesses().size() >= quorum.witnesses(),
+    MalformedException.require(
+        proof.witnesses().size() >= quorum.witnesses(),
         "it has only %d of %d witnesses".formatted(proof.witnesses().size(), quorum.witnesses()));
   }
 
   private static void requirePinned(Roster roster, @Nullable Hash pinned) {
-    MalformedException.require(pinned != null, "the pin is from before short proofs, so pin again from a full proof");
+    MalformedException.require(
+        pinned != null, "the pin is from before short proofs, so pin again from a full proof");
     Peaks prefix = Peaks.EMPTY;
     for (FieldRecord record : roster.records()) {
       prefix = prefix.append(record.leafHash());
@@ -61,6 +67,7 @@ public record ShortVerdict(ShortProof proof, Roster roster, List<HubInfo> signer
         return;
       }
     }
-    throw new MalformedException("it lacks the pinned roster's hubs, so its signers and witnesses may have been retired");
+    throw new MalformedException(
+        "it lacks the pinned roster's hubs, so its signers and witnesses may have been retired");
   }
 }

@@ -1,15 +1,15 @@
 package muster.proof.check;
 
-import muster.proof.file.HubRoster;
-import muster.proof.roster.Roster;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.HubRoster;
 import muster.proof.file.Label;
 import muster.proof.log.Entry;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -38,13 +38,22 @@ public record HubRoster(Head head, List<Placed> records) {
 
   /** {@code seal} is at the roster's size or beyond, and {@code nodes} reach as far as it does. */
   public static HubRoster of(Roster roster, Seal seal, TreeNodes nodes) {
-    return new HubRoster(seal.head(), positionsIn(roster)
-        .mapToObj(at -> new Placed(at, roster.records().get(at), LogProofs.inclusion(seal.over(nodes), at, seal.head().size()))).toList());
+    return new HubRoster(
+        seal.head(),
+        positionsIn(roster)
+            .mapToObj(at ->
+                new Placed(
+                    at,
+                    roster.records().get(at),
+                    LogProofs.inclusion(seal.over(nodes), at, seal.head().size())))
+            .toList());
   }
 
   /** Names all such records of a roster: the root of a log that has only them. */
   public static Hash rootOf(Roster roster) {
-    return HashTree.of(positionsIn(roster).mapToObj(at -> roster.records().get(at).leafHash()).toList()).root();
+    return HashTree.of(
+            positionsIn(roster).mapToObj(at -> roster.records().get(at).leafHash()).toList())
+        .root();
   }
 
   static HubRoster read(Decoder in) {
@@ -63,12 +72,18 @@ public record HubRoster(Head head, List<Placed> records) {
    */
   public Roster fold(Hash cluster) {
     List<FieldRecord> all = records.stream().map(Placed::record).toList();
-    MalformedException.require(!all.isEmpty() && all.getFirst().leafHash().equals(cluster), "the proof is from another cluster");
-    MalformedException.require(head.unit() == UnitId.ROSTER && Roster.of(all.subList(0, 1)).signed(head), "the authority did not sign the roster");
+    MalformedException.require(
+        !all.isEmpty() && all.getFirst().leafHash().equals(cluster),
+        "the proof is from another cluster");
+    MalformedException.require(
+        head.unit() == UnitId.ROSTER && Roster.of(all.subList(0, 1)).signed(head),
+        "the authority did not sign the roster");
     long last = -1;
     for (Placed one : records) {
-      MalformedException.require(one.position > last
-          && HashTree.rootFromPath(one.record.leafHash(), one.position, head.size(), one.path).equals(head.root()),
+      MalformedException.require(
+          one.position > last
+              && HashTree.rootFromPath(one.record.leafHash(), one.position, head.size(), one.path)
+                  .equals(head.root()),
           "a record about hubs is not in its place in the roster");
       last = one.position;
     }
@@ -76,14 +91,17 @@ public record HubRoster(Head head, List<Placed> records) {
   }
 
   private static IntStream positionsIn(Roster roster) {
-    return IntStream.range(0, roster.records().size()).filter(at -> isAboutHubs(roster.records().get(at)));
+    return IntStream.range(0, roster.records().size())
+        .filter(at -> isAboutHubs(roster.records().get(at)));
   }
 
   private static boolean isAboutHubs(FieldRecord record) {
     try {
       RosterChange change = RosterChange.from(record);
-      return change instanceof RosterChange.Genesis || change instanceof RosterChange.ChangeHubs
-          || change instanceof RosterChange.SetHub || change instanceof RosterChange.SetMaxAge;
+      return change instanceof RosterChange.Genesis
+          || change instanceof RosterChange.ChangeHubs
+          || change instanceof RosterChange.SetHub
+          || change instanceof RosterChange.SetMaxAge;
     } catch (MalformedException _) {
       return false;
     }

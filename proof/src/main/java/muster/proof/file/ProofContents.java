@@ -1,16 +1,16 @@
 package muster.proof.file;
 
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
-import muster.proof.roster.Roster;
-import java.util.List;
-import java.util.Map;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
+import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +32,11 @@ public record ProofContents(
    *
    * @param rootAt the root of an entry's prefix of some size
    */
-  public static ProofContents over(Bytes currency, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
-    return Decoder.whole(currency.toArray(), in -> ProofReader.readOver(in, roster, frontier, rootAt));
+  public static ProofContents over(
+      Bytes currency, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
+    return Decoder.whole(
+        currency.toArray(), in -> ProofReader.readOver(in, roster, frontier, rootAt));
   }
-
 
   /**
    * One entry of the frontier.

@@ -77,9 +77,9 @@ public record ProofFile(Proof proof, List<Attested> reads, List<Confirmation> co
 
   public static ProofFile read(Decoder in) {
     byte[] magic = in.raw(Math.min(in.remaining(), MAGIC.length));
-MalformedException.require(!ShortProof.startsWith(magic), "this is a short proof, which does not list its frontier");
-MalformedException.require(Arrays.equals(magic, MAGIC),
-        "this is not a Muster proof file");
+    MalformedException.require(
+        !ShortProof.startsWith(magic), "this is a short proof, which does not list its frontier");
+    MalformedException.require(Arrays.equals(magic, MAGIC), "this is not a Muster proof file");
     int version = in.u8();
     MalformedException.require(
         version == ONE_HUB_VERSION || version == CONFIRMED_VERSION,

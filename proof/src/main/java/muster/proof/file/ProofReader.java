@@ -1,12 +1,11 @@
 package muster.proof.file;
 
-import java.util.function.BiFunction;
-import muster.proof.roster.UnitInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import muster.proof.claim.Inventory;
 import muster.proof.claim.Standing;
 import muster.proof.codec.Decoder;
@@ -21,6 +20,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import muster.proof.tree.Tiles;
 import org.jspecify.annotations.Nullable;
@@ -63,41 +63,60 @@ final class ProofReader {
     List<List<FieldRecord>> branches =
         in.list(Roster.MAX_BRANCHES, _ -> in.list(MAX_ROSTER_RECORDS, FieldRecord::read));
     List<Outline> outlines = in.list(Frontier.MAX_ENTRIES, _ -> outline());
-    return witnessed(cluster, branches, outlines.size(), Roster.MAX_HUBS, (place, cuts) -> fold(place, outlines.get(place), cuts));
+    return witnessed(
+        cluster,
+        branches,
+        outlines.size(),
+        Roster.MAX_HUBS,
+        (place, cuts) -> fold(place, outlines.get(place), cuts));
   }
 
   /** See {@link ProofContents#over}. */
-  static ProofContents readOver(Decoder in, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
+  static ProofContents readOver(
+      Decoder in, Roster roster, Frontier frontier, BiFunction<Entry, Long, Hash> rootAt) {
     List<Entry> entries = frontier.entries();
-    return new ProofReader(in).witnessed(roster.cluster(), List.of(), entries.size(), roster.hubs().size(), (place, cuts) -> {
-      Entry entry = entries.get(place);
-      UnitInfo unit = roster.unit(entry.unit());
-      Entry cutOff = unit == null ? null : unit.cutOff();
-      List<Long> listed = cutOff != null && cutOff.size() > 0 && cutOff.size() < entry.size() ? List.of(cutOff.size()) : List.of();
-      Map<Long, Entry> prefixes = new HashMap<>();
-      prefixes.put(0L, Entry.empty(entry.unit()));
-      prefixes.put(entry.size(), entry);
-      for (long cut : cuts.of(place, entry.size(), listed)) {
-        prefixes.put(cut, new Entry(entry.unit(), cut, rootAt.apply(entry, cut)));
-      }
-      return new Log(entry, null, prefixes);
-    });
+    return new ProofReader(in)
+        .witnessed(
+            roster.cluster(),
+            List.of(),
+            entries.size(),
+            roster.hubs().size(),
+            (place, cuts) -> {
+              Entry entry = entries.get(place);
+              UnitInfo unit = roster.unit(entry.unit());
+              Entry cutOff = unit == null ? null : unit.cutOff();
+              List<Long> listed =
+                  cutOff != null && cutOff.size() > 0 && cutOff.size() < entry.size()
+                      ? List.of(cutOff.size())
+                      : List.of();
+              Map<Long, Entry> prefixes = new HashMap<>();
+              prefixes.put(0L, Entry.empty(entry.unit()));
+              prefixes.put(entry.size(), entry);
+              for (long cut : cuts.of(place, entry.size(), listed)) {
+                prefixes.put(cut, new Entry(entry.unit(), cut, rootAt.apply(entry, cut)));
+              }
+              return new Log(entry, null, prefixes);
+            });
   }
 
   /** Reads on from the anchor. {@code logAt} is asked for each place, in order. */
-  private ProofContents witnessed(Hash cluster, List<List<FieldRecord>> branches, int entryCount, int maxHubs, BiFunction<Integer, Cuts, Log> logAt) {
+  private ProofContents witnessed(
+      Hash cluster,
+      List<List<FieldRecord>> branches,
+      int entryCount,
+      int maxHubs,
+      BiFunction<Integer, Cuts, Log> logAt) {
     Anchor anchor = in.optional(Anchor::read);
     Map<Hash, Standing> standings = new HashMap<>();
     in.list(Roster.MAX_HUBS, Standing::read).forEach(s -> standings.put(s.hash(), s));
     int maxWitnesses = Proof.MAX_WITNESSED_ENTRIES / Math.max(1, entryCount);
     List<Offer> offers =
-        in.list(
-            Math.min(maxHubs, maxWitnesses), _ -> offer(entryCount, anchor != null));
+        in.list(Math.min(maxHubs, maxWitnesses), _ -> offer(entryCount, anchor != null));
 
     Cuts cuts = new Cuts(offers.stream().map(Offer::below).toArray(long[][]::new));
     List<Log> logs = new ArrayList<>(entryCount);
-while (logs.size() < entryCount) {
-logs.add(logAt.apply(logs.size(), cuts));
+    while (logs.size() < entryCount) {
+      logs.add(logAt.apply(logs.size(), cuts));
     }
     List<Entry> entries = logs.stream().map(Log::entry).toList();
     Frontier frontier = Frontier.of(entries);

@@ -16,14 +16,18 @@ import muster.proof.roster.Roster;
  * @param lackedCutOffs of how many revoked units the frontier lacks the cut-off
  * @param names by id, the units that the answers mention
  */
-public record ShortClaim(Hash stateRoot, long asOfMillis, int lackedCutOffs, SortedMap<Long, String> names) {
+public record ShortClaim(
+    Hash stateRoot, long asOfMillis, int lackedCutOffs, SortedMap<Long, String> names) {
   private static final int MAX_NAME_BYTES = 300;
 
   static ShortClaim read(Decoder in) {
-    ShortClaim claim = new ShortClaim(Hash.read(in), in.i64(), in.count(Roster.MAX_UNITS), new TreeMap<>());
+    ShortClaim claim =
+        new ShortClaim(Hash.read(in), in.i64(), in.count(Roster.MAX_UNITS), new TreeMap<>());
     for (int left = in.count(Roster.MAX_UNITS); left > 0; left--) {
       long unit = in.varint();
-      MalformedException.require(claim.names.isEmpty() || claim.names.lastKey() < unit, "names are repeated or out of order");
+      MalformedException.require(
+          claim.names.isEmpty() || claim.names.lastKey() < unit,
+          "names are repeated or out of order");
       claim.names.put(unit, in.text(MAX_NAME_BYTES));
     }
     return claim;

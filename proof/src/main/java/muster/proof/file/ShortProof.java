@@ -20,7 +20,13 @@ import muster.proof.roster.Roster;
  * @param answers one for each query
  * @param signatures in order of hub
  */
-public record ShortProof(HubRoster hubs, List<Bare> witnesses, ShortClaim claim, List<Bytes> queries, List<Bytes> answers, List<Confirmation> signatures) {
+public record ShortProof(
+    HubRoster hubs,
+    List<Bare> witnesses,
+    ShortClaim claim,
+    List<Bytes> queries,
+    List<Bytes> answers,
+    List<Confirmation> signatures) {
   public static final int MAX_BYTES = 64 << 20;
   public static final int MAGIC_BYTES = 8;
 
@@ -65,7 +71,10 @@ public record ShortProof(HubRoster hubs, List<Bare> witnesses, ShortClaim claim,
     Encoder out = new Encoder().raw(MAGIC).u8(VERSION);
     hubs.write(out);
     claim.write(out.list(witnesses, Bare::write));
-    return out.list(queries, Bytes::write).list(answers, Bytes::write).list(signatures, Confirmation::write).toByteArray();
+    return out.list(queries, Bytes::write)
+        .list(answers, Bytes::write)
+        .list(signatures, Confirmation::write)
+        .toByteArray();
   }
 
   public Answers hashedAnswers() {

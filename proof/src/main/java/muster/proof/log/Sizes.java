@@ -1,5 +1,6 @@
 package muster.proof.log;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;
@@ -64,6 +65,9 @@ public final class Sizes {
   private final int[] offsets;
   private final long sum;
   private final long copiedOffsets;
+
+  /** The last sizes that these were found to be within. */
+  private volatile @Nullable WeakReference<Sizes> bound;
 
   private Sizes(Base base, long[] marks, int[] ranks, int[] offsets, long sum, long copiedOffsets) {
     this.base = base;
@@ -218,7 +222,20 @@ public final class Sizes {
     return compare(other, false, new long[1]);
   }
 
-  /** By how much they are, in all. */
+  /** Whether none is larger. Asking again costs nothing if so. */
+  public boolean isWithin(Sizes other) {
+    WeakReference<Sizes> known = bound;
+    if (equals(other) || (known != null && known.refersTo(other))) {
+      return true;
+    }
+    boolean within = above(other).isEmpty();
+    if (within) {
+      bound = new WeakReference<>(other);
+    }
+    return within;
+  }
+
+  /** By how much these are larger, in all. */
   public long excessOver(Sizes other) {
     long[] excess = new long[1];
     compare(other, false, excess);

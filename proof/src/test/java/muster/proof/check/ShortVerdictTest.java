@@ -1,5 +1,8 @@
 package muster.proof.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +26,6 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.tree.HashTree;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** Each forgery is properly signed, by the keys that the forger is taken to have. */
 class ShortVerdictTest {
@@ -36,32 +37,40 @@ class ShortVerdictTest {
   private final Trust unpinned = new Trust(cluster.id, null);
 
   /** Hubs 0 and 1 have made way for 6 and 7. */
-  private final TestLog changed = cluster.rosterLog.plus(new RosterChange.ChangeHubs(
-      List.of(TestCluster.newHub(6), TestCluster.newHub(7)), List.of(0, 1), 1, 1, false));
+  private final TestLog changed =
+      cluster.rosterLog.plus(
+          new RosterChange.ChangeHubs(
+              List.of(TestCluster.newHub(6), TestCluster.newHub(7)), List.of(0, 1), 1, 1, false));
 
   private final Roster present = Roster.of(changed.records());
   private final HubRoster whole = HubRoster.of(present, changed.seal(), changed.tree());
-  private final HubRoster withoutTheChange = new HubRoster(whole.head(), whole.records().subList(0, 1));
+  private final HubRoster withoutTheChange =
+      new HubRoster(whole.head(), whole.records().subList(0, 1));
 
   @Test
   void anHonestOnePassesWithAnyEarlierPinAndWithNoByteAltered() {
     byte[] file = proof(whole, 1, SERVING, 3, 7).toBytes();
 
     for (Trust trust : List.of(unpinned, Trust.pinning(cluster.roster), Trust.pinning(present))) {
-      assertThat(ShortVerdict.of(ShortProof.fromBytes(file), trust).signers()).extracting(HubInfo::name).containsExactly("h3", "h7");
+      assertThat(ShortVerdict.of(ShortProof.fromBytes(file), trust).signers())
+          .extracting(HubInfo::name)
+          .containsExactly("h3", "h7");
     }
     for (int i = 0; i < file.length; i++) {
       byte[] altered = file.clone();
       altered[i] ^= (byte) (1 << (i % 8));
-      assertThatThrownBy(() -> ShortVerdict.of(ShortProof.fromBytes(altered), unpinned)).isInstanceOf(MalformedException.class);
+      assertThatThrownBy(() -> ShortVerdict.of(ShortProof.fromBytes(altered), unpinned))
+          .isInstanceOf(MalformedException.class);
     }
   }
 
   @Test
   void itsSizeDoesNotGrowWithTheUnits() {
-    List<Integer> sizes = Stream.of(cluster, new TestCluster("crowd", 6, 2_000, 1, 1, ReleaseLevel.V0_3))
-        .map(each -> HubRoster.of(each.roster, each.rosterLog.seal(), each.rosterLog.tree()))
-        .map(hubs -> proof(hubs, 0, List.of(0, 1, 2, 3), 0, 1).toBytes().length).toList();
+    List<Integer> sizes =
+        Stream.of(cluster, new TestCluster("crowd", 6, 2_000, 1, 1, ReleaseLevel.V0_3))
+            .map(each -> HubRoster.of(each.roster, each.rosterLog.seal(), each.rosterLog.tree()))
+            .map(hubs -> proof(hubs, 0, List.of(0, 1, 2, 3), 0, 1).toBytes().length)
+            .toList();
 
     assertThat(sizes.getLast()).isEqualTo(sizes.getFirst());
   }
@@ -75,7 +84,10 @@ class ShortVerdictTest {
 
   @Test
   void twoRetiredKeysCannotLeaveOutTheirRetirement() {
-    assertFails(proof(withoutTheChange, 1, List.of(2, 3, 4, 5), 0, 1), unpinned, "no witness of these hubs");
+    assertFails(
+        proof(withoutTheChange, 1, List.of(2, 3, 4, 5), 0, 1),
+        unpinned,
+        "no witness of these hubs");
     assertFails(proof(withoutTheChange, 0, List.of(0, 1), 0, 1), unpinned, "2 of 4 witnesses");
     assertFails(proof(withoutTheChange, 0, List.of(0, 0, 1, 1), 0, 1), unpinned, "repeated");
   }
@@ -98,16 +110,32 @@ class ShortVerdictTest {
 
   private ShortProof proof(HubRoster hubs, int epoch, List<Integer> witnesses, int... signers) {
     Standing standing = Standing.sound(epoch == 0 ? cluster.roster : present);
-    List<ShortProof.Bare> bare = witnesses.stream()
-        .map(hub -> new ShortProof.Bare(cluster.witness(hub, 1_000, standing, Frontier.of(List.of())).inventory(), standing)).toList();
-    return signed(hubs, bare, new ShortClaim(Hash.ZERO, 1_000, 0, new TreeMap<>(Map.of(9L, "u9"))), signers);
+    List<ShortProof.Bare> bare =
+        witnesses.stream()
+            .map(hub ->
+                new ShortProof.Bare(
+                    cluster.witness(hub, 1_000, standing, Frontier.of(List.of())).inventory(),
+                    standing))
+            .toList();
+    return signed(
+        hubs, bare, new ShortClaim(Hash.ZERO, 1_000, 0, new TreeMap<>(Map.of(9L, "u9"))), signers);
   }
 
-  private ShortProof signed(HubRoster hubs, List<ShortProof.Bare> witnesses, ShortClaim claim, int... signers) {
-    Hash root = HashTree.of(hubs.records().stream().map(one -> one.record().leafHash()).toList()).root();
-    Hash digest = claim.digest(root, new Answers(QUERIES, List.of(Hash.of(ANSWERS.getFirst().toArray()))));
-    return new ShortProof(hubs, witnesses, claim, QUERIES, ANSWERS,
-        Arrays.stream(signers).mapToObj(hub -> Confirmation.sign(cluster.id, TestCluster.key("h" + hub), hub, digest)).toList());
+  private ShortProof signed(
+      HubRoster hubs, List<ShortProof.Bare> witnesses, ShortClaim claim, int... signers) {
+    Hash root =
+        HashTree.of(hubs.records().stream().map(one -> one.record().leafHash()).toList()).root();
+    Hash digest =
+        claim.digest(root, new Answers(QUERIES, List.of(Hash.of(ANSWERS.getFirst().toArray()))));
+    return new ShortProof(
+        hubs,
+        witnesses,
+        claim,
+        QUERIES,
+        ANSWERS,
+        Arrays.stream(signers)
+            .mapToObj(hub -> Confirmation.sign(cluster.id, TestCluster.key("h" + hub), hub, digest))
+            .toList());
   }
 
   private static void assertFails(ShortProof proof, Trust trust, String reason) {

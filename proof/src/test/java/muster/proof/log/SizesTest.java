@@ -82,6 +82,7 @@ class SizesTest {
     long[] right = Arrays.copyOf(b.plain, count);
     int[] above = IntStream.range(0, count).filter(at -> left[at] > right[at]).toArray();
     assertThat(a.sparse.above(b.sparse).stream().toArray()).isEqualTo(above);
+    assertThat(a.sparse.isWithin(b.sparse)).isEqualTo(above.length == 0);
     assertThat(a.sparse.excessOver(b.sparse))
         .isEqualTo(Arrays.stream(above).mapToLong(at -> left[at] - right[at]).sum());
     assertThat(a.sparse.differences(b.sparse).stream().toArray())

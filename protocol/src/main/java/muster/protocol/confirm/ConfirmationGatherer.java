@@ -129,7 +129,9 @@ public final class ConfirmationGatherer {
       this.ticket = ticket;
       this.wanted = wanted;
       this.digest = wanted.digest();
-      this.request = Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries()).with(wanted.shortening());
+      this.request =
+          Confirm.bySizes(id, wanted.frontier(), wanted.answers().queries())
+              .with(wanted.shortening());
       this.sizes = request.sizes();
       this.endMillis = turn.millis() + wanted.waitMillis();
     }
@@ -190,7 +192,9 @@ public final class ConfirmationGatherer {
       peers.send(
           peer,
           toldInFull.contains(peer.hub())
-              ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries()).with(wanted.shortening()) : request);
+              ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries())
+                  .with(wanted.shortening())
+              : request);
     }
 
     private List<Peer> askNext(int count) {

@@ -1,16 +1,15 @@
 package muster.protocol.confirm;
 
-import muster.proof.file.HubRoster;
-import java.util.function.Function;
-import muster.proof.file.ShortClaim;
-import muster.protocol.wire.ConfirmMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Answers;
+import muster.proof.file.HubRoster;
+import muster.proof.file.ShortClaim;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.merge.Answer;
@@ -18,6 +17,7 @@ import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.protocol.prove.Prover;
 import muster.protocol.view.Holdings;
+import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.ConfirmMessage.Confirm;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +46,12 @@ public final class Recheck {
   private @Nullable Frontier frontier;
   private @Nullable Roster roster;
   private Function<Answers, Hash> digestOf;
-private State state = State.OPEN;
+  private State state = State.OPEN;
 
   Recheck(Confirm request, Holdings held) {
     this.request = request;
     this.held = held;
-this.digestOf = answers -> answers.digest(request.stateRoot());
+    this.digestOf = answers -> answers.digest(request.stateRoot());
   }
 
   /** Answers one more query, and says whether any is left. No request makes it throw. */
@@ -67,12 +67,12 @@ this.digestOf = answers -> answers.digest(request.stateRoot());
       }
       if (roster == null) {
         roster = Prover.rosterAt(held, frontier);
-ConfirmMessage.Shortening shortening = request.shortening();
-if (shortening != null) {
-ShortClaim claim = ShortClaims.of(held, frontier, shortening);
-Hash hubs = HubRoster.rootOf(roster);
-digestOf = answers -> claim.digest(hubs, answers);
-}
+        ConfirmMessage.Shortening shortening = request.shortening();
+        if (shortening != null) {
+          ShortClaim claim = ShortClaims.of(held, frontier, shortening);
+          Hash hubs = HubRoster.rootOf(roster);
+          digestOf = answers -> claim.digest(hubs, answers);
+        }
       }
       if (hashes.size() < queries.size()) {
         Query query = Query.decode(queries.get(hashes.size()).toArray());

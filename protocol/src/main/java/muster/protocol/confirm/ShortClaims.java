@@ -31,7 +31,14 @@ public final class ShortClaims {
     MalformedException.require(Roster.choose(branches) != null, "the roster is forked");
     Roster roster = Roster.governing(branches, frontier);
     requireTrueForks(held, frontier);
-    Currency currency = Currency.of(ProofContents.over(asked.currency(), roster, frontier, (entry, size) -> branchWith(held, entry).rootAt(size)), roster);
+    Currency currency =
+        Currency.of(
+            ProofContents.over(
+                asked.currency(),
+                roster,
+                frontier,
+                (entry, size) -> branchWith(held, entry).rootAt(size)),
+            roster);
     Long asOfMillis = currency.asOfMillis();
     if (asOfMillis == null) {
       throw new MalformedException("the frontier is not shown to be current");
@@ -52,8 +59,10 @@ public final class ShortClaims {
     for (int first = 0; first < frontier.entries().size(); ) {
       long unit = frontier.entries().get(first).unit();
       List<Entry> tips = frontier.entriesOf(unit);
-      MalformedException.require(tips.size() == 1
-          || (tips.size() <= held.branches(unit).size() && tips.stream().noneMatch(tip -> hasPrefixAmong(held, tip, tips))),
+      MalformedException.require(
+          tips.size() == 1
+              || (tips.size() <= held.branches(unit).size()
+                  && tips.stream().noneMatch(tip -> hasPrefixAmong(held, tip, tips))),
           "an entry is a prefix of another");
       first += tips.size();
     }
@@ -61,7 +70,8 @@ public final class ShortClaims {
 
   private static boolean hasPrefixAmong(Holdings held, Entry tip, List<Entry> others) {
     Branch branch = branchWith(held, tip);
-    return others.stream().anyMatch(other -> other.size() < tip.size() && branch.holds(other.size(), other.root()));
+    return others.stream()
+        .anyMatch(other -> other.size() < tip.size() && branch.holds(other.size(), other.root()));
   }
 
   private static Branch branchWith(Holdings held, Entry entry) {

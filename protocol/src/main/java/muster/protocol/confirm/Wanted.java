@@ -1,11 +1,11 @@
 package muster.protocol.confirm;
 
 import muster.proof.crypto.Hash;
-import muster.protocol.wire.ConfirmMessage;
-import org.jspecify.annotations.Nullable;
 import muster.proof.file.Answers;
 import muster.proof.log.Frontier;
 import muster.proof.roster.Roster;
+import muster.protocol.wire.ConfirmMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers that this hub has given, and for which a reader wants other hubs' signatures.
@@ -16,7 +16,13 @@ import muster.proof.roster.Roster;
  * @param digest what they are to sign
  */
 public record Wanted(
-    Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis, ConfirmMessage.@Nullable Shortening shortening, Hash digest) {
+    Roster roster,
+    Frontier frontier,
+    Answers answers,
+    int needed,
+    long waitMillis,
+    ConfirmMessage.@Nullable Shortening shortening,
+    Hash digest) {
   /** For a full proof. */
   public Wanted(Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis) {
     this(roster, frontier, answers, needed, waitMillis, null, answers.digest(frontier.root()));

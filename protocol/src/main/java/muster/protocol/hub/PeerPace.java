@@ -30,6 +30,6 @@ final class PeerPace {
   }
 
   private static boolean isWithin(Sizes held, Sizes listed) {
-    return held.sum() <= listed.sum() && held.excessOver(listed) == 0;
+    return held.sum() <= listed.sum() && held.isWithin(listed);
   }
 }

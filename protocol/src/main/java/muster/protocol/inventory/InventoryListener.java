@@ -171,9 +171,12 @@ public final class InventoryListener {
     }
     peers.heard(peer);
     Moment after = echoed == null ? null : madeAfter(peer, report.echo(), echoed.madeAt());
-    witnesses.add(
-        new ReceivedInventory(statement, sizes, spelled, report.echo(), echoed, after, turn.now()),
-        ledger.roster().maxAgeMillis());
+    var received =
+        new ReceivedInventory(statement, sizes, spelled, report.echo(), echoed, after, turn.now());
+    if (base != null) {
+      received.grewFrom(base);
+    }
+    witnesses.add(received, ledger.roster().maxAgeMillis());
     announcer.requests().heardFrom(peer);
   }
 

@@ -240,8 +240,8 @@ public final class Prover {
   /** Each of the roster's branches there. */
   public static List<Roster> rostersAt(Holdings held, Frontier frontier) {
     return frontier.entriesOf(UnitId.ROSTER).stream()
-            .map(entry -> ProvedLogs.rosterWith(held, entry).at(entry.size()))
-            .toList();
+        .map(entry -> ProvedLogs.rosterWith(held, entry).at(entry.size()))
+        .toList();
   }
 
   private Claim claim(

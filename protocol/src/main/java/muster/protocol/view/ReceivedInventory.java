@@ -1,6 +1,5 @@
 package muster.protocol.view;
 
-import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,8 +44,7 @@ public final class ReceivedInventory {
   /** A waiting reader asks again and again, and the log that was lacking usually still is. */
   private volatile int lastLacking = -1;
 
-  /** The last sizes that it was found not to pass. One proof asks about them several times. */
-  private volatile @Nullable WeakReference<Sizes> within;
+  private volatile ReportSeries series = new ReportSeries();
 
   private volatile boolean foundLean;
 
@@ -73,6 +71,11 @@ public final class ReceivedInventory {
     this.echoed = echoed;
     this.arrivedAt = arrivedAt;
     this.after = after;
+  }
+
+  /** Notes that its sizes came as growth from those of its hub's last inventory. */
+  public void grewFrom(ReceivedInventory base) {
+    series = base.series;
   }
 
   public Statement statement() {
@@ -195,15 +198,7 @@ public final class ReceivedInventory {
   }
 
   private BitSet longer(Holdings held) {
-    WeakReference<Sizes> known = within;
-    if (known != null && known.refersTo(held.sizes())) {
-      return new BitSet();
-    }
-    BitSet longer = sizes.above(held.sizes());
-    if (longer.isEmpty()) {
-      within = new WeakReference<>(held.sizes());
-    }
-    return longer;
+    return series.above(inventory().counter(), sizes, held.sizes());
   }
 
   /** About how many records of a log it lists that we lack. Another branch counts whole. */

@@ -1,7 +1,5 @@
 package muster.protocol.wire;
 
-import muster.proof.roster.Roster;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.codec.Bytes;
@@ -16,7 +14,9 @@ import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
 import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
 
 /** How a hub has others sign the answers that it gave. Any of these may be routed. */
 public sealed interface ConfirmMessage extends Message {
@@ -36,7 +36,8 @@ public sealed interface ConfirmMessage extends Message {
     }
 
     static Shortening read(Decoder in) {
-      return new Shortening(Bytes.read(in, Wire.MAX_FRAME_BYTES), in.list(Roster.MAX_UNITS, Decoder::i64));
+      return new Shortening(
+          Bytes.read(in, Wire.MAX_FRAME_BYTES), in.list(Roster.MAX_UNITS, Decoder::i64));
     }
   }
 
@@ -50,7 +51,13 @@ public sealed interface ConfirmMessage extends Message {
    * @param shortening unless null, the signature is for a short proof
    */
   record Confirm(
-      long id, Hash stateRoot, Bytes packedSizes, List<Entry> spelled, Bytes packedQueries, @Nullable Shortening shortening) implements ConfirmMessage {
+      long id,
+      Hash stateRoot,
+      Bytes packedSizes,
+      List<Entry> spelled,
+      Bytes packedQueries,
+      @Nullable Shortening shortening)
+      implements ConfirmMessage {
     private static final int MAX_PROMPT_BYTES = 16 << 10;
 
     /** Spells out only the logs that have forked. */
@@ -79,12 +86,13 @@ public sealed interface ConfirmMessage extends Message {
       Encoder deltas = new Encoder();
       Deltas.write(deltas, sizes);
       byte[] listed = new Encoder().list(queries, Bytes::write).toByteArray();
-      return new Confirm(id, stateRoot, Bytes.of(deltas.toByteArray()), spelled, Bytes.of(listed), null);
-}
+      return new Confirm(
+          id, stateRoot, Bytes.of(deltas.toByteArray()), spelled, Bytes.of(listed), null);
+    }
 
-public Confirm with(@Nullable Shortening wanted) {
-  return new Confirm(id, stateRoot, packedSizes, spelled, packedQueries, wanted);
-}
+    public Confirm with(@Nullable Shortening wanted) {
+      return new Confirm(id, stateRoot, packedSizes, spelled, packedQueries, wanted);
+    }
 
     /** Throws {@link MalformedException} if they do not parse. */
     public long[] sizes() {
@@ -104,15 +112,17 @@ public Confirm with(@Nullable Shortening wanted) {
           + 96L * spelled.size()
           + 96L * countIn(packedQueries, ProofFile.MAX_READS)
           + 2L * packedQueries.length()
- + (shortening == null ? 0 : shortening.currency().length() + 32L * shortening.units().size());
+          + (shortening == null
+              ? 0
+              : shortening.currency().length() + 32L * shortening.units().size());
     }
 
     @Override
     public void write(Encoder out) {
       packedSizes.write(out.i64(id).hash(stateRoot));
       packedQueries.write(out.list(spelled, Entry::write));
-out.optional(shortening, Shortening::write);
-}
+      out.optional(shortening, Shortening::write);
+    }
 
     /** A large one must not hold up inventories. */
     @Override
@@ -126,7 +136,8 @@ out.optional(shortening, Shortening::write);
           Hash.read(in),
           Bytes.read(in, Wire.MAX_FRAME_BYTES),
           in.list(Frontier.MAX_ENTRIES, Entry::read),
-Bytes.read(in, Wire.MAX_FRAME_BYTES), in.optional(Shortening::read));
+          Bytes.read(in, Wire.MAX_FRAME_BYTES),
+          in.optional(Shortening::read));
     }
 
     /** Of a list that does not start with a sound count, the most that it could be. */
