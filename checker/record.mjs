@@ -46,6 +46,19 @@ const count = (r) => ({
   checked: r.list(16_384, entry),
 });
 
+function attachment(r) {
+  r.hash();
+  r.upTo(100 * MIB);
+  demand(/^[a-z0-9][a-z0-9.+_-]{0,126}\/[a-z0-9][a-z0-9.+_-]{0,126}$/.test(r.text(255)), "an attachment's type is not a media type");
+}
+
+/** Only their bytes matter to the merge. */
+function attachments(r) {
+  const { encoded, length } = r.keeping(() => ({ length: r.list(64, attachment).length }));
+  demand(length > 0, 'a list of attachments is empty');
+  return encoded;
+}
+
 /** By tag. */
 const FIELDS = [
   null,
@@ -55,6 +68,7 @@ const FIELDS = [
   ['role', role],
   ['sheet', sheet],
   ['count', count],
+  ['attachments', attachments],
 ];
 
 function fieldsOf(r) {

@@ -1,7 +1,7 @@
 // "Pages" and "Bytes" in docs/queries.md.
 import { bytes, demand, i64, join, list, parse, sha256, varint } from '../codec.mjs';
 import { OPS, recordId } from '../record.mjs';
-import { highest, idOrder, sameContent } from './order.mjs';
+import { agree, highest, idOrder } from './order.mjs';
 import { rowsOf } from './rows.mjs';
 
 const MIB = 2 ** 20;
@@ -30,8 +30,9 @@ const seriesBytes = ({ kind, key, op }) => join(bytes(kind), bytes(key), [OPS.in
 export const placeBytes = ({ series, id }) => join(optional(series, seriesBytes), optional(id, idBytes));
 const mentionBytes = ({ id, time }) => join(idBytes(id), i64(time));
 
-function contentBytes({ value, blob }, blobs) {
-  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], optional(blobs, () => blob));
+function contentBytes({ value, blob, attachments }, blobs) {
+  const flags = [(blobs ? 1 : 0) + (attachments ? 2 : 0)];
+  return join(bytes(value), varint(blob.length), blob.length > 0 ? sha256(blob) : [], flags, blobs ? blob : [], attachments ?? []);
 }
 
 function reportBytes(record, blobs) {
@@ -50,7 +51,7 @@ function partBytes({ unit, sum, count, position, time }) {
 function setBytes({ series, candidates }, { blobs, abridged }) {
   const size = candidates.reduce((sum, { value, blob }) => sum + value.length + (blobs ? blob.length : 0), 0);
   const winner = highest(candidates);
-  const two = [winner, candidates.find((one) => !sameContent(one, winner))];
+  const two = [winner, candidates.find((one) => !agree(one, winner))];
   const omitted = new Set(abridged && size > 4 * MIB ? candidates.filter((one) => !two.includes(one)) : []);
   const shown = list(candidates.filter((one) => !omitted.has(one)).map((one) => join(mentionBytes(one), contentBytes(one, blobs))));
   return omitted.size > 0 ? join([2], seriesBytes(series), shown, list([...omitted].map(mentionBytes))) : join([0], seriesBytes(series), shown);

@@ -26,8 +26,8 @@ const firstRowOf = (at, isSuchASheet) => inTheValue(at).filter(({ row }) => row 
 const either = (...finders) => (at) => finders.flatMap((find) => find(at));
 
 function reusedId({ series, sum }) {
-  const digest = ({ seriesName: name, supersedes, value, blob, oldSample, op, name: fact }) =>
-    JSON.stringify([name, supersedes.map(idText), hex(value), oldSample ? '' : hex(blob), op, fact]);
+  const digest = ({ seriesName: name, supersedes, value, blob, oldSample, op, name: fact, attachments }) =>
+    JSON.stringify([name, supersedes.map(idText), hex(value), oldSample ? '' : hex(blob), op, fact, attachments?.toString('hex')]);
   const firstOnItsBranch = (record) => record.uses.find(({ branches }) => meet(branches, record.branches));
   const differs = (repeat) => {
     const lower = repeat.uses.slice(0, repeat.uses.indexOf(repeat));

@@ -1,7 +1,7 @@
 // The rows of each query at the top of docs/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike, looksLike } from './doubts.mjs';
-import { byId, highest, sameContent } from './order.mjs';
+import { agree, byId, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
 
 const listed = (record) => ({ series: record.series, record });
@@ -19,7 +19,7 @@ function valueRows(records, series) {
 function contestedRows(records, series) {
   return (series.op === 'set' ? valueRows(records, series) : []).map(({ candidates }) => {
     const winner = highest(candidates);
-    const rival = highest(candidates.filter((one) => !sameContent(one, winner)));
+    const rival = highest(candidates.filter((one) => !agree(one, winner)));
     return { series, candidates: rival ? [winner, rival].sort(byId) : [] };
   });
 }

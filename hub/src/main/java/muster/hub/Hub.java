@@ -15,6 +15,10 @@ import muster.hub.api.ApiServer;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
+import muster.hub.attach.AttachmentLoop;
+import muster.hub.attach.AttachmentRoutes;
+import muster.hub.attach.AttachmentSampler;
+import muster.hub.attach.ShareFiles;
 import muster.hub.index.QueryIndex;
 import muster.hub.net.Network;
 import muster.hub.net.Port;
@@ -66,6 +70,7 @@ public final class Hub implements AutoCloseable {
   private final QueryIndex index;
   private final ReadService reads;
   private final Sampler sampler;
+  private final AttachmentLoop attachments;
   private final NodeLoop loop;
   private final Network network;
   private final RosterPush rosterPush;
@@ -103,6 +108,7 @@ public final class Hub implements AutoCloseable {
     own(threads);
     index = own(QueryIndex.start(folder.index(), ReadLimiter::lend));
     sampler = own(new Sampler(parts.clock()));
+    attachments = own(new AttachmentLoop(parts.clock(), () -> view));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
     RosterEnquiry enquiry = new RosterEnquiry(node.key(), node.cluster(), () -> view, loop::ingest);
     rosterPush = new RosterPush(node.key(), parts.clock().get().millis());
@@ -113,7 +119,7 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            sampler.before(loop::accept),
+            attachments.before(sampler.before(loop::accept)),
             pull -> donor.join().answer(pull),
             key -> Introducer.introduce(key, view, store),
             peer -> {
@@ -162,8 +168,19 @@ public final class Hub implements AutoCloseable {
             loop::post,
             store::damage,
             failure::complete));
+    attachments.start(
+        node.key(),
+        new ShareFiles(folder.shares()),
+        new AttachmentLoop.Wiring(
+            network::toPeerFromAnyThread,
+            network::toUnitFromAnyThread,
+            loop::post,
+            parts.disk(),
+            () -> store.status().diskBytes(),
+            failure::complete));
     List<Route> more = new ArrayList<>(new TransferRoutes(() -> view, loop::ingest).routes());
-    more.add(SampleRoute.of(sampler));
+    more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
+    more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new OverviewRoutes(reads::overview).routes());
     access =
         own(ApiServer.start(
@@ -291,7 +308,8 @@ public final class Hub implements AutoCloseable {
         network::versionOf,
         store.status().diskBytes(),
         freeBytes,
-        store.trouble());
+        store.trouble(),
+        attachments.isHandingOver());
   }
 
   private static void closeAll(Deque<AutoCloseable> opened) {

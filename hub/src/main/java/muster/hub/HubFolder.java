@@ -39,6 +39,11 @@ public record HubFolder(NodeFolder node, HubInfo enrolled) {
     return data().resolve("columns");
   }
 
+  /** This hub's shares of attachments. */
+  public Path shares() {
+    return data().resolve("shares");
+  }
+
   /** The query index. It is derived, and is built again when it is lost. */
   public Path index() {
     return data().resolve("index");

@@ -1,7 +1,9 @@
 package muster.client.read;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +23,7 @@ public record Availability(
     long totalStripes,
     double sampledShare,
     List<Stripe> stripes,
+    List<OfAttachment> attachments,
     String note) {
   public static final String AVAILABLE = "available";
   public static final String AT_RISK = "at_risk";
@@ -59,6 +62,29 @@ public record Availability(
     public String range() {
       return new Reading.Range(unit, from, to).text();
     }
+  }
+
+  /** The verdict on one random stripe of an attachment of the record {@code seq} of a unit. */
+  public record OfAttachment(
+      String unit, long seq, String verdict, int neededHubs, int askedHubs, int passedHubs) {}
+
+  public Availability {
+    // A hub of 0.3 lists none.
+    attachments = attachments == null ? List.of() : attachments;
+  }
+
+  /** With these too, which were sampled to that bound. */
+  public Availability with(List<OfAttachment> sampled, double bound) {
+    if (sampled.isEmpty()) {
+      return this;
+    }
+    String worst =
+        Stream.concat(Stream.of(verdict), sampled.stream().map(OfAttachment::verdict))
+            .max(Comparator.comparingInt(List.of(AVAILABLE, AT_RISK, UNAVAILABLE)::indexOf))
+            .orElseThrow();
+    Double error = worst.equals(AVAILABLE) ? Double.valueOf(bound) : null;
+    return new Availability(
+        worst, hub, error, sampledStripes, totalStripes, sampledShare, stripes, sampled, note);
   }
 
   /** One line on samples of what a hub lacks, which leads with the worst news. */

@@ -7,6 +7,7 @@ import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,12 +23,14 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.RunningHash;
 import muster.proof.file.Answers;
 import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.file.ProofPatch;
 import muster.proof.file.ShortProof;
+import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import muster.proof.log.Frontier;
 import muster.proof.log.Run;
@@ -231,6 +234,42 @@ public final class HubClient implements HubReads {
    */
   public byte[] proof(Hash hash) throws IOException {
     return whole(connection.open("/v1/proofs/" + hash.hex(), Map.of(), null, Duration.ZERO));
+  }
+
+  /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
+  public AttachmentStatus attachmentStatus(Hash hash, @Nullable String kind) throws IOException {
+    return json(
+        connection.open(
+            "/v1/attachments/status/" + hash.hex(),
+            kind == null ? Map.of() : Map.of("kind", kind),
+            null,
+            Duration.ZERO),
+        AttachmentStatus.class);
+  }
+
+  /**
+   * Writes out an attachment in bounded memory, and returns its size.
+   *
+   * @throws IOException also if the bytes have another hash, so use none until it has returned
+   */
+  public long fetch(Hash hash, OutputStream out) throws IOException {
+    RunningHash seen = new RunningHash();
+    long size;
+    try (InputStream in =
+        connection.open("/v1/attachments/" + hash.hex(), Map.of(), null, Duration.ofMinutes(2))) {
+      size = seen.copy(in, out, Attachment.MAX_BYTES);
+    }
+    if (!seen.finish().equals(hash)) {
+      throw new IOException("The hub sent bytes that do not have that hash. Ask another hub.");
+    }
+    return size;
+  }
+
+  /** Gives the hub part of an attachment, as docs/attachments.md says. It needs the role admin. */
+  public AttachmentStatus.Taken ingestAttachment(byte[] part) throws IOException {
+    return json(
+        connection.open("/v1/ingest/attachment", Map.of(), part, Duration.ofMinutes(2)),
+        AttachmentStatus.Taken.class);
   }
 
   public HubStatus status() throws IOException {

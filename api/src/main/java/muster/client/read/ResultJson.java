@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.proof.log.Attachment;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Op;
@@ -44,6 +45,15 @@ public final class ResultJson {
   public ResultJson(Names names, boolean withBlobs) {
     this.withBlobs = withBlobs;
     this.names = names;
+  }
+
+  /** As answers list it, and as a unit's API takes it. */
+  public static JsonNode fieldsOf(Attachment file) {
+    return ApiJson.MAPPER
+        .createObjectNode()
+        .put("sha256", file.hash().hex())
+        .put("size", file.size())
+        .put("type", file.type());
   }
 
   public List<JsonNode> of(Answer answer) {
@@ -179,6 +189,10 @@ public final class ResultJson {
     json.writePOJOField("value", ApiJson.valueOf(content.valueText()));
     putAuthor(json, id.unit(), id.position(), timeMillis);
     json.writeStringField("record_id", id.text());
+    if (!content.attachments().isEmpty()) {
+      json.writePOJOField(
+          "attachments", content.attachments().stream().map(ResultJson::fieldsOf).toList());
+    }
     if (content.blobLength() > 0) {
       json.writeNumberField("blob_bytes", content.blobLength());
       json.writeStringField("blob_sha256", content.blobHash().hex());

@@ -12,6 +12,7 @@ import muster.cli.Exit;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
+import muster.client.attach.AttachmentFolder;
 import muster.client.read.Words;
 import muster.io.transfer.TransferReader;
 import muster.io.transfer.TransferWriter;
@@ -32,6 +33,8 @@ import picocli.CommandLine.Parameters;
     name = "export",
     description = "Write a hub's records, or those that a unit keeps, to a file.")
 public final class ExportCommand implements Callable<Integer> {
+  private static final String BESIDE = "in FOLDER. Keep that beside the file.";
+
   @Parameters(
       paramLabel = "HUB",
       description = {Hubs.DESCRIPTION, "Or a unit's folder."})
@@ -52,8 +55,20 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  private boolean namesAttachments;
+
   /** {@code records} leaves out the roster's. */
-  private record Exported(String file, long records, long bytes, String root, boolean complete) {}
+  private record Exported(
+      String file,
+      long records,
+      long bytes,
+      String root,
+      boolean complete,
+      ExportedAttachments.@Nullable Moved attachments) {
+    Exported with(ExportedAttachments.Moved moved) {
+      return new Exported(file, records, bytes, root, complete, moved);
+    }
+  }
 
   @Override
   public Integer call() throws IOException {
@@ -84,15 +99,19 @@ public final class ExportCommand implements Callable<Integer> {
               });
       target.commit();
     }
+    ExportedAttachments beside = new ExportedAttachments(file);
+    ExportedAttachments.Moved moved =
+        namesAttachments ? Hubs.use(hub, beside::fetchFrom) : ExportedAttachments.Moved.NONE;
     output.result(
-        done,
+        namesAttachments ? done.with(moved) : done,
         "Wrote %s: the roster and %s, %s. It is not encrypted."
                 .formatted(
                     file, Words.count(done.records(), "record"), Words.megabytes(done.bytes()))
             + (done.complete()
                 ? ""
-                : "\nThe hub's copy is provisional, so saved records may be missing."));
-    return done.complete() ? Exit.DONE : Exit.NOT_YET;
+                : "\nThe hub's copy is provisional, so saved records may be missing.")
+            + beside.text(moved, BESIDE, "left out, of which no hub in reach has a share."));
+    return done.complete() && moved.failed() == 0 ? Exit.DONE : Exit.NOT_YET;
   }
 
   private int exportUnit() throws IOException {
@@ -106,16 +125,20 @@ public final class ExportCommand implements Callable<Integer> {
       records = UnitExport.write(hub, target.out());
       target.commit();
     }
+    ExportedAttachments beside = new ExportedAttachments(file);
+    ExportedAttachments.Moved moved = beside.copyFrom(new AttachmentFolder(hub));
     output.result(
         new Exported(
             file.toString(),
             records,
             Files.size(file),
             TransferFiles.frontierOf(file).root().hex(),
-            false),
+            false,
+            moved),
         "Wrote %s: %s, saved or not. It is not encrypted. Give it to a hub with `muster ingest`."
-            .formatted(file, Words.count(records, "record")));
-    return Exit.DONE;
+                .formatted(file, Words.count(records, "record"))
+            + beside.text(moved, BESIDE, "left out, which the unit no longer keeps."));
+    return moved.failed() == 0 ? Exit.DONE : Exit.NOT_YET;
   }
 
   /**
@@ -156,6 +179,7 @@ public final class ExportCommand implements Callable<Integer> {
       for (Run run = reader.next(); run != null; run = reader.next()) {
         writer.add(run);
         backedUp.see(run);
+        namesAttachments |= ExportedAttachments.areIn(run);
         records += run.unit() == UnitId.ROSTER ? 0 : run.records().size();
         pace.reached(records, reader.bytesRead());
       }
@@ -167,7 +191,12 @@ public final class ExportCommand implements Callable<Integer> {
       writer.finish();
       boolean complete = proved != null && reaches(reader.frontier(), proved);
       return new Exported(
-          file.toString(), records, reader.bytesRead(), reader.frontier().root().hex(), complete);
+          file.toString(),
+          records,
+          reader.bytesRead(),
+          reader.frontier().root().hex(),
+          complete,
+          null);
     } catch (IOException | MalformedException e) {
       throw CommandFailure.failed(
           "The export broke off (" + e.getMessage() + "), so " + file + " was not written.",

@@ -41,6 +41,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   @Mixin private Output output;
 
+  private boolean namesAttachments;
+
   /** Both counts include the roster's records. {@code flaw} says why the file could not be read. */
   private record Outcome(
       long records,
@@ -73,7 +75,18 @@ public final class IngestCommand implements Callable<Integer> {
     if (!outcome.refused().isEmpty()) {
       throw refusal(outcome.refused());
     }
-    return Exit.DONE;
+    return namesAttachments ? giveAttachments() : Exit.DONE;
+  }
+
+  private int giveAttachments() throws IOException {
+    ExportedAttachments beside = new ExportedAttachments(file);
+    ExportedAttachments.Moved moved = Hubs.use(hub, beside::giveTo);
+    beside
+        .text(moved, "saved.", "neither saved nor in FOLDER.")
+        .strip()
+        .lines()
+        .forEach(output::progress);
+    return moved.failed() + moved.absent() == 0 ? Exit.DONE : Exit.NOT_YET;
   }
 
   private Outcome feed(HubClient client) throws IOException {
@@ -87,6 +100,7 @@ public final class IngestCommand implements Callable<Integer> {
       intactBytes = reader.bytesRead();
       for (Run run = reader.next(); run != null; run = reader.next()) {
         intactBytes = reader.bytesRead();
+        namesAttachments |= ExportedAttachments.areIn(run);
         if (run.unit() != UnitId.ROSTER || takesRoster) {
           feeder.add(run);
           pace.reached(feeder.records(), intactBytes);

@@ -18,7 +18,8 @@ final class OmittedCandidates {
   /** A row is held in memory to be printed, so any past this stay omitted. */
   private static final long MAX_ROW_BYTES = 16 << 20;
 
-  private static final List<String> FIELDS = List.of("value", "blob_bytes", "blob_sha256", "blob");
+  private static final List<String> FIELDS =
+      List.of("value", "blob_bytes", "blob_sha256", "blob", "attachments");
 
   private OmittedCandidates() {}
 

@@ -5,6 +5,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import muster.cli.Output;
 import muster.client.read.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,17 @@ final class ResultText {
         + ", from "
         + source(record)
         + (record.has("blob_bytes") ? ", blob of " + record.path("blob_bytes") + " bytes" : "")
+        + record
+            .path("attachments")
+            .valueStream()
+            .map(file ->
+                ", %s of %s bytes %s"
+                    .formatted(
+                        file.path("type").asText(),
+                        file.path("size"),
+                        file.path("sha256").asText()))
+            .map(Output::plain)
+            .collect(Collectors.joining())
         + details(record)
         + (record.path("superseded").asBoolean() ? " [superseded]" : "")
         + (state.equals("counted") ? "" : " [" + state + "]");

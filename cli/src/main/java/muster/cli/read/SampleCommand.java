@@ -42,6 +42,17 @@ public final class SampleCommand implements Callable<Integer> {
     } else {
       output.line(summary(found));
       found.stripes().forEach(stripe -> output.line("  " + stripe.range() + ": " + text(stripe)));
+      found
+          .attachments()
+          .forEach(each ->
+              output.line(
+                  "  attachment of %s seq %d: %s; %s passed, %d needed"
+                      .formatted(
+                          each.unit(),
+                          each.seq(),
+                          each.verdict(),
+                          Words.count(each.passedHubs(), "hub"),
+                          each.neededHubs())));
       output.line(found.note());
     }
     return switch (found.verdict()) {
@@ -58,6 +69,8 @@ public final class SampleCommand implements Callable<Integer> {
           : "at_risk: this hub has no such record, and hears too few hubs to know that none was saved.";
     }
     if (found.verdict().equals(Availability.AT_RISK)
+        && found.attachments().stream()
+            .allMatch(each -> each.verdict().equals(Availability.AVAILABLE))
         && found.stripes().stream()
             .allMatch(stripe -> stripe.verdict().equals(Availability.AVAILABLE))) {
       return "AT RISK: this hub has no record of some units, and hears too few hubs with all their data to know that none was saved.";

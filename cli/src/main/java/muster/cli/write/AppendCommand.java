@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -7,10 +8,13 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.client.attach.AttachmentFolder;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
 import muster.client.outbox.Outbox.Span;
+import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Attachment;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -30,6 +34,7 @@ import picocli.CommandLine.Parameters;
           + " \"w-881\"}",
       "",
       "op is set, add or log. time, supersedes, blob, id and name are optional.",
+      "\"attach\": [\"bridge.jpg\"] adds files of up to 100 MiB, which travel after all records.",
       "Records of one key with the same name count once, whichever units write them.",
       "If any line is bad, nothing is written."
     })
@@ -62,7 +67,9 @@ public final class AppendCommand implements Callable<Integer> {
     try (Submitter submitter = delivery.submitter(folder, output)) {
       Span span = queue(submitter);
       String next = expect == null ? null : expect.next(submitter.handle());
-      return delivery.await(submitter, span.from(), span.to()).print(output, next);
+      return submitter
+          .awaitWithAttachments(span.from(), span.to(), span.from(), delivery.patience())
+          .print(output, next);
     }
   }
 
@@ -74,7 +81,7 @@ public final class AppendCommand implements Callable<Integer> {
     InputTooLargeException.check(standardInput ? 0 : Files.size(file), 0);
     try (InputStream in = standardInput ? System.in : Files.newInputStream(file);
         Spool spool = submitter.newSpool()) {
-      spool.addAll(new JsonLines(in)::next, new ReadProgress(output));
+      spool.addAll(new JsonLines(in, this::attach)::next, new ReadProgress(output));
       NearMisses.after(submitter.folder()).warn(spool, output);
       if (expect != null) {
         expect.check(submitter.handle());
@@ -85,5 +92,13 @@ public final class AppendCommand implements Callable<Integer> {
           (standardInput ? "Standard input" : file) + ", " + e.getMessage() + ".",
           "Nothing was written. Correct that line, and append all the lines again.");
     }
+  }
+
+  private Attachment attach(String path) throws IOException {
+    File source = new File(path);
+    MalformedException.require(
+        source.isFile() && source.canRead(),
+        CanonicalJson.string(path) + " is not a file that can be read");
+    return new AttachmentFolder(folder).add(source.toPath());
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Output;
 import muster.cli.read.Hubs;
+import muster.client.attach.AttachmentFolder;
 import muster.client.carry.Rewriter;
 import muster.client.carry.SuccessorCarry;
 import muster.client.outbox.Outbox.Span;
@@ -60,6 +61,11 @@ public final class CarryCommand implements Callable<Integer> {
       if (newFolder == null) {
         Rewriter.Rewritten done =
             Rewriter.rewrite(old, submitter.options(), patience, output::progress);
+        if (!new AttachmentFolder(oldFolder).unsaved().isEmpty()) {
+          return submitter
+              .awaitWithAttachments(done.from(), done.to(), 0, delivery.patience())
+              .print(output);
+        }
         return new Sent(oldFolder, done.from(), done.to(), done.status()).print(output);
       }
       Path hubFolder = hub;
@@ -69,7 +75,9 @@ public final class CarryCommand implements Callable<Integer> {
               hubFolder == null ? null : () -> Hubs.use(hubFolder, client -> client),
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
-      return delivery.await(submitter, span.from(), span.to()).print(output);
+      return submitter
+          .awaitWithAttachments(span.from(), span.to(), 0, delivery.patience())
+          .print(output);
     }
   }
 }

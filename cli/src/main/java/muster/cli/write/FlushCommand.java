@@ -27,8 +27,9 @@ public final class FlushCommand implements Callable<Integer> {
       UnitStatus before = UnitStatus.stored(submitter.folder());
       long startNanos = System.nanoTime();
       submitter.handle();
-      Sent sent = delivery.await(submitter, before.saved(), before.queued());
-      if (!sent.saved()) {
+      Sent sent =
+          submitter.awaitWithAttachments(before.saved(), before.queued(), 0, delivery.patience());
+      if (sent.exitCode() != Exit.DONE) {
         return sent.print(output);
       }
       UnitHandle.Settled settled =

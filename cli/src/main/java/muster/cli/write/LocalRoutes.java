@@ -45,6 +45,7 @@ import muster.cli.CommandFailure;
 import muster.cli.Durations;
 import muster.cli.Exit;
 import muster.cli.write.LocalConnection.AppGoneException;
+import muster.client.attach.Attachments;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
 import muster.client.input.RefusedException;
@@ -55,12 +56,14 @@ import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.RecordsLostException;
 import muster.client.read.ApiJson;
 import muster.client.read.ReadOptions;
+import muster.client.read.ResultJson;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitRevokedException;
 import muster.client.unit.UnitStatus;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
@@ -68,6 +71,7 @@ import picocli.CommandLine.TypeConversionException;
 /** What a unit's HTTP API answers. Every request needs the token. */
 final class LocalRoutes {
   static final String APPEND = "/v1/append";
+  static final String ATTACHMENTS = "/v1/attachments";
   static final String STATUS = "/v1/status";
 
   /** Takes a {@link Spool} from another command, and answers with the log just before it. */
@@ -88,7 +92,7 @@ final class LocalRoutes {
   static final Map<String, String> METHODS =
       Stream.concat(
               Stream.concat(
-                      Stream.of(APPEND, RECORDS, SETTLE, ROOM, ImportRoute.PATH),
+                      Stream.of(APPEND, ATTACHMENTS, RECORDS, SETTLE, ROOM, ImportRoute.PATH),
                       DispatchRoutes.PATHS.stream())
                   .map(path -> Map.entry(path, "POST")),
               Stream.of(STATUS, LOG, OPENAPI).map(path -> Map.entry(path, "GET")))
@@ -198,6 +202,14 @@ final class LocalRoutes {
     } else if (target.path().equals(ImportRoute.PATH)) {
       InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
       importFile(app, target.parameters());
+    } else if (target.path().equals(ATTACHMENTS)) {
+      InputTooLargeException.checkAttachment(HttpUtil.getContentLength(request, 0L));
+      Attachment added =
+          handle
+              .unit()
+              .attachments()
+              .add(app.body(), request.headers().get(HttpHeaderNames.CONTENT_TYPE));
+      app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(ResultJson.fieldsOf(added))));
     } else if (target.path().equals(STATUS)) {
       status(app, parameters(target, "size", "wait"));
     } else if (target.path().equals(OPENAPI)) {
@@ -234,8 +246,8 @@ final class LocalRoutes {
       span = handle.append(null, spool);
     }
     String next = expect == null ? null : expect.next(handle);
-    Sent sent = sent(app, span.from(), span.to(), wait);
-    var code = HttpResponseStatus.valueOf(sent.saved() ? HTTP_OK : HTTP_ACCEPTED);
+    Sent sent = sentWithAttachments(app, span, wait);
+    var code = HttpResponseStatus.valueOf(sent.exitCode() == Exit.DONE ? HTTP_OK : HTTP_ACCEPTED);
     HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, code);
     head.headers().set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson");
     HttpUtil.setContentLength(
@@ -278,6 +290,22 @@ final class LocalRoutes {
       // The records are queued, and an error would invite the app to send them again.
       return new Sent(folder, from, to, handle.unit().status(to));
     }
+  }
+
+  private Sent sentWithAttachments(LocalConnection app, Span span, Duration wait)
+      throws IOException {
+    long deadlineNanos = System.nanoTime() + wait.toNanos();
+    Sent sent = sent(app, span.from(), span.to(), wait);
+    Attachments attachments = handle.unit().attachments();
+    long left = attachments.unsaved(span.from(), span.to());
+    while (left > 0
+        && sent.saved()
+        && System.nanoTime() < deadlineNanos
+        && attachments.isOpen()
+        && !app.gone()) {
+      left = attachments.awaitSaved(span.from(), span.to(), TURN);
+    }
+    return new Sent(folder, span.from(), span.to(), sent.status(), left);
   }
 
   private void takeRecords(LocalConnection app, @Nullable Entry after) throws IOException {

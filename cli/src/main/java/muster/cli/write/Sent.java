@@ -7,18 +7,25 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.cli.Exit;
 import muster.cli.Output;
+import muster.client.read.Words;
 import muster.client.unit.UnitStatus;
 import muster.io.json.CanonicalJson;
 import org.jspecify.annotations.Nullable;
 
 /** How far the records {@code [from, to)} had got when the wait for them ended. */
-public record Sent(Path folder, long from, long to, UnitStatus status) {
+public record Sent(Path folder, long from, long to, UnitStatus status, long unsavedAttachments) {
+  public Sent(Path folder, long from, long to, UnitStatus status) {
+    this(folder, from, to, status, 0);
+  }
+
   public boolean saved() {
     return status.saved() >= to;
   }
 
   public int exitCode() {
-    return saved() ? Exit.DONE : status.revoked() ? Exit.FAILED : Exit.NOT_YET;
+    return saved() && unsavedAttachments == 0
+        ? Exit.DONE
+        : status.revoked() ? Exit.FAILED : Exit.NOT_YET;
   }
 
   /** The state of the last record, which no earlier one is behind. */
@@ -43,12 +50,14 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
 
   /** Says on standard error what to do if the records are not saved, and returns the exit code. */
   public int warnUnlessSaved(Output output) {
-    if (!saved()) {
+    if (exitCode() != Exit.DONE) {
       if (status.trouble() != null) {
         output.progress("Last trouble: " + status.trouble());
       }
       output.progress(
-          "NOT SAVED: %d of %d copies. ".formatted(status.copies(), status.needed())
+          (saved()
+                  ? "NOT SAVED: %s. ".formatted(Words.count(unsavedAttachments, "attachment"))
+                  : "NOT SAVED: %d of %d copies. ".formatted(status.copies(), status.needed()))
               + (status.revoked()
                   ? status.unit() + " has been revoked, so hubs take no more of its records."
                   : "Do not resend; run `muster flush` on " + folder + "."));
@@ -87,6 +96,9 @@ public record Sent(Path folder, long from, long to, UnitStatus status) {
               + "\", \"copies\": "
               + copies
               + (warning == null ? "" : ", \"warning\": " + CanonicalJson.string(warning))
+              + (unsavedAttachments == 0 || position < to - 1
+                  ? ""
+                  : ", \"unsaved_attachments\": " + unsavedAttachments)
               + (expect == null || position < to - 1 ? "" : ", \"expect\": \"" + expect + "\"")
               + "}\n";
         });

@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.cli.CommandFailure;
+import muster.client.attach.AttachmentFolder;
 import muster.client.outbox.DiskRefusedException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox.Span;
+import muster.client.read.Words;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
@@ -164,6 +166,36 @@ public final class Submitter implements Closeable {
         nextProgress = since(startNanos).plus(PROGRESS_EVERY);
         savedBefore = status.saved();
       }
+    }
+  }
+
+  /** The same, and then for the attachments of the records from {@code attachedFrom} on. */
+  Sent awaitWithAttachments(long from, long to, long attachedFrom, Duration wait)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    UnitStatus status = await(from, to, wait).status();
+    boolean recordsSaved = status.saved() >= to;
+    Duration nextProgress = PROGRESS_EVERY;
+    while (true) {
+      long left =
+          new AttachmentFolder(folder.path())
+              .unsaved().stream()
+                  .filter(each -> each.isOf(folder.self().id(), attachedFrom, to))
+                  .count();
+      if (left == 0
+          || !recordsSaved
+          || status.revoked()
+          || since(startNanos).compareTo(wait) >= 0) {
+        return new Sent(folder.path(), from, to, status, left);
+      }
+      if (since(startNanos).compareTo(nextProgress) >= 0) {
+        progress.accept(
+            "The records are saved; " + Words.count(left, "attachment") + " left to save");
+        nextProgress = since(startNanos).multipliedBy(2);
+      }
+      sleep(POLL.plusMillis(left));
+      answerKnock();
+      status = awaitTurn(to, Duration.ZERO);
     }
   }
 

@@ -115,7 +115,8 @@ class SharingProofsTest {
                     _ -> PeerVersion.UNKNOWN,
                     0,
                     0,
-                    trouble));
+                    trouble,
+                    false));
     publish(before);
   }
 

@@ -12,6 +12,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -28,6 +30,7 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.io.folder.ClusterPlan;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -107,6 +110,17 @@ class UnitServerTest {
   }
 
   @Test
+  void anAppAttachesWhatItHasSentAndNoPath() throws IOException {
+    String line = TAKE.replace("}", ",\"attach\":[%s]}");
+    assertThat(post("/v1/append?wait=0s", line.formatted("\"" + folder.resolve("key") + "\"")))
+        .contains("takes no path");
+    String added = post("/v1/attachments", "pixels");
+    assertThat(added).contains(Hash.of("pixels".getBytes(UTF_8)).hex(), "\"image/png\"");
+    assertThat(post("/v1/append?wait=0s", line.formatted(added)))
+        .contains("\"seq\": 0", "\"unsaved_attachments\": 1");
+  }
+
+  @Test
   void recordsAreDroppedIfTheirCommandIsGoneBeforeTheyAreAppended() throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (Spool spool = new Spool(folder)) {
@@ -142,5 +156,17 @@ class UnitServerTest {
     assertThat(muster("append", folder, take, "--wait", "0s").exitedWith(1).err())
         .contains("Restart it");
     assertThat(unit.entry().size()).isZero();
+  }
+
+  private String post(String target, String body) throws IOException {
+    var http = (HttpURLConnection) URI.create(server.url() + target).toURL().openConnection();
+    http.setRequestProperty("Authorization", "Bearer " + TOKEN);
+    http.setRequestProperty("Content-Type", "Image/PNG; x=y");
+    http.setDoOutput(true);
+    http.getOutputStream().write(body.getBytes(UTF_8));
+    try (InputStream in =
+        http.getResponseCode() < 400 ? http.getInputStream() : http.getErrorStream()) {
+      return new String(in.readAllBytes(), UTF_8);
+    }
   }
 }

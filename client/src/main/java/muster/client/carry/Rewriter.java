@@ -82,7 +82,7 @@ public final class Rewriter {
       UnitFolder folder, UnitOptions options, Disk scratch, Duration wait, Consumer<String> notes)
       throws IOException {
     OutboxFiles.copyAllOthers(folder.disk(), scratch);
-    try (Unit unit = Unit.open(folder.on(scratch), options)) {
+    try (Unit unit = Unit.openOn(scratch, folder, options)) {
       String obstacle = unit.settle(wait);
       if (unit.status().revoked()) {
         throw new RefusedException(

@@ -73,7 +73,12 @@ public final class SuccessorCarry {
       if (lock == null) {
         throw new UnitBusyException(old.path());
       }
-      return carryTo(log, successor::appendCarried);
+      return carryTo(
+          log,
+          (after, copies) -> {
+            successor.attachments().adopt(old.path(), cutOff(log.folder()));
+            return successor.appendCarried(after, copies);
+          });
     }
   }
 

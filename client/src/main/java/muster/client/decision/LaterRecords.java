@@ -108,7 +108,7 @@ record LaterRecords(List<Later> records) {
 
   private static boolean isPlain(FieldRecord record) {
     return Take.isPartOfOne(record)
-        || (record.details().withName("").equals(Details.NONE)
+        || (record.details().withName("").withAttachments(List.of()).equals(Details.NONE)
             && !RecordVersions.spellsMeaning(record));
   }
 

@@ -23,6 +23,7 @@ public final class JsonLines {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private final InputStream in;
+  private final RecordJson.Attacher attacher;
   private final CharsetDecoder decoder = UTF_8.newDecoder();
   private final byte[] buffer = new byte[64 << 10];
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -33,6 +34,11 @@ public final class JsonLines {
   private long bytesRead;
 
   public JsonLines(InputStream in) {
+    this(in, RecordJson.Attacher.NO_PATHS);
+  }
+
+  public JsonLines(InputStream in, RecordJson.Attacher attacher) {
+    this.attacher = attacher;
     this.in = in;
   }
 
@@ -48,7 +54,7 @@ public final class JsonLines {
         String text = readLine();
         text = text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
         if (!text.isBlank()) {
-          return RecordJson.parse(text);
+          return RecordJson.parse(text, System.currentTimeMillis(), attacher);
         }
       }
       return null;

@@ -17,6 +17,8 @@ import java.util.regex.Pattern;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one record from the JSON object that {@code muster append} takes. */
 public final class RecordJson {
-  private static final Set<String> OPTIONAL = Set.of("time", "supersedes", "blob", "id", "name");
+  private static final Set<String> OPTIONAL =
+      Set.of("time", "supersedes", "blob", "id", "name", "attach");
   private static final long YEAR_10000_MILLIS = 253_402_300_800_000L;
 
   /** Such as 20270105 or 202701051430. As milliseconds, none is between 1977 and 2500. */
@@ -33,6 +36,7 @@ public final class RecordJson {
       Pattern.compile("(19|20)\\d\\d(0[1-9]|1[0-2])([0-2]\\d|3[01])(\\d{4}|\\d{6})?");
 
   private final JsonParser parser;
+  private final Attacher attacher;
   private @Nullable String kind;
   private @Nullable String key;
   private @Nullable Op op;
@@ -43,7 +47,22 @@ public final class RecordJson {
   private List<RecordId> supersedes = List.of();
   private byte[] blob = {};
 
-  private RecordJson(JsonParser parser, long nowMillis) {
+  private final List<Attachment> attachments = new ArrayList<>();
+
+  /** Gives the unit the file at a path that a record names. */
+  public interface Attacher {
+    /** For input from another program, which must not be lent this one's right to read files. */
+    Attacher NO_PATHS =
+        _ -> {
+          throw new MalformedException(
+              "\"attach\" takes no path here; send the file to POST /v1/attachments, and give its answer");
+        };
+
+    Attachment add(String path) throws IOException;
+  }
+
+  private RecordJson(JsonParser parser, long nowMillis, Attacher attacher) {
+    this.attacher = attacher;
     this.parser = parser;
     this.timeMillis = nowMillis;
   }
@@ -59,8 +78,12 @@ public final class RecordJson {
    * @throws MalformedException saying what is wrong with it
    */
   public static FieldRecord parse(String json, long nowMillis) {
+    return parse(json, nowMillis, Attacher.NO_PATHS);
+  }
+
+  static FieldRecord parse(String json, long nowMillis, Attacher attacher) {
     try (JsonParser parser = CanonicalJson.PARSERS.createParser(json)) {
-      return new RecordJson(parser, nowMillis).read();
+      return new RecordJson(parser, nowMillis, attacher).read();
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     } catch (IOException e) {
@@ -92,8 +115,8 @@ public final class RecordJson {
             supersedes,
             given(value, "value").getBytes(UTF_8),
             blob);
-    return RecordVersions.ofApp(
-        factName.isEmpty() ? record : record.with(Details.NONE.withName(factName)));
+    Details details = Details.NONE.withName(factName).withAttachments(attachments);
+    return RecordVersions.ofApp(details.equals(Details.NONE) ? record : record.with(details));
   }
 
   private void readField(String name) throws IOException {
@@ -107,11 +130,12 @@ public final class RecordJson {
       case "name" -> factName = factName();
       case "supersedes" -> supersedes = recordIds();
       case "blob" -> blob = base64();
+      case "attach" -> readAttachments();
       default ->
           throw new MalformedException(
               CanonicalJson.string(name)
                   + " is not a field; the fields are kind, key, op, value, time, supersedes, blob,"
-                  + " id and name");
+                  + " id, name and attach");
     }
   }
 
@@ -152,6 +176,32 @@ public final class RecordJson {
       ids.add(RecordId.parse(parser.getText()));
     }
     return ids;
+  }
+
+  private void readAttachments() throws IOException {
+    require(parser.hasToken(JsonToken.START_ARRAY), "\"attach\" must be a list of files");
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      require(
+          attachments.size() < Attachment.MAX_IN_A_RECORD, "\"attach\" may list at most 64 files");
+      attachments.add(
+          parser.hasToken(JsonToken.START_OBJECT) ? addedFile() : attacher.add(text("attach")));
+    }
+  }
+
+  private Attachment addedFile() throws IOException {
+    Hash hash = null;
+    Long size = null;
+    String type = Attachment.UNKNOWN_TYPE;
+    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+      parser.nextToken();
+      switch (name) {
+        case "sha256" -> hash = Hash.fromHex(text(name));
+        case "size" -> size = parser.getLongValue();
+        case "type" -> type = text(name);
+        default -> throw new MalformedException("an attachment has only sha256, size and type");
+      }
+    }
+    return new Attachment(given(hash, "sha256"), given(size, "size"), type);
   }
 
   private byte[] base64() throws IOException {

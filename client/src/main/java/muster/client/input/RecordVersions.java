@@ -52,7 +52,12 @@ public final class RecordVersions {
       return record;
     }
     if (!record.fitsVersion1()) {
-      throw needsRelease(record.op() == Op.COUNT ? "A count" : "A name, a sheet or a cancellation");
+      throw needsRelease(
+          record.op() == Op.COUNT
+              ? "A count"
+              : record.details().attachments().isEmpty()
+                  ? "A name, a sheet or a cancellation"
+                  : "An attachment");
     }
     if (record.details().role() == RecordRole.PLAIN
         && SPELLED.matcher(record.requestId()).matches()) {

@@ -135,7 +135,12 @@ final class CircuitLink implements Connector.Link {
           poll();
           room.await();
         }
-        circuit.send(TrafficClass.CONTROL, frame, true, nowMicros());
+        if (!Wire.isUploadPart(frame)) {
+          circuit.send(TrafficClass.CONTROL, frame, true, nowMicros());
+        } else if (circuit.queuedBytes(TrafficClass.BULK) < MAX_UNSENT_BYTES) {
+          // Records must not wait for room behind it. An upload that loses a part resumes.
+          circuit.send(TrafficClass.BULK, frame, false, nowMicros());
+        }
       }
       poll();
     } catch (InterruptedException _) {

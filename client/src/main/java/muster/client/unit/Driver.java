@@ -12,6 +12,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import muster.client.attach.Attachments;
+import muster.client.attach.UploadRunner;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
 import muster.proof.roster.Roster;
@@ -19,13 +21,15 @@ import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.Message;
 
 /**
  * Runs a {@link UnitNode}. Whichever thread has an event handles it under one lock and carries out
  * the effects. A virtual thread keeps the time. A platform thread syncs the outbox, since a sync
  * would hold a carrier that all the units of a process share.
  */
-final class Driver {
+final class Driver implements UploadRunner.RecordSide {
   private static final UnitEvent TICK = new UnitEvent.Tick();
 
   private final UnitFolder folder;
@@ -33,6 +37,7 @@ final class Driver {
   private final Outbox outbox;
   private final AddressBook addresses;
   private final UnitNode node;
+  private final UploadRunner uploads;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final Map<Long, LinkRunner> connections = new ConcurrentHashMap<>();
@@ -45,7 +50,7 @@ final class Driver {
   private volatile boolean stopped;
   private long wakeAtMillis = Long.MIN_VALUE;
 
-  Driver(UnitFolder folder, UnitOptions options, Outbox outbox) {
+  Driver(UnitFolder folder, UnitOptions options, Outbox outbox, Attachments attachments) {
     this.folder = folder;
     this.options = options;
     this.outbox = outbox;
@@ -53,27 +58,32 @@ final class Driver {
     this.node = new UnitNode(folder.key(), folder.roster(), outbox, options.checks());
     this.progress = node.progress();
     this.roster = node.roster();
+    this.uploads = new UploadRunner(attachments, this, options.clock());
   }
 
   void start() {
     handle(options.hubs() == null ? TICK : new UnitEvent.UseHubs(options.hubs()));
     timer.start();
+    Thread.ofVirtual().name("unit-uploads").start(() -> runUntilStopped(uploads::run));
     Thread.ofPlatform().daemon().name("unit-sync").start(() -> runUntilStopped(this::keepSyncing));
   }
 
   /** It takes no lock, so it works even on a unit that is stuck. */
   void stop() {
     stopped = true;
+    uploads.stop();
     requestSync(true);
     LockSupport.unpark(timer);
     connections.values().forEach(LinkRunner::close);
   }
 
-  Progress progress() {
+  @Override
+  public Progress progress() {
     return progress;
   }
 
-  Roster roster() {
+  @Override
+  public Roster roster() {
     return roster;
   }
 
@@ -119,7 +129,25 @@ final class Driver {
     }
   }
 
-  void handle(UnitEvent event) {
+  @Override
+  public long link() {
+    return ask(UnitNode::link);
+  }
+
+  @Override
+  public void send(long link, Message message) {
+    LinkRunner connection = connections.get(link);
+    if (connection != null && !stopped) {
+      connection.send(message);
+    }
+  }
+
+  @Override
+  public void handle(UnitEvent event) {
+    if (event instanceof UnitEvent.Received(long _, AttachmentMessage message)) {
+      uploads.receive(message);
+      return;
+    }
     lock.lock();
     try {
       if (!stopped) {
@@ -138,12 +166,7 @@ final class Driver {
           connections.put(
               dial.link(),
               new LinkRunner(dial, options.connector(), addresses, folder.key(), this::handle));
-      case UnitEffect.Send send -> {
-        LinkRunner connection = connections.get(send.link());
-        if (connection != null && !stopped) {
-          connection.send(send.message());
-        }
-      }
+      case UnitEffect.Send send -> send(send.link(), send.message());
       case UnitEffect.HangUp hangUp -> {
         LinkRunner connection = connections.remove(hangUp.link());
         if (connection != null) {

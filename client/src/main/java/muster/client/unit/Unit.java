@@ -10,9 +10,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import muster.client.attach.Attachments;
+import muster.client.attach.NotedRecords;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
@@ -22,6 +25,7 @@ import muster.client.outbox.LogMovedException;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.Outbox.Span;
 import muster.client.outbox.UnprovenRecords;
+import muster.io.disk.Disk;
 import muster.io.disk.FolderLock;
 import muster.proof.claim.Copies;
 import muster.proof.log.Entry;
@@ -52,14 +56,22 @@ public final class Unit implements Closeable {
   private final UnitFolder folder;
   private final FolderLock lock;
   private final Outbox outbox;
+  private final Attachments attachments;
   private final Driver driver;
+  private final ReentrantLock writing = new ReentrantLock();
   private volatile boolean hasAwaitedHubs;
 
-  private Unit(UnitFolder folder, FolderLock lock, Outbox outbox, UnitOptions options) {
+  private Unit(
+      UnitFolder folder,
+      FolderLock lock,
+      Outbox outbox,
+      Attachments attachments,
+      UnitOptions options) {
     this.folder = folder;
     this.lock = lock;
     this.outbox = outbox;
-    this.driver = new Driver(folder, options, outbox);
+    this.attachments = attachments;
+    this.driver = new Driver(folder, options, outbox, attachments);
   }
 
   public static Unit open(Path folder) throws IOException {
@@ -77,13 +89,25 @@ public final class Unit implements Closeable {
 
   /** The same, for a folder that has been read with these options. */
   public static Unit open(UnitFolder folder, UnitOptions options) throws IOException {
+    return open(folder, options, true);
+  }
+
+  /** The same with another outbox, which says nothing of the records in the unit's own. */
+  public static Unit openOn(Disk other, UnitFolder folder, UnitOptions options) throws IOException {
+    return open(folder.on(other), options, false);
+  }
+
+  private static Unit open(UnitFolder folder, UnitOptions options, boolean ownOutbox)
+      throws IOException {
     FolderLock lock = FolderLock.tryTake(folder.path());
     if (lock == null) {
       throw new UnitBusyException(folder.path());
     }
     try {
       Outbox outbox = Outbox.open(folder.disk(), folder.self().id(), options.keptBytes());
-      Unit unit = new Unit(folder, lock, outbox, options);
+      Attachments attachments =
+          new Attachments(folder.path(), folder.self().id(), ownOutbox ? outbox : null);
+      Unit unit = new Unit(folder, lock, outbox, attachments, options);
       unit.driver.start();
       return unit;
     } catch (IOException | RuntimeException e) {
@@ -109,6 +133,11 @@ public final class Unit implements Closeable {
   /** The newest roster that the unit has checked. */
   public Roster roster() {
     return driver.roster();
+  }
+
+  /** The files that its records name. */
+  public Attachments attachments() {
+    return attachments;
   }
 
   /** The log with all that has been appended or submitted. */
@@ -172,7 +201,7 @@ public final class Unit implements Closeable {
       throws IOException {
     awaitHubsOnce();
     requireNotRevoked();
-    return queued(outbox.append(after, fitting(records), ids));
+    return queued(write(records, false, all -> outbox.append(after, all, ids)));
   }
 
   /** Throws if the unit has heard that it is revoked. */
@@ -184,7 +213,7 @@ public final class Unit implements Closeable {
 
   /** See {@link Outbox#appendCarried}. It returns once the records are queued. */
   public Span appendCarried(Entry after, Iterator<FieldRecord> rest) throws IOException {
-    return queued(outbox.appendCarried(after, fitting(rest)));
+    return queued(write(rest, true, all -> outbox.appendCarried(after, all)));
   }
 
   private Span queued(Span span) throws AppendInDoubtException {
@@ -206,7 +235,10 @@ public final class Unit implements Closeable {
    */
   public List<RecordId> submit(List<FieldRecord> records) throws IOException {
     List<RecordId> ids = new ArrayList<>(records.size());
-    outbox.append(fitting(mapped(records.iterator(), RecordVersions::ofApp)), ids::add);
+    write(
+        mapped(records.iterator(), RecordVersions::ofApp),
+        false,
+        all -> outbox.append(all, ids::add));
     driver.requestSync(false);
     return ids;
   }
@@ -283,17 +315,23 @@ public final class Unit implements Closeable {
       // A hub gives no receipt for records that it alone holds.
       int have = Math.max(copies.have(), progress.accepted() >= size ? 1 : 0);
       HubInfo hub = node.hub();
+      String trouble =
+          node.trouble().isEmpty()
+                  || (progress.unsaved() == 0 && hub != null && !attachments.trouble().isEmpty())
+              ? attachments.trouble()
+              : node.trouble();
       return new UnitStatus(
           name(),
           progress.queued(),
           progress.accepted(),
           progress.saved(),
           progress.unsaved(),
+          attachments.unsaved(),
           progress.saved() >= Math.min(size, progress.queued()) ? copies.need() : have,
           copies.need(),
           isRevoked(node),
           hub == null ? null : hub.name(),
-          node.trouble().isEmpty() ? null : node.trouble());
+          trouble.isEmpty() ? null : trouble);
     });
   }
 
@@ -328,6 +366,27 @@ public final class Unit implements Closeable {
     driver.stop();
     try (lock) {
       outbox.abort();
+    }
+  }
+
+  private interface OutboxWrite {
+    Span of(Iterator<FieldRecord> records) throws IOException;
+  }
+
+  private Span write(Iterator<FieldRecord> records, boolean copies, OutboxWrite write)
+      throws IOException {
+    NotedRecords noted = new NotedRecords(fitting(records), attachments, this::entry, copies);
+    // The notes of a failed append must go before another takes their positions.
+    writing.lock();
+    try {
+      return write.of(noted);
+    } catch (IOException | RuntimeException e) {
+      if (outbox.failure() == null) {
+        noted.undo();
+      }
+      throw e;
+    } finally {
+      writing.unlock();
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.stream.Stream;
+import muster.client.attach.AttachmentFolder;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxBackup;
 import muster.client.read.ApiAccess;
@@ -44,6 +45,11 @@ public final class UnitBackup {
       copyBesideData(unit.path(), part);
       Outbox.Sizes sizes =
           OutboxBackup.copy(unit.disk(), FolderDisk.at(part.resolve(DATA)), unit.self().id());
+      // After the records, so that the copy has every unsaved file that they name.
+      Path attachments = unit.path().resolve(AttachmentFolder.NAME);
+      if (Files.isDirectory(attachments)) {
+        copyBesideData(attachments, part.resolve(AttachmentFolder.NAME));
+      }
       Files.move(part, whole, StandardCopyOption.ATOMIC_MOVE);
       FolderDisk.at(parent).syncFolder();
       return sizes;
@@ -57,7 +63,10 @@ public final class UnitBackup {
     try (Stream<Path> entries = Files.list(folder)) {
       for (Path entry : entries.toList()) {
         String name = entry.getFileName().toString();
-        if (name.startsWith(".") || name.equals(DATA) || LEFT_OUT.contains(name)) {
+        if (name.startsWith(".")
+            || name.equals(DATA)
+            || name.equals(AttachmentFolder.NAME)
+            || LEFT_OUT.contains(name)) {
           continue;
         }
         if (Files.isDirectory(entry)) {

@@ -1,6 +1,7 @@
 package muster.client.unit;
 
 import java.io.IOException;
+import muster.client.attach.AttachmentFolder;
 import muster.client.outbox.Outbox;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public record UnitStatus(
     long accepted,
     long saved,
     long unsaved,
+    long unsavedAttachments,
     int copies,
     int needed,
     boolean revoked,
@@ -29,7 +31,7 @@ public record UnitStatus(
   public static UnitStatus failed(UnitFolder folder, long queued, IOException cause) {
     int needed = folder.roster().quorum().receipts();
     return new UnitStatus(
-        folder.self().name(), queued, 0, 0, queued, 0, needed, false, null, cause.getMessage());
+        folder.self().name(), queued, 0, 0, queued, 0, 0, needed, false, null, cause.getMessage());
   }
 
   /** What a folder alone can say. Only the program that has the unit open knows its receipts. */
@@ -43,6 +45,7 @@ public record UnitStatus(
         sizes.saved(),
         sizes.saved(),
         unsaved,
+        new AttachmentFolder(folder.path()).unsaved().size(),
         unsaved == 0 ? needed : 0,
         needed,
         folder.self().revoked(),

@@ -62,6 +62,10 @@ public final class Request {
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
+  public Hash lastSegmentAsHash() throws ApiException {
+    return hash("The hash", lastSegment());
+  }
+
   public @Nullable String text(String name) throws ApiException {
     List<String> values = parameters.get(name);
     if (values == null) {

@@ -31,7 +31,7 @@ final class Responses {
 
   /** The console loads nothing from elsewhere, and no text can become a script. */
   private static final String CONTENT_POLICY =
-      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+      "default-src 'self'; img-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
   private Responses() {}
 

@@ -4,19 +4,27 @@ import java.util.Objects;
 import java.util.Set;
 import muster.client.read.ApiException;
 import muster.client.read.Availability;
+import muster.hub.attach.AttachmentSampler;
 import muster.hub.sample.Sampler;
+import muster.protocol.sample.StoppingRule;
 import muster.protocol.sample.Survey;
 
 /** The one read that makes a hub send messages, which is why it needs the role of an auditor. */
 public final class SampleRoute {
   private SampleRoute() {}
 
-  public static Route of(Sampler sampler) {
+  public static Route of(Sampler sampler, AttachmentSampler attachments) {
     return Route.get(
             "/v1/sample",
             Role.AUDIT,
             Set.of("unit", "stripes"),
-            request -> Reply.json(sampler.sample(request.text("unit"), stripes(request))))
+            request ->
+                Reply.json(
+                    sampler
+                        .sample(request.text("unit"), stripes(request))
+                        .with(
+                            attachments.sample(request.text("unit"), stripes(request)),
+                            StoppingRule.DEFAULT.target())))
         .disclosing(Disclosure.NO_RECORDS);
   }
 

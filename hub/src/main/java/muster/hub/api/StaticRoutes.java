@@ -18,6 +18,7 @@ final class StaticRoutes {
         consoleFile("icon.svg", "image/svg+xml"),
         consoleFile("main.js", SCRIPT),
         consoleFile("hub.js", SCRIPT),
+        consoleFile("attachments.js", SCRIPT),
         consoleFile("text.js", SCRIPT),
         consoleFile("status.js", SCRIPT),
         consoleFile("plots.js", SCRIPT),

@@ -78,7 +78,10 @@ record ReadRun(IndexedLog.Gap gap, List<Item> items, Hash root, long bytes) {
         yield new Postings.Assigned(
                 record.timeMillis(),
                 branch.rootAt(position + 1),
-                content.value().length() <= MAX_INLINE_VALUE_BYTES ? content : null)
+                content.value().length() <= MAX_INLINE_VALUE_BYTES
+                        && content.attachments().isEmpty()
+                    ? content
+                    : null)
             .encode();
       }
     };

@@ -149,6 +149,10 @@ public final class Network {
     links.threads().onLoop(() -> toPeer(hub, message));
   }
 
+  public void toUnitFromAnyThread(long session, Message message) {
+    links.threads().onLoop(() -> toUnit(session, message));
+  }
+
   public void advise(Mesh.Advice advice) {
     links.port().advise(advice);
   }

@@ -9,6 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage.Refused;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
@@ -107,7 +108,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       return;
     }
     try {
-      if (!(Wire.decode(frame) instanceof UnitMessage message)) {
+      Message message = Wire.decode(frame);
+      if (!(message instanceof UnitMessage || message instanceof AttachmentMessage.OfUnit)) {
         throw new MalformedException("that message is not one from a unit");
       }
       if (message instanceof UnitMessage.Append append) {

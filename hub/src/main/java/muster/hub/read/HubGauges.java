@@ -21,7 +21,8 @@ public record HubGauges(
     Function<VerifyingKey, PeerVersion> versions,
     long diskUsedBytes,
     long diskFreeBytes,
-    DiskTrouble diskTrouble) {
+    DiskTrouble diskTrouble,
+    boolean handsOverShares) {
   HubStatus.Datagrams datagrams() {
     return new HubStatus.Datagrams(
         packets.packetsSent(),

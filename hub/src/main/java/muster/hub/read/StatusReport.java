@@ -54,6 +54,10 @@ final class StatusReport {
             .map(peer -> peer(peer, gauges))
             .toList();
     String objection = StopAdvice.objection(view, now);
+    if (objection == null && gauges.handsOverShares()) {
+      objection =
+          "Not safe: this hub is retired, and has not seen its attachments saved without it.";
+    }
     return new HubStatus(
         names.hub(view.hub()),
         regionOf(view.hub()),

@@ -47,6 +47,7 @@ final class SampleReport {
             ? (worst == Verdict.AVAILABLE ? 1 : 0)
             : (double) findings.size() / result.stripes(),
         findings.stream().map(this::stripe).toList(),
+        List.of(),
         Availability.NOTE);
   }
 

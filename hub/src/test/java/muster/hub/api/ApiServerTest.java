@@ -39,6 +39,9 @@ import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
+import muster.hub.attach.AttachmentLoop;
+import muster.hub.attach.AttachmentRoutes;
+import muster.hub.attach.AttachmentSampler;
 import muster.hub.read.Overview;
 import muster.hub.sample.Sampler;
 import muster.hub.transfer.TransferRoutes;
@@ -418,7 +421,10 @@ class ApiServerTest {
     List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub(), null));
     routes.addAll(new TransferRoutes(() -> null, _ -> new CompletableFuture<>()).routes());
     routes.addAll(new OverviewRoutes(Optional.<Overview>empty()::orElseThrow).routes());
-    routes.add(SampleRoute.of(new Sampler(() -> new Moment(0, 0))));
+    AttachmentLoop attachments = new AttachmentLoop(() -> new Moment(0, 0), () -> null);
+    routes.add(
+        SampleRoute.of(new Sampler(() -> new Moment(0, 0)), new AttachmentSampler(attachments)));
+    routes.addAll(new AttachmentRoutes(attachments).routes());
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {
         served.put(

@@ -20,6 +20,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -134,6 +135,7 @@ public final class ExtremeMessages {
       case "Standing" -> standing();
       case "Inventory" -> inventory();
       case "Stripe" -> stripe();
+      case "Attachment" -> new Attachment(Hash.random(random), number(), "a/b");
       default -> composite(type);
     };
   }

@@ -15,6 +15,8 @@ public enum Domain {
   NONCE("nonce"),
   DECISION("decision"),
   STRIPE("stripe"),
+  CODING("coding"),
+  SHARE("share"),
   GREETING("greeting"),
   CONFIRMATION("confirmation"),
   SHORT("short");

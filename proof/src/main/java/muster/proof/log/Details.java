@@ -1,5 +1,6 @@
 package muster.proof.log;
 
+import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -19,9 +20,11 @@ public record Details(
     @Nullable RecordId origin,
     RecordRole role,
     @Nullable SheetVersion sheet,
-    @Nullable Count count) {
+    @Nullable Count count,
+    List<Attachment> attachments) {
   public static final int MAX_NAME_BYTES = 256;
-  public static final Details NONE = new Details("", null, null, RecordRole.PLAIN, null, null);
+  public static final Details NONE =
+      new Details("", null, null, RecordRole.PLAIN, null, null, List.of());
 
   private static final int END = 0;
   private static final int NAME = 1;
@@ -30,33 +33,42 @@ public record Details(
   private static final int ROLE = 4;
   private static final int SHEET = 5;
   private static final int COUNT = 6;
+  private static final int ATTACHMENTS = 7;
 
   public Details {
     FieldRecord.utf8("name", name, MAX_NAME_BYTES);
+    attachments = List.copyOf(attachments);
+    MalformedException.require(
+        attachments.size() <= Attachment.MAX_IN_A_RECORD,
+        "a record may have at most 64 attachments");
   }
 
   public Details withName(String other) {
-    return new Details(other, row, origin, role, sheet, count);
+    return new Details(other, row, origin, role, sheet, count, attachments);
   }
 
   public Details withRow(SheetRow other) {
-    return new Details(name, other, origin, role, sheet, count);
+    return new Details(name, other, origin, role, sheet, count, attachments);
   }
 
   public Details withOrigin(RecordId other) {
-    return new Details(name, row, other, role, sheet, count);
+    return new Details(name, row, other, role, sheet, count, attachments);
   }
 
   public Details withRole(RecordRole other) {
-    return new Details(name, row, origin, other, sheet, count);
+    return new Details(name, row, origin, other, sheet, count, attachments);
   }
 
   public Details withSheet(SheetVersion other) {
-    return new Details(name, row, origin, role, other, count);
+    return new Details(name, row, origin, role, other, count, attachments);
   }
 
   public Details withCount(Count other) {
-    return new Details(name, row, origin, role, sheet, other);
+    return new Details(name, row, origin, role, sheet, other, attachments);
+  }
+
+  public Details withAttachments(List<Attachment> other) {
+    return new Details(name, row, origin, role, sheet, count, other);
   }
 
   public static Details read(Decoder in) {
@@ -72,6 +84,8 @@ public record Details(
             case ROLE -> details.withRole(RecordRole.read(in));
             case SHEET -> details.withSheet(SheetVersion.read(in));
             case COUNT -> details.withCount(Count.read(in));
+            case ATTACHMENTS ->
+                details.withAttachments(in.list(Attachment.MAX_IN_A_RECORD, Attachment::read));
             default -> throw new MalformedException("unknown field " + tag + " in a record");
           };
       MalformedException.require(!details.equals(before), "a record has an empty field");
@@ -97,6 +111,9 @@ public record Details(
     }
     if (count != null) {
       count.write(out.u8(COUNT));
+    }
+    if (!attachments.isEmpty()) {
+      out.u8(ATTACHMENTS).list(attachments, Attachment::write);
     }
     out.u8(END);
   }

@@ -1,10 +1,13 @@
 package muster.proof.merge;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -15,13 +18,32 @@ import org.jspecify.annotations.Nullable;
  * @param blobHash the SHA-256 of the blob, or {@link Hash#ZERO} if it is empty
  * @param blob the blob itself, if the query asked for blobs
  */
-public record Content(Bytes value, int blobLength, Hash blobHash, @Nullable Bytes blob) {
+public record Content(
+    Bytes value,
+    int blobLength,
+    Hash blobHash,
+    @Nullable Bytes blob,
+    List<Attachment> attachments) {
+  private static final int WITH_BLOB = 1;
+  private static final int WITH_ATTACHMENTS = 2;
+
+  /** With no attachments. */
+  public Content(Bytes value, int blobLength, Hash blobHash, @Nullable Bytes blob) {
+    this(value, blobLength, blobHash, blob, List.of());
+  }
+
   public static Content of(FieldRecord record, boolean withBlob) {
     return new Content(
         Bytes.of(record.value()),
         record.blobLength(),
         record.blobLength() == 0 ? Hash.ZERO : record.blobHash(),
-        withBlob ? Bytes.of(record.blob()) : null);
+        withBlob ? Bytes.of(record.blob()) : null,
+        record.details().attachments());
+  }
+
+  /** Whether both say the same. Two witnesses who agree still take different photos. */
+  public boolean agreesWith(Content other) {
+    return value.equals(other.value) && blobHash.equals(other.blobHash);
   }
 
   public String valueText() {
@@ -34,14 +56,28 @@ public record Content(Bytes value, int blobLength, Hash blobHash, @Nullable Byte
     if (blobLength > 0) {
       out.hash(blobHash);
     }
-    out.optional(blob, (bytes, to) -> to.raw(bytes.toArray()));
+    out.u8((blob == null ? 0 : WITH_BLOB) + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS));
+    if (blob != null) {
+      out.raw(blob.toArray());
+    }
+    if (!attachments.isEmpty()) {
+      out.list(attachments, Attachment::write);
+    }
   }
 
   public static Content read(Decoder in) {
     Bytes value = Bytes.read(in, FieldRecord.MAX_BYTES);
     int blobLength = in.count(FieldRecord.MAX_BYTES);
     Hash blobHash = blobLength > 0 ? Hash.read(in) : Hash.ZERO;
-    return new Content(
-        value, blobLength, blobHash, in.bool() ? Bytes.of(in.raw(blobLength)) : null);
+    int flags = in.u8();
+    Bytes blob = (flags & WITH_BLOB) == 0 ? null : Bytes.of(in.raw(blobLength));
+    List<Attachment> attachments =
+        (flags & WITH_ATTACHMENTS) == 0
+            ? List.of()
+            : in.list(Attachment.MAX_IN_A_RECORD, Attachment::read);
+    MalformedException.require(
+        flags <= WITH_BLOB + (attachments.isEmpty() ? 0 : WITH_ATTACHMENTS),
+        "a content has wrong flags");
+    return new Content(value, blobLength, blobHash, blob, attachments);
   }
 }

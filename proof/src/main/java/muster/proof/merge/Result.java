@@ -77,7 +77,7 @@ public sealed interface Result permits Result.Sum, Result.Latest, Result.Log, Re
     /** Whether any two candidates differ in the bytes of their values or blobs. */
     public boolean contested() {
       Content first = candidates.getFirst().content();
-      return candidates.stream().anyMatch(candidate -> !candidate.content().equals(first));
+      return candidates.stream().anyMatch(candidate -> !candidate.content().agreesWith(first));
     }
   }
 

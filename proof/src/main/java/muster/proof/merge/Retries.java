@@ -23,6 +23,7 @@ public final class Retries {
     if (record.op() == Op.COUNT || !record.details().name().isEmpty()) {
       out.u8(record.op().code()).text(record.details().name());
     }
+    record.details().attachments().forEach(file -> file.write(out));
     return Hash.of(out).w0();
   }
 }

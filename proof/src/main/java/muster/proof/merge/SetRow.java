@@ -42,7 +42,7 @@ public final class SetRow {
     while (sides.size() < 2 && !ranked.isEmpty()) {
       Mention next = ranked.remove();
       Content content = contentOf.apply(next);
-      if (sides.isEmpty() || !content.equals(sides.getFirst().content())) {
+      if (sides.isEmpty() || !content.agreesWith(sides.getFirst().content())) {
         sides.add(new Candidate(next.id(), next.timeMillis(), content));
       }
     }
@@ -78,7 +78,7 @@ public final class SetRow {
     boolean contested = false;
     for (Mention mention : mentions) {
       Content content = contested || mention.equals(winner) ? winning : contentOf.apply(mention);
-      boolean differs = !content.equals(winning);
+      boolean differs = !content.agreesWith(winning);
       contested |= differs;
       if (differs || mention.equals(winner)) {
         shown.add(new Candidate(mention.id(), mention.timeMillis(), content));

@@ -155,7 +155,8 @@ final class Transcript {
                 each(fields.get("covers"), entry),
                 each(fields.get("names"), name -> name),
                 each(fields.get("records"), label -> written(label).id()),
-                each(fields.get("checked"), entry)));
+                each(fields.get("checked"), entry)),
+        List.of());
   }
 
   private OldImport oldImport(String text) {

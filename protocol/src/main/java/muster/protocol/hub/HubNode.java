@@ -52,6 +52,7 @@ import muster.protocol.standing.CurrentStanding;
 import muster.protocol.standing.Identity;
 import muster.protocol.standing.RosterRepair;
 import muster.protocol.standing.StandingRecovery;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.ConfirmMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
@@ -230,6 +231,7 @@ public final class HubNode implements Node {
       case Event.Rechecked(int hub, long micros) -> rechecked(hub, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();
+      case Event.RetiredHubsWanted _ -> peerSelection.wantRetired(turn.millis());
     }
     runTimers();
     publisher.publish();
@@ -300,7 +302,7 @@ public final class HubNode implements Node {
       case ConfirmMessage.Confirm asked -> confirmer.receive(peer, asked);
       case ConfirmMessage.Confirmed reply -> confirmations.receive(peer, reply);
       case ConfirmMessage.Unconfirmed reply -> confirmations.receive(peer, reply);
-      case Message.Ping _, SampleMessage _ -> {}
+      case Message.Ping _, SampleMessage _, AttachmentMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }
   }

@@ -17,6 +17,7 @@ final class PeerSelection {
   private int leftEpoch;
   private long leftAtMillis = Long.MIN_VALUE / 2;
   private long gaplessAtMillis;
+  private long retiredUntilMillis = Long.MIN_VALUE;
 
   PeerSelection(int self, int settledEpoch, long nowMillis) {
     this.self = self;
@@ -36,6 +37,11 @@ final class PeerSelection {
     }
   }
 
+  /** Keeps links with all retired hubs, for long enough that they see what they handed over. */
+  void wantRetired(long nowMillis) {
+    retiredUntilMillis = nowMillis + 6 * FAREWELL_MILLIS;
+  }
+
   /**
    * The present hubs, and the earlier ones until they have handed over. A retired hub keeps to
    * those that it last served with, which may have a branch of the roster that calls it back.
@@ -50,7 +56,8 @@ final class PeerSelection {
    * without which it can save no more.
    */
   List<Integer> linked(Roster roster, long nowMillis) {
-    if (nowMillis - gaplessAtMillis > GAP_PATIENCE_MILLIS && roster.lastForcedEpoch() > 0) {
+    if (nowMillis < retiredUntilMillis
+        || (nowMillis - gaplessAtMillis > GAP_PATIENCE_MILLIS && roster.lastForcedEpoch() > 0)) {
       return hubsSince(roster, 0);
     }
     boolean parting = nowMillis - leftAtMillis < FAREWELL_MILLIS;

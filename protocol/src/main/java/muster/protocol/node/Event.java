@@ -77,6 +77,11 @@ public sealed interface Event {
   /** Sampling or an audit has caught this peer at something. */
   record Suspect(int hub, String reason) implements Event {}
 
+  /**
+   * Retired hubs may have shares of attachments that are needed, and should be linked for a while.
+   */
+  record RetiredHubsWanted() implements Event {}
+
   /** The hub is about to stop, and will commit what is written now. */
   record Stopping() implements Event {}
 }

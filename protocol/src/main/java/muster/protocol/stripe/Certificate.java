@@ -32,6 +32,22 @@ public record Certificate(
     public void write(Encoder out) {
       signature.write(out.varint(hub));
     }
+
+    /** The hubs of an epoch that have really signed a message. */
+    public static List<Integer> signers(
+        List<Endorsement> endorsements, byte[] message, Roster roster, int epoch) {
+      Set<Integer> tried = new HashSet<>();
+      // One try for each hub, so that padding costs no checks.
+      return endorsements.stream()
+          .filter(each ->
+              tried.add(each.hub())
+                  && roster.quorum(epoch).contains(each.hub())
+                  && Objects.requireNonNull(roster.hub(each.hub()))
+                      .key()
+                      .verifies(message, each.signature()))
+          .map(Endorsement::hub)
+          .toList();
+    }
   }
 
   public Certificate {
@@ -86,18 +102,7 @@ public record Certificate(
     if (!fits(roster)) {
       return List.of();
     }
-    byte[] message = message(roster.cluster());
-    Set<Integer> tried = new HashSet<>();
-    // One try for each hub, so that padding costs no checks.
-    return endorsements.stream()
-        .filter(each ->
-            tried.add(each.hub())
-                && roster.quorum(epoch).contains(each.hub())
-                && Objects.requireNonNull(roster.hub(each.hub()))
-                    .key()
-                    .verifies(message, each.signature()))
-        .map(Endorsement::hub)
-        .toList();
+    return Endorsement.signers(endorsements, message(roster.cluster()), roster, epoch);
   }
 
   /** Whether more hubs have signed than may lie, so that the coding is right. */

@@ -48,10 +48,20 @@ public final class Column {
         Shards.addMultiple(row, cell, ReedSolomon.factor(index, column, stripe.needed()));
       }
     }
+    return of(stripe, rows);
+  }
+
+  /** The column whose data cells are these, end to end. */
+  public static Column of(Stripe stripe, byte[] bytes) {
+    return of(stripe, Shards.cells(stripe, bytes, 0));
+  }
+
+  private static Column of(Stripe stripe, int[][] rows) {
     byte[][] data = Arrays.stream(rows).map(Shards::toBytes).toArray(byte[][]::new);
     List<Hash> leaves = new ArrayList<>(Arrays.stream(data).map(Merkle::leaf).toList());
     byte[] bytes = new byte[stripe.cellBytes()];
-    for (int[] extra : new ReedSolomon(rows.length, stripe.cells(), cell.length).encode(rows)) {
+    for (int[] extra :
+        new ReedSolomon(rows.length, stripe.cells(), stripe.cellWords()).encode(rows)) {
       leaves.add(Merkle.leaf(Shards.store(extra, bytes)));
     }
     return new Column(data, leaves);

@@ -1,11 +1,11 @@
 package muster.protocol.stripe;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import muster.proof.codec.Decoder;
-import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
@@ -54,6 +54,25 @@ public final class Grid {
   public static Grid rebuild(Stripe stripe, Map<Integer, List<Cell>> columns) {
     Map<Integer, int[]> whole = new TreeMap<>();
     columns.forEach((column, cells) -> whole.put(column, decode(stripe, cells)));
+    return decoded(stripe, whole);
+  }
+
+  /** The same from whole columns, as {@link #column} gives them. */
+  public static Grid ofColumns(Stripe stripe, Map<Integer, byte[]> columns) {
+    Map<Integer, int[]> whole = new TreeMap<>();
+    columns.forEach((column, bytes) -> whole.put(column, Shards.of(bytes)));
+    return decoded(stripe, whole);
+  }
+
+  /** The stripe with this content. */
+  public static Grid of(Stripe stripe, byte[] content) {
+    byte[] padded = Arrays.copyOf(content, stripe.needed() * stripe.columnBytes());
+    int[][][] cells = new int[stripe.needed()][][];
+    Arrays.setAll(cells, column -> Shards.cells(stripe, padded, column * stripe.columnBytes()));
+    return new Grid(stripe, cells);
+  }
+
+  private static Grid decoded(Stripe stripe, Map<Integer, int[]> whole) {
     int[][] data = ReedSolomon.decode(stripe.needed(), whole);
     int words = stripe.cellWords();
     int[][][] cells = new int[data.length][stripe.rows()][];
@@ -67,6 +86,30 @@ public final class Grid {
 
   public Stripe stripe() {
     return stripe;
+  }
+
+  /** Its bytes, without the padding. */
+  public byte[] content() {
+    ByteBuffer all = ByteBuffer.allocate(stripe.bytes());
+    Arrays.stream(cells)
+        .flatMap(Arrays::stream)
+        .map(Shards::toBytes)
+        .forEach(cell -> all.put(cell, 0, Math.min(cell.length, all.remaining())));
+    return all.array();
+  }
+
+  /** The data cells of any column, end to end. */
+  public byte[] column(int index) {
+    ByteBuffer all = ByteBuffer.allocate(stripe.columnBytes());
+    for (int row = 0; row < stripe.rows(); row++) {
+      int[] sum = new int[stripe.cellWords()];
+      for (int column = 0; column < cells.length; column++) {
+        Shards.addMultiple(
+            sum, cells[column][row], ReedSolomon.factor(index, column, cells.length));
+      }
+      all.put(Shards.toBytes(sum));
+    }
+    return all.array();
   }
 
   /**
@@ -102,9 +145,7 @@ public final class Grid {
    * @throws MalformedException if the bytes are not records, or the seal is of another size
    */
   public Run toRun(Seal seal) {
-    Encoder all = new Encoder(stripe.needed() * stripe.rows() * stripe.cellBytes());
-    Arrays.stream(cells).flatMap(Arrays::stream).map(Shards::toBytes).forEach(all::raw);
-    Decoder in = new Decoder(all.toByteArray(), 0, stripe.bytes());
+    Decoder in = new Decoder(content());
     in.version(CellReader.VERSION, "a stripe");
     Peaks before = Peaks.read(in);
     List<FieldRecord> records = in.repeat((int) (stripe.to() - stripe.from()), FieldRecord::read);

@@ -19,6 +19,15 @@ final class Shards {
     return shard;
   }
 
+  /** The data cells of one column, which start at that offset. */
+  static int[][] cells(Stripe stripe, byte[] bytes, int offset) {
+    int[][] cells = new int[stripe.rows()][stripe.cellWords()];
+    for (int row = 0; row < cells.length; row++) {
+      load(cells[row], bytes, offset + row * stripe.cellBytes());
+    }
+    return cells;
+  }
+
   static void load(int[] shard, byte[] bytes, int offset) {
     words(bytes, offset, shard.length).get(shard);
   }

@@ -9,6 +9,7 @@ import muster.proof.log.FieldRecord;
 
 /**
  * Names the records {@code [from, to)} of one branch of a log, and fixes the shape of their coding.
+ * A stripe of an attachment has its number as {@code from}, and the file's hash as its root.
  *
  * @param root the log's root at {@code to}
  * @param bytes the length of the stripe's {@link Grid} before padding
@@ -76,6 +77,11 @@ public record Stripe(long unit, long from, long to, Hash root, int bytes, int ne
   /** How many cells of a column hold data, and so how many rebuild it. */
   public int rows() {
     return Math.ceilDiv(bytes, needed * cellBytes());
+  }
+
+  /** The length of a column's data cells. */
+  public int columnBytes() {
+    return rows() * cellBytes();
   }
 
   /** How many cells an extended column has. */

@@ -145,6 +145,12 @@ public final class UnitNode {
     return active == null ? 0 : active.syncSlackMillis(now.millis());
   }
 
+  /** The link in use once its hub has answered, or else -1. */
+  public long link() {
+    HubSession active = failover.active();
+    return active == null ? -1 : active.link;
+  }
+
   /** The hub in use. */
   public @Nullable HubInfo hub() {
     HubSession active = failover.active();

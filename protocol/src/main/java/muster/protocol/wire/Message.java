@@ -11,6 +11,7 @@ public sealed interface Message
         HubMessage,
         SampleMessage,
         ConfirmMessage,
+        AttachmentMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

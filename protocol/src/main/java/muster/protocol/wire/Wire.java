@@ -87,6 +87,11 @@ public final class Wire {
     return message;
   }
 
+  /** Whether a unit's frame is part of a file, and so goes after all records. */
+  public static boolean isUploadPart(byte[] frame) {
+    return frame.length > 0 && frame[0] == AttachmentMessage.PART_TAG;
+  }
+
   static void write(Message message, Encoder out) {
     out.u8(tag(message));
     message.write(out);
@@ -137,6 +142,7 @@ public final class Wire {
       case ConfirmMessage.Confirmed _ -> 51;
       case ConfirmMessage.Unconfirmed _ -> 52;
       case PeerMessage.ReportWanted _ -> 53;
+      case AttachmentMessage attachment -> attachment.tag();
     };
   }
 
@@ -190,7 +196,7 @@ public final class Wire {
       case 51 -> ConfirmMessage.Confirmed.read(in);
       case 52 -> new ConfirmMessage.Unconfirmed(in.i64(), in.bool());
       case 53 -> new PeerMessage.ReportWanted(in.varint());
-      default -> throw new MalformedException("unknown message type " + tag);
+      default -> AttachmentMessage.read(tag, in);
     };
   }
 

@@ -12,6 +12,7 @@ import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.file.Confirmation;
+import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
@@ -20,6 +21,10 @@ import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
+import muster.protocol.share.Attached;
+import muster.protocol.share.Coding;
+import muster.protocol.share.ShareName;
+import muster.protocol.share.ShareReceipts;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.Stripe;
@@ -58,7 +63,30 @@ final class Examples {
   private Examples() {}
 
   static List<Message> all() {
-    return Stream.of(ofUnits(), ofPeers(), ofSampling()).flatMap(List::stream).toList();
+    return Stream.of(ofUnits(), ofPeers(), ofSampling(), ofAttachments())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Message> ofAttachments() {
+    Attached attached = new Attached(UNIT, 4, "photo", new Attachment(hash(1), 5, "image/png"));
+    ShareName name = attached.name(2);
+    List<Certificate.Endorsement> signed = List.of(new Certificate.Endorsement(6, SIGNATURE));
+    Coding coding = new Coding(attached, 2, 3, List.of(PATH), signed);
+    return List.of(
+        new AttachmentMessage.Upload(1, attached),
+        new AttachmentMessage.UploadPart(1, 2, BYTES),
+        new AttachmentMessage.UploadTaken(1, 2),
+        new AttachmentMessage.UploadSaved(1, new ShareReceipts(name, signed)),
+        new AttachmentMessage.UploadRefused(1, "no"),
+        new AttachmentMessage.CheckCoding(1, coding),
+        new AttachmentMessage.KeepShare(1, coding),
+        new AttachmentMessage.SignShares(1, hash(3), 2),
+        new AttachmentMessage.SendCoding(1, name),
+        new AttachmentMessage.SendColumn(1, 3, 4, name),
+        new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
+        new AttachmentMessage.CompareShares(1, name, attached.name(3), hash(4)),
+        new AttachmentMessage.Response(1, BYTES));
   }
 
   private static List<Message> ofUnits() {

@@ -1,8 +1,9 @@
 package muster.transport.circuit;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import muster.proof.codec.MalformedException;
 
 /** Reads a circuit's packets. */
@@ -13,7 +14,7 @@ final class Receiver {
   private final Protection protection;
   private final Arrivals arrivals;
   private final Sender sender;
-  private final List<Inbox> inboxes = new ArrayList<>();
+  private final Map<TrafficClass, Inbox> inboxes = new EnumMap<>(TrafficClass.class);
   private final ParityDecoder parity = new ParityDecoder(this::mended);
   private final SharedQueue.Slot slot = new SharedQueue.Slot();
   long takenBytes;
@@ -33,8 +34,9 @@ final class Receiver {
     this.sender = sender;
     this.heardAtMicros = nowMicros;
     for (TrafficClass each :
-        setup.betweenHubs() ? TrafficClass.ALL : List.of(TrafficClass.CONTROL)) {
-      inboxes.add(
+        setup.betweenHubs() ? TrafficClass.ALL : List.of(TrafficClass.CONTROL, TrafficClass.BULK)) {
+      inboxes.put(
+          each,
           new Inbox(
               !setup.betweenHubs(),
               setup.maxMessageBytes(),
@@ -47,7 +49,15 @@ final class Receiver {
   }
 
   long takenBytes(TrafficClass trafficClass) {
-    return inboxes.get(trafficClass.rank).takenBytes();
+    return inbox(trafficClass).takenBytes();
+  }
+
+  private Inbox inbox(TrafficClass trafficClass) {
+    Inbox inbox = inboxes.get(trafficClass);
+    if (inbox == null) {
+      throw new MalformedException("that class is only for hubs");
+    }
+    return inbox;
   }
 
   long status() {
@@ -121,9 +131,7 @@ final class Receiver {
   private void readPieces(ByteBuffer in, long nowMicros) {
     while (in.hasRemaining()) {
       Piece.Label label = Piece.Label.read(in);
-      int index = label.trafficClass().rank;
-      MalformedException.require(index < inboxes.size(), "that class is only for hubs");
-      if (inboxes.get(index).take(label, in)) {
+      if (inbox(label.trafficClass()).take(label, in)) {
         takenBytes += label.length();
       } else {
         endpoint.tally.add(Tally.REPEATED_BYTES, label.length());

@@ -12,7 +12,7 @@ public enum TrafficClass {
   REPAIR(1),
   /** New records on their way to every hub, relayed ones too. */
   LIVE(2),
-  /** Catching up and sampling. It keeps a small share however busy the others are. */
+  /** Catching up, sampling and attachments. It keeps a small share however busy the others are. */
   BULK(3);
 
   static final List<TrafficClass> ALL = List.of(values());

@@ -1,5 +1,6 @@
 // Draws an answer's rows: one for each key, with its reports newest first.
 
+import { attachmentView } from "./attachments.js";
 import { keepPainting } from "./clock.js";
 import { differences } from "./differences.js";
 import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
@@ -37,7 +38,7 @@ function report(item, lead = "from ") {
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
   const value = item.omitted ? element("i", "quiet", "Too large to show with the others. It is in the history.") : valueView(item.value);
-  return element("div", marks.length ? "report void" : "report", value, source);
+  return element("div", marks.length ? "report void" : "report", value, source, ...(item.attachments ?? []).map(attachmentView));
 }
 
 /** A unit's clock can give a year that `Date` does not read, so years are compared apart. */

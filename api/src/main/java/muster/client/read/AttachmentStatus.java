@@ -1,0 +1,11 @@
+package muster.client.read;
+
+/**
+ * How an attachment is kept, by the hubs that the asked one reaches now. It is not signed.
+ *
+ * @param shares how many hubs in service have just signed for their shares
+ */
+public record AttachmentStatus(boolean saved, int shares, int neededToSave, int neededToRead) {
+  /** How many of a file's first bytes a hub has been given, and whether it is now saved. */
+  public record Taken(long bytes, boolean saved) {}
+}

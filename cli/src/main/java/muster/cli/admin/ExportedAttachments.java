@@ -1,0 +1,178 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import muster.cli.NewFile;
+import muster.cli.Output;
+import muster.client.attach.AttachmentFolder;
+import muster.client.read.ApiException;
+import muster.client.read.AttachmentStatus;
+import muster.client.read.HubClient;
+import muster.client.read.Words;
+import muster.io.disk.FolderDisk;
+import muster.io.transfer.TransferReader;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.RunningHash;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.protocol.share.Attached;
+import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** The attachments of an export's records, as plain files in a folder beside it, named by hash. */
+final class ExportedAttachments {
+  /**
+   * What became of them.
+   *
+   * @param absent those of which the source has nothing
+   * @param failure why the first of the failed ones did
+   */
+  record Moved(long done, long absent, long failed, @Nullable String failure) {
+    static final Moved NONE = new Moved(0, 0, 0, null);
+  }
+
+  /** False if the source has nothing of the attachment. */
+  private interface Move {
+    boolean of(Attached attached, Path copy) throws IOException;
+  }
+
+  private final Path export;
+  private final Path folder;
+
+  ExportedAttachments(Path export) {
+    this.export = export;
+    this.folder = export.resolveSibling(export.getFileName() + ".attachments");
+  }
+
+  static boolean areIn(Run run) {
+    return run.records().stream().anyMatch(record -> !record.details().attachments().isEmpty());
+  }
+
+  /** Copies that an earlier export made are checked, and stay. */
+  Moved fetchFrom(HubClient hub) throws IOException {
+    return each((attached, copy) -> {
+      if (isSound(copy, attached.file())) {
+        return true;
+      }
+      try (NewFile target = create(copy)) {
+        long _ = hub.fetch(attached.file().hash(), target.out());
+        target.commit();
+        return true;
+      } catch (ApiException e) {
+        if (e.httpStatus() != 404) {
+          throw e;
+        }
+        return false;
+      }
+    });
+  }
+
+  /** A unit keeps only those that are not saved. */
+  Moved copyFrom(AttachmentFolder unit) throws IOException {
+    return each((attached, copy) -> {
+      if (!Files.exists(unit.pathOf(attached.file()))) {
+        return false;
+      }
+      try (NewFile target = create(copy)) {
+        Files.copy(unit.pathOf(attached.file()), target.out());
+        target.commit();
+        return true;
+      }
+    });
+  }
+
+  /** Those that are done are saved. */
+  Moved giveTo(HubClient hub) throws IOException {
+    return each((attached, copy) -> {
+      if (!Files.exists(copy)) {
+        return hub.attachmentStatus(attached.file().hash(), attached.kind()).saved();
+      }
+      long offset = 0;
+      for (int repeats = 0; repeats < 3; ) {
+        Encoder body = new Encoder();
+        attached.write(body);
+        try (InputStream in = Files.newInputStream(copy)) {
+          in.skipNBytes(offset);
+          body.varint(offset).bytes(in.readNBytes(Wire.MAX_RUN_BYTES));
+        }
+        AttachmentStatus.Taken taken = hub.ingestAttachment(body.toByteArray());
+        if (taken.saved()) {
+          return true;
+        }
+        repeats += taken.bytes() > offset ? 0 : 1;
+        offset = Math.max(0, taken.bytes());
+      }
+      throw new IOException("The hub does not take " + copy + ", which may be cut short.");
+    });
+  }
+
+  /** More lines for a command's result. */
+  String text(Moved moved, String done, String absent) {
+    return (moved.done == 0
+            ? ""
+            : "\n"
+                + Words.count(moved.done, "attachment")
+                + " "
+                + done.replace("FOLDER", folder.toString()))
+        + (moved.absent == 0
+            ? ""
+            : "\n"
+                + Words.count(moved.absent, "attachment")
+                + " "
+                + absent.replace("FOLDER", folder.toString()))
+        + (moved.failed == 0
+            ? ""
+            : "\nNOT DONE: %s failed. Run it again. %s"
+                .formatted(
+                    Words.count(moved.failed, "attachment"),
+                    Output.plain(String.valueOf(moved.failure))));
+  }
+
+  private Moved each(Move move) throws IOException {
+    long done = 0;
+    long absent = 0;
+    long failed = 0;
+    String failure = null;
+    try (TransferReader reader = TransferFiles.open(export)) {
+      for (Run run = reader.next(); run != null; run = reader.next()) {
+        long position = run.start();
+        for (FieldRecord record : run.records()) {
+          for (Attachment file : record.details().attachments()) {
+            try {
+              if (move.of(
+                  new Attached(run.unit(), position, record.kind(), file),
+                  folder.resolve(file.hash().hex()))) {
+                done++;
+              } else {
+                absent++;
+              }
+            } catch (IOException e) {
+              failure = failed++ == 0 ? e.getMessage() : failure;
+            }
+          }
+          position++;
+        }
+      }
+    }
+    return new Moved(done, absent, failed, failure);
+  }
+
+  private NewFile create(Path copy) throws IOException {
+    var _ = FolderDisk.at(folder);
+    return new NewFile(copy);
+  }
+
+  private static boolean isSound(Path copy, Attachment file) {
+    try (InputStream in = Files.newInputStream(copy)) {
+      RunningHash hash = new RunningHash();
+      long _ = hash.copy(in, OutputStream.nullOutputStream(), file.size());
+      return hash.finish().equals(file.hash());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

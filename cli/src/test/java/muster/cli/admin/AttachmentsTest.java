@@ -1,0 +1,162 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import muster.cli.read.RunningCluster;
+import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import org.junit.jupiter.api.Test;
+
+/** Attachments on real hubs, through the commands and the APIs. */
+class AttachmentsTest extends OnAFreshCluster {
+  private static final String REPORT =
+      "{'kind':'road','key':'R1','op':'set','value':'closed','attach':[%s]}";
+
+  @Test
+  void aPhotoIsListedAndFetchedAtAnyHubByTokensOfItsKind() throws IOException {
+    site.start("h0", "h1", "h2");
+    Path photo = photo("bridge.jpg", 3_000_000);
+    attach("u0", "60s", photo).exitedWith(0);
+    attach("u1", "60s", photo("other.png", 10)).exitedWith(0);
+    assertThat(site.dir("u0").resolve("attachments")).isEmptyDirectory();
+
+    JsonNode row =
+        muster("query", site.dir("h2"), "--kind=road", "--fresh=60s", "--json")
+            .exitedWith(0)
+            .json()
+            .at("/results/0");
+    assertThat(row.path("contested").asBoolean(true)).isFalse();
+    assertThat(row.at("/candidates/0/attachments/0").toString())
+        .isEqualTo(
+            "{\"sha256\":\"%s\",\"size\":3000000,\"type\":\"image/jpeg\"}"
+                .formatted(hashOf(photo)));
+    assertThat(muster("sample", site.dir("h1")).out())
+        .contains("attachment of u0 seq 0: available");
+    muster("fetch", site.dir("h2"), hashOf(photo)).exitedWith(0);
+    muster("fetch", site.dir("h2"), Hash.ZERO).exitedWith(3);
+
+    site.stop("h0");
+    assertFetched(token("road"), photo);
+    Path refused = root.resolve("refused");
+    assertThat(muster("fetch", token("supply"), hashOf(photo), "-o", refused).exitedWith(1).err())
+        .contains("another kind");
+    assertThat(refused).doesNotExist();
+  }
+
+  @Test
+  void badAttachmentsWriteNothing() throws IOException {
+    Path huge = root.resolve("huge");
+    try (RandomAccessFile file = new RandomAccessFile(huge.toFile(), "rw")) {
+      file.setLength(Attachment.MAX_BYTES + 1L);
+    }
+    assertThat(attach("u0", "0s", huge).exitedWith(2).err()).contains("100 MiB");
+    assertThat(attach("u0", "0s", root.resolve("absent")).exitedWith(2).err()).contains("line 1");
+    site.append(
+            "u0",
+            "0s",
+            REPORT.formatted("'" + photo("a", 1) + "'"),
+            REPORT.formatted("{'sha256':'" + Hash.ZERO + "','size':1}"))
+        .exitedWith(2);
+    JsonNode status = muster("status", site.dir("u0"), "--json").json();
+    assertThat(status.path("queued").asInt(-1)).isZero();
+    assertThat(status.path("unsaved_attachments").asInt(-1)).isZero();
+  }
+
+  @Test
+  void anUnsentPhotoIsInABackupAndPassesToASuccessor() throws IOException {
+    Path photo = photo("bridge.jpg", 200_000);
+    attach("u0", "0s", photo).exitedWith(3);
+    muster("backup", site.dir("u0"), "-o", site.dir("copy")).exitedWith(0);
+    site.start("h0", "h1", "h2").total("h0");
+    site.sign("revoke", "u0", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
+    site.sign("add", "--name", "u0", "--request", site.keygen("new")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.join("new", 0).exitedWith(0);
+
+    muster("carry", site.dir("copy"), site.dir("new"), "--wait=60s").exitedWith(0);
+    assertFetched(site.dir("h1"), photo);
+  }
+
+  @Test
+  void andIsCarriedFromABranchOfTheSameUnit() throws IOException {
+    site.copy("u0", "clone");
+    Path photo = photo("bridge.jpg", 200_000);
+    attach("clone", "0s", photo).exitedWith(3);
+    site.start("h0", "h1", "h2").add("u0", "60s", 1).exitedWith(0);
+
+    muster("carry", site.dir("clone"), "--wait=60s").exitedWith(0);
+    assertFetched(site.dir("h1"), photo);
+  }
+
+  @Test
+  void exportsOfUnitsAndHubsHaveTheFilesAndIngestSavesThem() throws IOException {
+    Path photo = photo("bridge.jpg", 2_500_000);
+    attach("u0", "0s", photo).exitedWith(3);
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+    site.start("h0", "h1", "h2").total("h0");
+
+    Path alone = Files.copy(root.resolve("stick"), root.resolve("alone"));
+    assertThat(muster("ingest", site.dir("h0"), alone).exitedWith(3).err())
+        .contains("neither saved nor in");
+    muster("ingest", site.dir("h0"), root.resolve("stick")).exitedWith(0);
+    muster("ingest", site.dir("h1"), root.resolve("stick")).exitedWith(0);
+
+    muster("export", site.dir("h2"), "-o", root.resolve("backup")).exitedWith(0);
+    assertThat(root.resolve("backup.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
+  }
+
+  @Test
+  void sharesOutliveTheReplacementOfEveryHub() throws Exception {
+    Path photo = photo("bridge.jpg", 1_000_000);
+    site.start("h0", "h1", "h2");
+    attach("u0", "60s", photo).exitedWith(0);
+    site.sign(
+            "add", site.csv(List.of("h3", "h4", "h5")), "--retire=h0", "--retire=h1", "--retire=h2")
+        .exitedWith(0);
+    for (String hub : List.of("h3", "h4", "h5")) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start("h3", "h4", "h5").submit("h0").exitedWith(0);
+    for (String hub : List.of("h0", "h1", "h2")) {
+      eventually(() -> HubClient.open(site.dir(hub)).status(), HubStatus::safeToStop);
+    }
+    site.stop("h0", "h1", "h2", "h3");
+    assertFetched(site.dir("h5"), photo);
+  }
+
+  private RunningCluster.Ran attach(String unit, String wait, Path file) throws IOException {
+    return site.append(unit, wait, REPORT.formatted("'" + file + "'"));
+  }
+
+  private Path photo(String name, int size) throws IOException {
+    byte[] bytes = new byte[size];
+    new SplittableRandom(size).nextBytes(bytes);
+    return Files.write(root.resolve(name), bytes);
+  }
+
+  private Path token(String kind) {
+    muster("token", "add", site.dir("h2"), "--name", kind, "--kind", kind, "-o", root.resolve(kind))
+        .exitedWith(0);
+    return root.resolve(kind);
+  }
+
+  private void assertFetched(Path hub, Path photo) throws IOException {
+    muster("fetch", hub, hashOf(photo), "-o", root.resolve("fetched")).exitedWith(0);
+    assertThat(root.resolve("fetched")).hasSameBinaryContentAs(photo);
+  }
+
+  private static Hash hashOf(Path file) throws IOException {
+    return Hash.of(Files.readAllBytes(file));
+  }
+}

@@ -1,0 +1,158 @@
+package muster.client.attach;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import muster.client.input.InputTooLargeException;
+import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
+import muster.io.disk.FolderDisk;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.RunningHash;
+import muster.proof.log.Attachment;
+import muster.protocol.share.Attached;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A unit's {@code attachments/}. Any program may add a file, as {@code HASH.N.new}. The one that
+ * has the unit open renames that to {@code HASH} for a record, and writes a note of the record.
+ * Both go once the attachment is saved.
+ */
+public final class AttachmentFolder {
+  public static final String NAME = "attachments";
+
+  private static final String NOTE = ".note";
+  private static final String NEW = ".new";
+  private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
+
+  private final Path folder;
+
+  /** Nothing is made until a file is added. */
+  public AttachmentFolder(Path unitFolder) {
+    this.folder = unitFolder.resolve(NAME);
+  }
+
+  /** Copies a file durably, with the type that its name suggests. */
+  public Attachment add(Path file) throws IOException {
+    InputTooLargeException.checkAttachment(Files.size(file));
+    try (InputStream in = Files.newInputStream(file)) {
+      return add(in, URLConnection.guessContentTypeFromName(file.toString()));
+    }
+  }
+
+  /** Copies the rest of a stream durably, in bounded memory. */
+  public Attachment add(InputStream in, @Nullable String type) throws IOException {
+    Disk disk = FolderDisk.at(folder);
+    String draft = "." + UUID.randomUUID() + NEW;
+    try {
+      RunningHash hash = new RunningHash();
+      long size;
+      try (DiskFile out = disk.open(draft)) {
+        try (OutputStream content = Files.newOutputStream(folder.resolve(draft))) {
+          size = hash.copy(in, content, Attachment.MAX_BYTES);
+        }
+        InputTooLargeException.checkAttachment(size);
+        out.sync();
+      }
+      Attachment file = new Attachment(hash.finish(), size, Attachment.typeOf(type));
+      synchronized (this) {
+        disk.rename(draft, unclaimed(file, countUnclaimed(file)));
+      }
+      disk.syncFolder();
+      return file;
+    } finally {
+      disk.delete(draft);
+    }
+  }
+
+  /** The attachments that records name, and that are not known to be saved. */
+  public List<Attached> unsaved() throws IOException {
+    List<Attached> all = new ArrayList<>();
+    for (String name : names().stream().filter(name -> name.endsWith(NOTE)).toList()) {
+      try {
+        all.add(Decoder.whole(Files.readAllBytes(folder.resolve(name)), Attached::read));
+      } catch (NoSuchFileException _) {
+        // It has just been saved.
+      } catch (MalformedException e) {
+        throw new IOException(
+            folder.resolve(name) + " is damaged. Delete it, and attach its file again.", e);
+      }
+    }
+    return all;
+  }
+
+  /** Where the bytes of an unsaved attachment are. */
+  public Path pathOf(Attachment file) {
+    return folder.resolve(file.hash().hex());
+  }
+
+  /** Takes one added copy, if there is any, and says whether the file is now here. */
+  synchronized boolean claim(Attachment file) throws IOException {
+    int copies = countUnclaimed(file);
+    if (copies > 0) {
+      FolderDisk.at(folder).rename(unclaimed(file, copies - 1), file.hash().hex());
+    }
+    return Files.exists(pathOf(file)) && Files.size(pathOf(file)) == file.size();
+  }
+
+  void note(Attached attached) throws IOException {
+    Encoder out = new Encoder();
+    attached.write(out);
+    FolderDisk.at(folder).replace(noteOf(attached), out.toByteArray());
+  }
+
+  void deleteNote(Attached attached) throws IOException {
+    Files.deleteIfExists(folder.resolve(noteOf(attached)));
+  }
+
+  /** Deletes the files that no record has named for a day. */
+  synchronized void deleteUnclaimed() throws IOException {
+    Set<String> named =
+        unsaved().stream().map(each -> each.file().hash().hex()).collect(Collectors.toSet());
+    long oldMillis = System.currentTimeMillis() - UNCLAIMED_LIFE.toMillis();
+    for (String name : names()) {
+      if (!name.endsWith(NOTE)
+          && !named.contains(name)
+          && folder.resolve(name).toFile().lastModified() < oldMillis) {
+        Files.deleteIfExists(folder.resolve(name));
+      }
+    }
+  }
+
+  private List<String> names() throws IOException {
+    return Files.isDirectory(folder) ? FolderDisk.at(folder).list() : List.of();
+  }
+
+  private int countUnclaimed(Attachment file) {
+    int count = 0;
+    while (Files.exists(folder.resolve(unclaimed(file, count)))) {
+      count++;
+    }
+    return count;
+  }
+
+  private static String unclaimed(Attachment file, int copy) {
+    return file.hash() + "." + copy + NEW;
+  }
+
+  private static String noteOf(Attached attached) {
+    return attached.file().hash()
+        + "."
+        + Long.toHexString(attached.unit())
+        + "-"
+        + attached.position()
+        + NOTE;
+  }
+}

@@ -1,0 +1,227 @@
+package muster.client.attach;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import muster.proof.log.Entry;
+import muster.protocol.share.Attached;
+import muster.protocol.unit.UnitLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open unit's attachments. {@linkplain #add Add} a file, and then append a record that names it.
+ * The unit sends the file once that record is saved, and keeps it until enough hubs have signed for
+ * their shares. Safe for use from several threads.
+ */
+public final class Attachments {
+  private static final Comparator<Attached> OLDEST_FIRST =
+      Comparator.comparingLong(Attached::unit)
+          .thenComparingLong(Attached::position)
+          .thenComparing(each -> each.file().hash());
+
+  private final AttachmentFolder folder;
+  private final long unit;
+  private final NavigableSet<Attached> unsaved = new ConcurrentSkipListSet<>(OLDEST_FIRST);
+
+  /** A file that has been added, and that no record has named since, has an empty list. */
+  private final Map<Hash, List<Attached>> byHash = new HashMap<>();
+
+  private Runnable whenNoted = () -> {};
+  private boolean closed;
+  private volatile String trouble = "";
+
+  /**
+   * Reads the notes, and drops those of appends that a crash cut short, if it is given the unit's
+   * log.
+   */
+  public Attachments(Path unitFolder, long unit, @Nullable UnitLog log) throws IOException {
+    this.folder = new AttachmentFolder(unitFolder);
+    this.unit = unit;
+    for (Attached each : folder.unsaved()) {
+      if (log != null && each.unit() == unit && lacks(log, each)) {
+        folder.deleteNote(each);
+      } else {
+        remember(each);
+      }
+    }
+    folder.deleteUnclaimed();
+  }
+
+  /** Keeps a copy that survives a power cut, with the type that the file's name suggests. */
+  public Attachment add(Path file) throws IOException {
+    return added(folder.add(file));
+  }
+
+  /**
+   * The same for the rest of a stream, which it does not close.
+   *
+   * @throws muster.client.input.InputTooLargeException past {@link Attachment#MAX_BYTES}
+   */
+  public Attachment add(InputStream in, @Nullable String mediaType) throws IOException {
+    return added(folder.add(in, mediaType));
+  }
+
+  /** Whether a file that was attached at this unit is saved, for every record that names it. */
+  public synchronized boolean isSaved(Attachment file) {
+    return !byHash.containsKey(file.hash());
+  }
+
+  /**
+   * Waits until all of these are saved, the time is up or the unit closes, and says if they are.
+   */
+  public boolean awaitSaved(List<Attachment> files, Duration timeout) throws IOException {
+    return await(() -> files.stream().allMatch(this::isSaved), timeout);
+  }
+
+  /**
+   * The same for the attachments of the records {@code [from, to)}. It says how many are unsaved.
+   */
+  public long awaitSaved(long from, long to, Duration timeout) throws IOException {
+    boolean _ = await(() -> unsaved(from, to) == 0, timeout);
+    return unsaved(from, to);
+  }
+
+  public long unsaved() {
+    return unsaved.size();
+  }
+
+  /** How many attachments of those records are not saved. */
+  public long unsaved(long from, long to) {
+    return unsaved.stream().filter(each -> each.isOf(unit, from, to)).count();
+  }
+
+  /** False once the unit has closed. */
+  public synchronized boolean isOpen() {
+    return !closed;
+  }
+
+  /** What last went wrong since an attachment was saved, or nothing. */
+  public String trouble() {
+    return trouble;
+  }
+
+  /** Takes over the unsaved attachments in the folder of a unit that this one replaces. */
+  public void adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
+    AttachmentFolder other = new AttachmentFolder(otherUnitFolder);
+    for (Attached each : other.unsaved()) {
+      Attachment _ = folder.add(other.pathOf(each.file()));
+      // A later record is about to be copied, and its copy then names the file.
+      if (each.unit() != cutOff.unit() || each.position() < cutOff.size()) {
+        boolean _ = note(each);
+      }
+    }
+  }
+
+  /** Notes durably that a record is about to name a file. It is false if the file is not here. */
+  synchronized boolean note(Attached attached) throws IOException {
+    if (!folder.claim(attached.file())) {
+      return false;
+    }
+    folder.note(attached);
+    remember(attached);
+    whenNoted.run();
+    return true;
+  }
+
+  /** The record was not written after all. Its file stays, for another try. */
+  synchronized void forget(Attached attached) throws IOException {
+    unsaved.remove(attached);
+    byHash.getOrDefault(attached.file().hash(), new ArrayList<>()).remove(attached);
+    folder.deleteNote(attached);
+  }
+
+  /** Only notes of the first {@code savedRecords} go, since a later append may yet be undone. */
+  synchronized void saved(Attached attached, long savedRecords) throws IOException {
+    notifyAll();
+    List<Attached> notes = byHash.getOrDefault(attached.file().hash(), List.of());
+    for (Attached each : List.copyOf(notes)) {
+      if (each.sharesWith(attached) && isReady(each, savedRecords)) {
+        forget(each);
+      }
+    }
+    if (notes.isEmpty()) {
+      byHash.remove(attached.file().hash());
+      Files.deleteIfExists(folder.pathOf(attached.file()));
+    }
+  }
+
+  Iterable<Attached> ready(long savedRecords) {
+    return () -> unsaved.stream().filter(each -> isReady(each, savedRecords)).iterator();
+  }
+
+  boolean isIdle() {
+    return unsaved.isEmpty();
+  }
+
+  Path pathOf(Attachment file) {
+    return folder.pathOf(file);
+  }
+
+  void setTrouble(String text) {
+    trouble = text;
+  }
+
+  synchronized void whenNoted(Runnable listener) {
+    whenNoted = listener;
+  }
+
+  synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private boolean isReady(Attached attached, long savedRecords) {
+    return attached.unit() != unit || attached.position() < savedRecords;
+  }
+
+  private synchronized Attachment added(Attachment file) {
+    byHash.putIfAbsent(file.hash(), new ArrayList<>());
+    return file;
+  }
+
+  private void remember(Attached attached) {
+    if (unsaved.add(attached)) {
+      byHash.computeIfAbsent(attached.file().hash(), _ -> new ArrayList<>()).add(attached);
+    }
+  }
+
+  private synchronized boolean await(BooleanSupplier condition, Duration timeout)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    try {
+      while (!condition.getAsBoolean()) {
+        long leftNanos = TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
+        if (leftNanos <= 0 || closed) {
+          return false;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+      }
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while waiting for attachments.");
+    }
+  }
+
+  private static boolean lacks(UnitLog log, Attached attached) {
+    if (attached.position() >= log.queued().size()) {
+      return true;
+    }
+    UnitLog.Stretch kept = log.read(attached.position(), attached.position() + 1, 1);
+    return kept != null && !attached.isIn(kept.records().getFirst());
+  }
+}

@@ -1,0 +1,281 @@
+package muster.hub.attach;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import muster.client.read.ApiException;
+import muster.io.disk.Disk;
+import muster.proof.codec.Bytes;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Roster;
+import muster.protocol.Moment;
+import muster.protocol.attach.AttachmentHost;
+import muster.protocol.attach.AttachmentNode;
+import muster.protocol.attach.ShareDisk;
+import muster.protocol.node.Event;
+import muster.protocol.replica.DamagedException;
+import muster.protocol.share.Attached;
+import muster.protocol.view.HubView;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.AttachmentMessage.Response;
+import muster.protocol.wire.AttachmentMessage.UploadPart;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** Runs an {@link AttachmentNode} on a thread of its own, so that no file delays the event loop. */
+public final class AttachmentLoop implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger("muster.attach");
+  private static final int MAX_INPUT_BYTES = 64 << 20;
+  private static final int LEAST_INPUT_BYTES = 1 << 10;
+  private static final int START_POLL_MILLIS = 100;
+  private static final int ANSWER_SECONDS = 120;
+
+  /**
+   * The ways into the rest of the hub. Each is safe on any thread.
+   *
+   * @param toUnit takes a unit's session
+   */
+  public record Wiring(
+      BiConsumer<Integer, Message> toHub,
+      BiConsumer<Long, Message> toUnit,
+      Consumer<Event> post,
+      Disk volume,
+      LongSupplier recordBytes,
+      Consumer<Throwable> failed) {}
+
+  /** A question for the node, which it answers once. */
+  interface Question<T> {
+    void put(AttachmentNode node, Consumer<@Nullable T> answer);
+  }
+
+  private record Input(int bytes, BiConsumer<AttachmentNode, Wiring> action) {}
+
+  private final Supplier<Moment> clock;
+  private final Supplier<@Nullable HubView> views;
+  private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
+  private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
+  private final Semaphore inputBytes = new Semaphore(MAX_INPUT_BYTES);
+  private volatile @Nullable Thread thread;
+  private volatile boolean handedOver;
+  private volatile boolean closed;
+
+  public AttachmentLoop(Supplier<Moment> clock, Supplier<@Nullable HubView> views) {
+    this.clock = clock;
+    this.views = views;
+  }
+
+  public void start(SigningKey key, ShareDisk disk, Wiring wiring) {
+    thread = Thread.ofPlatform().name("attachments").daemon().start(() -> run(key, disk, wiring));
+  }
+
+  /** Takes the messages that are for it, on the event loop, and passes other events on. */
+  public Consumer<Event> before(Consumer<Event> next) {
+    Map<Long, Long> unitBySession = new HashMap<>();
+    return event -> {
+      if (event instanceof Event.FromPeer(int hub, AttachmentMessage message)) {
+        offer(heldBytes(message), (node, _) -> node.fromHub(hub, message));
+        return;
+      }
+      if (event instanceof Event.FromUnit(long session, AttachmentMessage.OfUnit message)) {
+        Long unit = unitBySession.get(session);
+        // Units' parts must leave room for what hubs say.
+        if (unit != null && inputBytes.availablePermits() > MAX_INPUT_BYTES / 2) {
+          offer(
+              heldBytes(message),
+              (node, wiring) ->
+                  node.fromUnit(unit, message, reply -> wiring.toUnit().accept(session, reply)));
+        }
+        return;
+      }
+      if (event instanceof Event.UnitUp(long session, long unit)) {
+        unitBySession.put(session, unit);
+      } else if (event instanceof Event.UnitDown(long session)) {
+        unitBySession.remove(session);
+      } else if (event instanceof Event.PeerUp(int hub)) {
+        linked.add(hub);
+        offer(0, (node, _) -> node.linkChanged(hub));
+      } else if (event instanceof Event.PeerDown(int hub)) {
+        linked.remove(hub);
+      }
+      next.accept(event);
+    };
+  }
+
+  /** Whether the hub is retired, and has shares of files that are not yet saved without it. */
+  public boolean isHandingOver() {
+    HubView view = views.get();
+    return view != null
+        && view.enrolled()
+        && !view.roster().quorum().contains(view.hub())
+        && !handedOver;
+  }
+
+  /** Waits for the node's answer, on any other thread. */
+  <T> @Nullable T ask(Question<T> question) throws IOException {
+    CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
+    try {
+      if (offer(
+          0,
+          (node, _) -> question.put(node, value -> answer.complete(Optional.ofNullable(value))))) {
+        return answer.get(ANSWER_SECONDS, TimeUnit.SECONDS).orElse(null);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    } catch (ExecutionException | TimeoutException _) {
+      // Refused below, as when there is no room for the question.
+    }
+    throw new ApiException(503, "The hub is busy with attachments. Try again, or ask another hub.");
+  }
+
+  HubView view() {
+    return Objects.requireNonNull(views.get());
+  }
+
+  /** Waits for the thread, since it reads the store. An interrupt would close the store's files. */
+  @Override
+  public void close() {
+    closed = true;
+    inputs.add(new Input(0, (_, _) -> {}));
+    try {
+      Thread running = thread;
+      if (running != null) {
+        running.join();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** An input that finds no room is dropped, and its sender tries again. */
+  private boolean offer(int bytes, BiConsumer<AttachmentNode, Wiring> action) {
+    return inputBytes.tryAcquire(bytes + LEAST_INPUT_BYTES)
+        && inputs.add(new Input(bytes + LEAST_INPUT_BYTES, action));
+  }
+
+  private static int heldBytes(AttachmentMessage message) {
+    return switch (message) {
+      case UploadPart part -> part.bytes().length();
+      case Response(long _, Bytes body) -> body == null ? 0 : body.length();
+      default -> 2 * Wire.encode(message).length;
+    };
+  }
+
+  private void run(SigningKey key, ShareDisk disk, Wiring wiring) {
+    try {
+      for (; !closed; Thread.sleep(closed ? 0 : START_POLL_MILLIS)) {
+        HubView first = views.get();
+        try {
+          if (first != null && first.enrolled()) {
+            drive(
+                new AttachmentNode(
+                    new AttachmentNode.Setup(
+                        first.hub(), key, disk, new Surroundings(wiring), new SecureRandom()),
+                    first.roster()),
+                first.roster(),
+                wiring);
+          }
+        } catch (RuntimeException e) {
+          LOG.log(
+              System.Logger.Level.ERROR,
+              "Work on attachments has failed, and starts again. Report this line.",
+              e);
+        }
+      }
+    } catch (InterruptedException | Error e) {
+      wiring.failed().accept(e);
+    }
+  }
+
+  private void drive(AttachmentNode node, Roster first, Wiring wiring) throws InterruptedException {
+    Roster last = first;
+    for (long restMillis = 0; !closed; restMillis = node.work()) {
+      Input input = inputs.poll(restMillis, TimeUnit.MILLISECONDS);
+      inputBytes.release(input == null ? 0 : input.bytes);
+      Roster roster = view().roster();
+      if (!roster.equals(last) && !roster.hasPrefix(last.entry())) {
+        handedOver = false;
+        return;
+      }
+      last = roster;
+      node.see(roster, clock.get().millis());
+      if (input != null) {
+        input.action.accept(node, wiring);
+      }
+      if (node.hasHandedOver() && !roster.quorum().contains(view().hub())) {
+        handedOver = true;
+      }
+    }
+  }
+
+  private final class Surroundings implements AttachmentHost {
+    private final Wiring wiring;
+    private long callAtMillis = Long.MIN_VALUE;
+
+    Surroundings(Wiring wiring) {
+      this.wiring = wiring;
+    }
+
+    @Override
+    public void send(int hub, AttachmentMessage message) {
+      wiring.toHub().accept(hub, message);
+    }
+
+    @Override
+    public boolean reaches(int hub) {
+      return linked.contains(hub);
+    }
+
+    @Override
+    public boolean holds(Attached attached) {
+      long at = attached.position();
+      try {
+        return view().holdings().branches(attached.unit()).stream()
+            .anyMatch(branch ->
+                at < branch.size() && attached.isIn(branch.read(at, at + 1, 1).getFirst()));
+      } catch (DamagedException _) {
+        return false;
+      }
+    }
+
+    @Override
+    public long freeBytes() {
+      try {
+        return wiring.volume().freeBytes();
+      } catch (IOException _) {
+        return 0;
+      }
+    }
+
+    @Override
+    public long recordBytes() {
+      return wiring.recordBytes().getAsLong();
+    }
+
+    @Override
+    public void callRetiredHubs() {
+      if (clock.get().millis() >= callAtMillis) {
+        callAtMillis = clock.get().millis() + 1_000;
+        wiring.post().accept(new Event.RetiredHubsWanted());
+      }
+    }
+  }
+}

@@ -1,0 +1,174 @@
+package muster.hub.attach;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import muster.client.read.ApiException;
+import muster.client.read.AttachmentStatus;
+import muster.hub.api.Disclosure;
+import muster.hub.api.Kinds;
+import muster.hub.api.Reply;
+import muster.hub.api.Request;
+import muster.hub.api.Role;
+import muster.hub.api.Route;
+import muster.proof.codec.Bytes;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.RunningHash;
+import muster.proof.log.Attachment;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.protocol.attach.AttachmentNode;
+import muster.protocol.share.Attached;
+import muster.protocol.share.Coding;
+import muster.protocol.share.Keepers;
+import muster.protocol.share.ShareName;
+import muster.protocol.stripe.Grid;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.AttachmentMessage.Upload;
+import muster.protocol.wire.AttachmentMessage.UploadPart;
+import muster.protocol.wire.AttachmentMessage.UploadRefused;
+import muster.protocol.wire.AttachmentMessage.UploadTaken;
+import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** The API behind {@code fetch}, and behind {@code export} and {@code ingest} of attachments. */
+public record AttachmentRoutes(AttachmentLoop loop) {
+  public List<Route> routes() {
+    return List.of(
+        Route.get("/v1/attachments/{hash}", Role.READ, Set.of("kind"), this::fetch)
+            .disclosing(Disclosure.GRANTED_KINDS),
+        Route.get("/v1/attachments/status/{hash}", Role.READ, Set.of("kind"), this::status)
+            .disclosing(Disclosure.GRANTED_KINDS),
+        Route.post("/v1/ingest/attachment", Role.ADMIN, Set.of(), this::ingest)
+            .disclosing(Disclosure.NO_RECORDS));
+  }
+
+  private Reply status(Request request) throws IOException {
+    AttachmentNode.Found found = find(request);
+    Roster roster = loop.view().roster();
+    Keepers keepers =
+        found == null ? Keepers.of(roster, roster.quorum().epoch()) : found.signers().keepers();
+    int shares = found == null ? 0 : found.signers().count();
+    return Reply.json(
+        new AttachmentStatus(
+            shares >= keepers.receipts(), shares, keepers.receipts(), keepers.needed()));
+  }
+
+  /** Always as plain bytes: a type that its writer chose could make a browser run it. */
+  private Reply fetch(Request request) throws IOException {
+    AttachmentNode.Found found = find(request);
+    if (found == null) {
+      throw new ApiException(
+          404,
+          "No hub in reach has a share of that attachment. Its unit may not have sent it yet.");
+    }
+    Coding coding = found.coding();
+    if (coding.stripes() > 0) {
+      // While a refusal can still say why. The node keeps the stripe for a moment.
+      var _ = stripe(coding, 0);
+    }
+    return new Reply.Streamed(out -> {
+      RunningHash hash = new RunningHash();
+      for (int index = 0; index < coding.stripes(); index++) {
+        byte[] content = stripe(coding, index).content();
+        hash.add(content);
+        if (index == coding.stripes() - 1 && !hash.finish().equals(coding.file().hash())) {
+          throw new IOException("The shares of " + coding.file().hash() + " give another file.");
+        }
+
+        out.write(content);
+      }
+    });
+  }
+
+  private Grid stripe(Coding coding, int index) throws IOException {
+    Grid grid = loop.<Grid>ask((node, answer) -> node.read(coding, index, answer));
+    if (grid == null) {
+      throw new ApiException(
+          503,
+          "Fewer than %d hubs gave their shares of that attachment. Restore links or hubs, and try again."
+              .formatted(coding.needed()));
+    }
+    return grid;
+  }
+
+  private AttachmentNode.@Nullable Found find(Request request) throws IOException {
+    Hash hash = request.lastSegmentAsHash();
+    String named = request.text("kind");
+    List<String> kinds =
+        named != null
+            ? List.of(named)
+            : request.kinds() instanceof Kinds.Only only ? only.names() : null;
+    Predicate<ShareName> wanted =
+        name ->
+            kinds == null || kinds.stream().anyMatch(kind -> ShareName.tagOf(kind) == name.kind());
+    AttachmentNode.Found found =
+        loop.<AttachmentNode.Found>ask((node, answer) -> node.find(hash, wanted, answer));
+    if (found == null || kinds == null || kinds.contains(found.coding().attached().kind())) {
+      return found;
+    }
+    if (named != null) {
+      return null;
+    }
+    throw new ApiException(
+        403,
+        "That attachment is of another kind, and this token reads %s."
+            .formatted(request.kinds().text()));
+  }
+
+  /** Takes bytes as it would from a unit, and answers with how many of the file's it then has. */
+  private Reply ingest(Request request) throws IOException {
+    record Brought(Attached attached, long offset, Bytes bytes) {}
+    Brought brought =
+        request.body(
+            "part of an attachment",
+            in ->
+                new Brought(
+                    Attached.read(in),
+                    in.count(Attachment.MAX_BYTES),
+                    Bytes.read(in, Wire.MAX_RUN_BYTES)));
+    byte[] bytes = brought.bytes().toArray();
+    AttachmentMessage last =
+        loop.<AttachmentMessage>ask((node, answer) -> {
+          List<AttachmentMessage> replies = new ArrayList<>();
+          AtomicReference<Consumer<AttachmentMessage>> listener =
+              new AtomicReference<>(replies::add);
+          Consumer<AttachmentMessage> reply =
+              message -> Objects.requireNonNull(listener.get()).accept(message);
+          ShareName name = brought.attached().name(0);
+          long id = name.hash().w0() ^ name.kind();
+          for (int at = 0; at < bytes.length; at += AttachmentMessage.PART_BYTES) {
+            byte[] part =
+                Arrays.copyOfRange(
+                    bytes, at, Math.min(bytes.length, at + AttachmentMessage.PART_BYTES));
+            node.fromUnit(
+                UnitId.ROSTER, new UploadPart(id, brought.offset() + at, Bytes.of(part)), reply);
+          }
+          if (replies.isEmpty()) {
+            node.fromUnit(UnitId.ROSTER, new Upload(id, brought.attached()), reply);
+          }
+          // Once the hub has the whole file, the answer is how the spreading ends.
+          Consumer<AttachmentMessage> conclude =
+              message -> {
+                if (!(message instanceof UploadTaken taken
+                    && taken.bytes() >= brought.attached().file().size())) {
+                  answer.accept(message);
+                }
+              };
+          listener.set(conclude);
+          replies.reversed().stream().limit(1).forEach(conclude);
+        });
+    return switch (Objects.requireNonNull(last)) {
+      case UploadRefused refused ->
+          throw new ApiException(503, "The attachment is not saved: " + refused.reason() + ".");
+      case UploadTaken taken -> Reply.json(new AttachmentStatus.Taken(taken.bytes(), false));
+      default -> Reply.json(new AttachmentStatus.Taken(brought.attached().file().size(), true));
+    };
+  }
+}

@@ -1,0 +1,24 @@
+package muster.protocol.attach;
+
+import muster.protocol.share.Attached;
+import muster.protocol.wire.AttachmentMessage;
+
+/** The hub around an {@link AttachmentNode}. No call may call the node back. */
+public interface AttachmentHost {
+  /** With no connection, the message is dropped. */
+  void send(int hub, AttachmentMessage message);
+
+  /** Whether there is a direct link with another hub. */
+  boolean reaches(int hub);
+
+  /** Whether this hub has the record, and it names the file. */
+  boolean holds(Attached attached);
+
+  long freeBytes();
+
+  /** What all records take on this hub's disk. */
+  long recordBytes();
+
+  /** Asks for links with retired hubs for a while, since they may have shares that are needed. */
+  void callRetiredHubs();
+}

@@ -1,0 +1,281 @@
+package muster.protocol.attach;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
+import muster.protocol.share.Coding;
+import muster.protocol.share.ShareName;
+import muster.protocol.stripe.Cell;
+import muster.protocol.stripe.Column;
+import muster.protocol.stripe.Grid;
+import muster.protocol.stripe.Stripe;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.AttachmentMessage.CheckCoding;
+import muster.protocol.wire.AttachmentMessage.CompareShares;
+import muster.protocol.wire.AttachmentMessage.KeepShare;
+import muster.protocol.wire.AttachmentMessage.Response;
+import muster.protocol.wire.AttachmentMessage.SendCells;
+import muster.protocol.wire.AttachmentMessage.SendCoding;
+import muster.protocol.wire.AttachmentMessage.SendColumn;
+import muster.protocol.wire.AttachmentMessage.SignShares;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One hub's part in attachments. It is single-threaded and waits for the disk, so it has a thread
+ * to itself. Call {@link #see} before other calls, and {@link #work} after them. It keeps nothing
+ * but files, so a new one may take its place at any time, as one must if the roster changes branch.
+ */
+public final class AttachmentNode {
+  private static final long TICK_MILLIS = 100;
+
+  /** What a node is made from. {@code random} must be unguessable in a real hub. */
+  public record Setup(
+      int hub, SigningKey key, ShareDisk disk, AttachmentHost host, RandomGenerator random) {}
+
+  /** A certified coding of a file, and who has just signed for it. */
+  public record Found(Coding coding, Signers signers) {}
+
+  private final ShareContext context;
+  private final SigningKey key;
+  private final ShareRoom room;
+  private final OwnShares own;
+  private final StripeSupply supply;
+  private final CodingChecker checker;
+  private final ShareTaker taker;
+  private final Dispersals dispersals;
+  private final UploadDesk desk;
+  private final ShareSweep sweep;
+  private long tickAtMillis = Long.MIN_VALUE;
+
+  public AttachmentNode(Setup setup, Roster roster) {
+    key = setup.key();
+    context = new ShareContext(setup, roster, message -> fromHub(setup.hub(), message));
+    room = new ShareRoom(context);
+    own = new OwnShares(context, room);
+    supply = new StripeSupply(context);
+    checker = new CodingChecker(context, supply, key);
+    taker = new ShareTaker(context, own, room, supply);
+    dispersals = new Dispersals(context, supply, room, key);
+    desk = new UploadDesk(context, own, room, dispersals);
+    sweep = new ShareSweep(context, own, dispersals);
+  }
+
+  /** Gives the time, and the roster, which must go on from the last. */
+  public void see(Roster roster, long nowMillis) {
+    context.roster = roster;
+    context.millis = nowMillis;
+  }
+
+  /** Does the next piece of work, and says how many milliseconds it can then rest. */
+  public long work() {
+    if (context.millis >= tickAtMillis) {
+      tickAtMillis = context.millis + TICK_MILLIS;
+      context.expire(hub -> !context.reaches(hub));
+      context.deleteUnusedDrafts();
+      supply.tick();
+      dispersals.tick();
+      desk.tick();
+      sweep.tick();
+      room.tick();
+    }
+    return context.step() ? 0 : tickAtMillis - context.millis;
+  }
+
+  /** The link with a hub has ended or been replaced, and with it all that was on its way. */
+  public void linkChanged(int hub) {
+    context.expire(other -> other == hub);
+  }
+
+  /** The unit is that of the roster's own log when an administrator brings the file. */
+  public void fromUnit(
+      long unit, AttachmentMessage.OfUnit message, Consumer<AttachmentMessage> reply) {
+    desk.receive(unit, message, reply);
+  }
+
+  public void fromHub(int hub, AttachmentMessage message) {
+    switch (message) {
+      case Response response -> context.answered(hub, response);
+      case KeepShare offer -> taker.offered(hub, offer);
+      case CompareShares request -> sweep.compare(hub, request);
+      // A retired hub may still be linked, to give and not to take.
+      case AttachmentMessage _ when !mayRead(hub) -> context.decline(hub, message);
+      case CheckCoding request -> checker.check(hub, request);
+      case SignShares request -> ShareCall.answer(context, own, key, hub, request);
+      case SendColumn request when request.column() != SendColumn.OWN ->
+          computeColumn(hub, request);
+      case SendColumn request ->
+          sendOwn(
+              hub,
+              request,
+              request.name(),
+              request.stripe(),
+              (header, bytes) -> out -> out.varint(header.column()).bytes(bytes));
+      case SendCells request ->
+          sendOwn(
+              hub,
+              request,
+              request.name(),
+              request.stripe(),
+              (header, bytes) ->
+                  cells(header.coding().stripe(request.stripe()), bytes, request.cells()));
+      case SendCoding request -> sendCoding(hub, request);
+      default -> context.decline(hub, message);
+    }
+  }
+
+  /** Finds the best kept coding of a file, among the wanted ones if there is any. Null if none. */
+  public void find(Hash file, Predicate<ShareName> wanted, Consumer<@Nullable Found> then) {
+    new ShareCall(
+            context,
+            context.random.nextLong(),
+            wanted,
+            all -> {
+              Queue<Map.Entry<Signers, Integer>> sources = new ArrayDeque<>();
+              all.stream()
+                  .sorted(
+                      Comparator.comparing((Signers each) -> !wanted.test(each.receipts().name()))
+                          .thenComparing(each -> each.count() < each.keepers().needed()))
+                  .forEach(each -> {
+                    sources.add(Map.entry(each, context.self));
+                    each.receipts()
+                        .signatures()
+                        .forEach(signed -> sources.add(Map.entry(each, signed.hub())));
+                  });
+              fetchCoding(sources, then);
+            })
+        .start(file);
+  }
+
+  /** Rebuilds one stripe of what was found, or gives null. */
+  public void read(Coding coding, int stripe, Consumer<@Nullable Grid> then) {
+    supply.rebuild(coding, stripe, then);
+  }
+
+  /** The file must not be empty. */
+  public void sample(Found found, Consumer<? super ShareSample.Result> then) {
+    new ShareSample(context, found.coding(), found.signers(), then).advance();
+  }
+
+  /** The attachments of up to so many of this hub's shares, from a random place on. */
+  public List<Attached> someAttachments(int count) {
+    return Stream.of(ShareName.before(Hash.random(context.random)), ShareName.LEAST)
+        .flatMap(after -> context.disk.shares(after, count).stream())
+        .distinct()
+        .limit(count)
+        .map(own::header)
+        .filter(Objects::nonNull)
+        .map(header -> header.coding().attached())
+        .toList();
+  }
+
+  /**
+   * Whether, since the last change of hubs, it has seen every file saved of which it has a share.
+   */
+  public boolean hasHandedOver() {
+    return sweep.foundAllSaved();
+  }
+
+  /** Hubs that were retired together rebuild from each other what they hand over. */
+  private boolean mayRead(int hub) {
+    return IntStream.iterate(
+            context.roster.quorum().epoch(), epoch -> epoch >= 0, epoch -> epoch - 1)
+        .mapToObj(context.roster::quorum)
+        .filter(quorum -> quorum.contains(hub) || quorum.contains(context.self))
+        .limit(1)
+        .anyMatch(quorum -> quorum.contains(hub));
+  }
+
+  private void fetchCoding(
+      Queue<Map.Entry<Signers, Integer>> sources, Consumer<@Nullable Found> then) {
+    Map.Entry<Signers, Integer> source = sources.poll();
+    if (source == null) {
+      context.host.callRetiredHubs();
+      then.accept(null);
+      return;
+    }
+    ShareName name = source.getKey().receipts().name();
+    int hub = source.getValue();
+    context.ask(
+        hub,
+        id -> new SendCoding(id, name),
+        2 * ShareContext.PROMPT_MILLIS,
+        Coding::read,
+        coding -> {
+          if (coding != null && coding.name().equals(name) && coding.isCertified(context.roster)) {
+            then.accept(new Found(coding, source.getKey()));
+          } else {
+            sources.removeIf(other -> hub != context.self && other.getValue() == hub);
+            fetchCoding(sources, then);
+          }
+        });
+  }
+
+  private void sendCoding(int hub, SendCoding request) {
+    OwnShares.Header header = own.header(request.name());
+    if (header == null) {
+      context.decline(hub, request);
+    } else {
+      context.answer(hub, request, header.coding()::write);
+    }
+  }
+
+  private void sendOwn(
+      int hub,
+      AttachmentMessage request,
+      ShareName name,
+      int stripe,
+      BiFunction<OwnShares.Header, byte[], Consumer<Encoder>> body) {
+    OwnShares.Header header = own.header(name);
+    byte[] bytes = header == null ? null : own.column(header, stripe);
+    if (header == null || bytes == null) {
+      context.decline(hub, request);
+    } else {
+      context.answer(hub, request, body.apply(header, bytes));
+    }
+  }
+
+  private void computeColumn(int hub, SendColumn request) {
+    Consumer<@Nullable Grid> answer =
+        grid -> {
+          if (grid == null) {
+            context.decline(hub, request);
+          } else {
+            context.answer(
+                hub,
+                request,
+                out -> out.varint(request.column()).bytes(grid.column(request.column())));
+          }
+        };
+    Grid whole = dispersals.serve(hub, request);
+    OwnShares.Header header = whole == null ? own.header(request.name()) : null;
+    if (header == null || request.stripe() >= header.coding().stripes()) {
+      answer.accept(whole);
+    } else if (header.column() == request.column()) {
+      fromHub(hub, new SendColumn(request.id(), request.stripe(), SendColumn.OWN, request.name()));
+    } else {
+      supply.rebuild(header.coding(), request.stripe(), answer);
+    }
+  }
+
+  private static Consumer<Encoder> cells(Stripe stripe, byte[] bytes, List<Integer> wanted) {
+    Column column = Column.of(stripe, bytes);
+    return out ->
+        out.list(
+            wanted.stream().filter(cell -> cell < stripe.cells()).map(column::cell).toList(),
+            Cell::write);
+  }
+}

@@ -1,0 +1,182 @@
+package muster.protocol.attach;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
+import muster.protocol.share.Keepers;
+import muster.protocol.share.ShareName;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.AttachmentMessage.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the parts of an {@link AttachmentNode} have in common: the time, the roster and requests.
+ */
+final class ShareContext {
+  /** For an answer that is small, and takes no work. */
+  static final long PROMPT_MILLIS = 4_000;
+
+  /** For one that goes after all records, perhaps on a thin link. */
+  static final long BULK_MILLIS = 60_000;
+
+  /** A draft that nothing has used for this long is deleted. */
+  static final long DRAFT_MILLIS = 24 * 3_600_000;
+
+  private record OpenRequest(int hub, long dueMillis, Consumer<@Nullable Bytes> then) {}
+
+  final AttachmentHost host;
+  final ShareDisk disk;
+  final RandomGenerator random;
+  final int self;
+  Roster roster;
+  long millis;
+
+  private final Map<Long, OpenRequest> open = new LinkedHashMap<>();
+  private final Map<String, Long> draftUsedAtMillis = new HashMap<>();
+  private long tidyAtMillis = Long.MIN_VALUE;
+  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private final Consumer<AttachmentMessage> toSelf;
+
+  ShareContext(AttachmentNode.Setup setup, Roster roster, Consumer<AttachmentMessage> toSelf) {
+    this.host = setup.host();
+    this.disk = setup.disk();
+    this.random = setup.random();
+    this.self = setup.hub();
+    this.roster = roster;
+    this.toSelf = toSelf;
+  }
+
+  boolean reaches(int hub) {
+    return hub == self || host.reaches(hub);
+  }
+
+  /** This hub and all in reach, retired ones too. */
+  List<Integer> hubsInReach() {
+    return roster.hubs().stream().map(HubInfo::id).filter(this::reaches).toList();
+  }
+
+  boolean serves(int hub) {
+    return roster.quorum().contains(hub);
+  }
+
+  boolean knowsEpochOf(ShareName name) {
+    return name.epoch() <= roster.quorum().epoch();
+  }
+
+  Keepers keepers(ShareName name) {
+    return Keepers.of(roster, name.epoch());
+  }
+
+  void send(int hub, AttachmentMessage message) {
+    if (hub == self) {
+      later(() -> toSelf.accept(message));
+    } else {
+      host.send(hub, message);
+    }
+  }
+
+  /**
+   * {@code then} is called once, later: with null if the hub declines, is silent or talks nonsense.
+   */
+  <T> void ask(
+      int hub,
+      LongFunction<AttachmentMessage> request,
+      long waitMillis,
+      Function<Decoder, T> reader,
+      Consumer<@Nullable T> then) {
+    long id = random.nextLong();
+    open.put(
+        id,
+        new OpenRequest(
+            hub,
+            millis + waitMillis,
+            body -> then.accept(body == null ? null : parse(body.toArray(), reader))));
+    send(hub, request.apply(id));
+  }
+
+  void answer(int hub, AttachmentMessage request, Consumer<Encoder> body) {
+    Encoder out = new Encoder();
+    body.accept(out);
+    send(hub, new Response(request.id(), Bytes.of(out.toByteArray())));
+  }
+
+  void decline(int hub, AttachmentMessage request) {
+    send(hub, new Response(request.id(), null));
+  }
+
+  void answered(int hub, Response response) {
+    OpenRequest request = open.get(response.id());
+    if (request != null && request.hub == hub) {
+      open.remove(response.id());
+      request.then.accept(response.body());
+    }
+  }
+
+  /** Fails the requests that are overdue, and all those to such hubs. */
+  void expire(IntPredicate cutOff) {
+    for (Iterator<OpenRequest> all = open.values().iterator(); all.hasNext(); ) {
+      OpenRequest request = all.next();
+      if (millis >= request.dueMillis || cutOff.test(request.hub)) {
+        all.remove();
+        later(() -> request.then.accept(null));
+      }
+    }
+  }
+
+  void use(String draft) {
+    draftUsedAtMillis.put(draft, millis);
+  }
+
+  void deleteUnusedDrafts() {
+    if (millis < tidyAtMillis) {
+      return;
+    }
+    tidyAtMillis = millis + BULK_MILLIS;
+    use(ShareRoom.NOTE);
+    Set<String> drafts = new TreeSet<>(disk.drafts());
+    draftUsedAtMillis.keySet().retainAll(drafts);
+    for (String draft : drafts) {
+      if (millis - draftUsedAtMillis.computeIfAbsent(draft, _ -> millis) > DRAFT_MILLIS) {
+        disk.delete(draft);
+      }
+    }
+  }
+
+  void later(Runnable step) {
+    steps.add(step);
+  }
+
+  /** False if no step was waiting. */
+  boolean step() {
+    Runnable step = steps.poll();
+    if (step != null) {
+      step.run();
+    }
+    return step != null;
+  }
+
+  static <T> @Nullable T parse(byte @Nullable [] bytes, Function<Decoder, T> reader) {
+    try {
+      return bytes == null ? null : Decoder.whole(bytes, reader);
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+}

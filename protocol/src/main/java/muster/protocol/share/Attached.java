@@ -1,0 +1,39 @@
+package muster.protocol.share;
+
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+
+/** An attachment, with the place and the kind of a record that names it. */
+public record Attached(long unit, long position, String kind, Attachment file) {
+  public static Attached read(Decoder in) {
+    return new Attached(
+        in.i64(), in.varint(), in.text(FieldRecord.MAX_KIND_BYTES), Attachment.read(in));
+  }
+
+  public void write(Encoder out) {
+    file.write(out.i64(unit).varint(position).text(kind));
+  }
+
+  /**
+   * Whether it is of a unit's records {@code [from, to)}. One that it adopted counts as before all.
+   */
+  public boolean isOf(long own, long from, long to) {
+    return unit == own ? position >= from && position < to : from == 0;
+  }
+
+  public boolean isIn(FieldRecord record) {
+    return record.details().attachments().contains(file) && record.kind().equals(kind);
+  }
+
+  /** The name of its shares, if it is coded in that epoch. */
+  public ShareName name(int epoch) {
+    return new ShareName(file.hash(), ShareName.tagOf(kind), epoch);
+  }
+
+  /** Whether the shares of one serve for the other. */
+  public boolean sharesWith(Attached other) {
+    return file.hash().equals(other.file.hash()) && kind.equals(other.kind);
+  }
+}

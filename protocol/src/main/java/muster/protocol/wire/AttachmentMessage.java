@@ -1,0 +1,147 @@
+package muster.protocol.wire;
+
+import java.util.List;
+import muster.proof.codec.Bytes;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.protocol.share.Attached;
+import muster.protocol.share.Coding;
+import muster.protocol.share.ShareName;
+import muster.protocol.share.ShareReceipts;
+import muster.protocol.stripe.ReedSolomon;
+import muster.transport.circuit.TrafficClass;
+import org.jspecify.annotations.Nullable;
+
+/** All that units and hubs say about attachments. Whatever is not tiny goes after all records. */
+public sealed interface AttachmentMessage extends Message {
+  int MAX_PROMPT_BYTES = 640;
+  int PART_TAG = 65;
+  int PART_BYTES = 16 << 10;
+
+  /** How far a unit may send beyond what its hub has taken of one file. */
+  int WINDOW_BYTES = 16 * PART_BYTES;
+
+  /** The asker's name for an upload or a request. An upload's is the nonce of its receipts. */
+  long id();
+
+  @Override
+  default TrafficClass trafficClass(int bytes) {
+    return bytes <= MAX_PROMPT_BYTES ? TrafficClass.CONTROL : TrafficClass.BULK;
+  }
+
+  @Override
+  default void write(Encoder out) {
+    out.i64(id());
+    switch (this) {
+      case Upload m -> m.attached.write(out);
+      case UploadPart m -> m.bytes.write(out.varint(m.offset));
+      case UploadTaken m -> out.varint(m.bytes);
+      case UploadSaved m -> m.receipts.write(out);
+      case UploadRefused m -> out.text(m.reason);
+      case CheckCoding m -> m.coding.write(out);
+      case KeepShare m -> m.coding.write(out);
+      case SignShares m -> out.hash(m.hash).i64(m.nonce);
+      case SendCoding m -> m.name.write(out);
+      case SendColumn m -> m.name.write(out.varint(m.stripe).varint(m.column));
+      case SendCells m ->
+          m.name.write(out.varint(m.stripe).list(m.cells, (cell, to) -> to.varint(cell)));
+      case CompareShares m -> {
+        m.after.write(out);
+        m.last.write(out);
+        out.hash(m.digest);
+      }
+      case Response m -> out.optional(m.body, Bytes::write);
+    }
+  }
+
+  default int tag() {
+    return switch (this) {
+      case Upload _ -> 64;
+      case UploadPart _ -> PART_TAG;
+      case UploadTaken _ -> 66;
+      case UploadSaved _ -> 67;
+      case UploadRefused _ -> 68;
+      case CheckCoding _ -> 69;
+      case KeepShare _ -> 70;
+      case SignShares _ -> 71;
+      case SendCoding _ -> 72;
+      case SendColumn _ -> 73;
+      case SendCells _ -> 74;
+      case CompareShares _ -> 75;
+      case Response _ -> 76;
+    };
+  }
+
+  static AttachmentMessage read(int tag, Decoder in) {
+    int shards = ReedSolomon.MAX_SHARDS;
+    return switch (tag) {
+      case 64 -> new Upload(in.i64(), Attached.read(in));
+      case PART_TAG -> new UploadPart(in.i64(), in.varint(), Bytes.read(in, PART_BYTES));
+      case 66 -> new UploadTaken(in.i64(), in.varint());
+      case 67 -> new UploadSaved(in.i64(), ShareReceipts.read(in));
+      case 68 -> new UploadRefused(in.i64(), in.text(MAX_PROMPT_BYTES));
+      case 69 -> new CheckCoding(in.i64(), Coding.read(in));
+      case 70 -> new KeepShare(in.i64(), Coding.read(in));
+      case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64());
+      case 72 -> new SendCoding(in.i64(), ShareName.read(in));
+      case 73 ->
+          new SendColumn(in.i64(), in.count(Wire.MAX_ITEMS), in.count(shards), ShareName.read(in));
+      case 74 ->
+          new SendCells(
+              in.i64(),
+              in.count(Wire.MAX_ITEMS),
+              in.list(shards, from -> from.count(shards)),
+              ShareName.read(in));
+      case 75 -> new CompareShares(in.i64(), ShareName.read(in), ShareName.read(in), Hash.read(in));
+      case 76 -> new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_RUN_BYTES)));
+      default -> throw new MalformedException("unknown message type " + tag);
+    };
+  }
+
+  /** From a unit to its hub. */
+  sealed interface OfUnit extends AttachmentMessage {}
+
+  /** Begins or resumes an upload. The hub says how much it has, or that the file is saved. */
+  record Upload(long id, Attached attached) implements OfUnit {}
+
+  record UploadPart(long id, long offset, Bytes bytes) implements OfUnit {}
+
+  /** The hub has so many of the file's first bytes. */
+  record UploadTaken(long id, long bytes) implements AttachmentMessage {}
+
+  record UploadSaved(long id, ShareReceipts receipts) implements AttachmentMessage {}
+
+  record UploadRefused(long id, String reason) implements AttachmentMessage {}
+
+  /** Asks a hub to read the whole file from the sender, code it, and answer with its signature. */
+  record CheckCoding(long id, Coding coding) implements AttachmentMessage {}
+
+  /** Asks a hub to fetch its share from the sender, and to answer once that is synced. */
+  record KeepShare(long id, Coding coding) implements AttachmentMessage {}
+
+  /** Asks for the name of each share that a hub has of a file, with its receipt. */
+  record SignShares(long id, Hash hash, long nonce) implements AttachmentMessage {}
+
+  record SendCoding(long id, ShareName name) implements AttachmentMessage {}
+
+  /** Asks for a column's number and bytes. The hub computes one that is not its own. */
+  record SendColumn(long id, int stripe, int column, ShareName name) implements AttachmentMessage {
+    /** Stands for whichever column the hub has. */
+    public static final int OWN = ReedSolomon.MAX_SHARDS;
+  }
+
+  /** Asks for cells of the hub's own column. */
+  record SendCells(long id, int stripe, List<Integer> cells, ShareName name)
+      implements AttachmentMessage {}
+
+  /**
+   * Asks for the names of a hub's shares in {@code (after, last]}, unless they have that digest.
+   */
+  record CompareShares(long id, ShareName after, ShareName last, Hash digest)
+      implements AttachmentMessage {}
+
+  /** What a hub was asked for, or null if it declines. */
+  record Response(long id, @Nullable Bytes body) implements AttachmentMessage {}
+}

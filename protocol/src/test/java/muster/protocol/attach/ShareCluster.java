@@ -1,0 +1,326 @@
+package muster.protocol.attach;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Attachment;
+import muster.proof.log.UnitId;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import muster.protocol.share.Attached;
+import muster.protocol.stripe.Grid;
+import muster.protocol.wire.AttachmentMessage;
+import muster.protocol.wire.Wire;
+import org.jspecify.annotations.Nullable;
+
+/** Real nodes and one real uploader in virtual time, with disks in memory. Hubs' links reorder. */
+final class ShareCluster {
+  private static final int TICK_MILLIS = 50;
+
+  final SplittableRandom random;
+  final List<Member> hubs = new ArrayList<>();
+  final Map<Hash, byte[]> files = new HashMap<>();
+  final Set<Attached> records = new HashSet<>();
+  final List<Attached> unsaved = new ArrayList<>();
+  final List<Attached> saved = new ArrayList<>();
+  final long unit;
+  final Uploader uploader;
+  Roster roster;
+  long millis;
+  long uploadedBytes;
+  int home;
+  Consumer<Attached> onSaved = _ -> {};
+
+  private final TreeMap<Long, List<Runnable>> due = new TreeMap<>();
+  private long link;
+
+  final class Member implements AttachmentHost {
+    final int id = hubs.size();
+    final SigningKey key = SigningKey.generate(random);
+    final MemoryShareDisk disk = new MemoryShareDisk();
+    final List<AttachmentMessage> heard = new ArrayList<>();
+    @Nullable AttachmentNode node;
+    long receivedBytes;
+    long capacityBytes = 1L << 40;
+
+    /** What it sends in place of each message; null for nothing. */
+    Function<AttachmentMessage, @Nullable AttachmentMessage> lie = message -> message;
+
+    AttachmentNode node() {
+      Objects.requireNonNull(node).see(roster, millis);
+      return node;
+    }
+
+    void start() {
+      node =
+          new AttachmentNode(new AttachmentNode.Setup(id, key, disk, this, random.split()), roster);
+      hubs.stream()
+          .filter(other -> other.node != null)
+          .forEach(other -> other.node().linkChanged(id));
+    }
+
+    void crash() {
+      node = null;
+      disk.cutPower(random);
+      link += id == home ? 1 : 0;
+    }
+
+    void destroy() {
+      crash();
+      disk.shares.clear();
+      disk.drafts.clear();
+    }
+
+    @Override
+    public void send(int hub, AttachmentMessage message) {
+      Member to = hubs.get(hub);
+      AttachmentNode addressed = to.node;
+      carry(
+          lie.apply(message),
+          arrived -> {
+            if (addressed != null && addressed.equals(to.node)) {
+              to.receivedBytes += Wire.encode(arrived).length;
+              if (arrived.id() == 0) {
+                to.heard.add(arrived);
+              }
+              to.node().fromHub(id, arrived);
+            }
+          });
+    }
+
+    @Override
+    public boolean reaches(int hub) {
+      return hubs.get(hub).node != null;
+    }
+
+    @Override
+    public boolean holds(Attached attached) {
+      return records.contains(attached);
+    }
+
+    @Override
+    public long freeBytes() {
+      return capacityBytes
+          - Stream.concat(disk.shares.values().stream(), disk.drafts.values().stream())
+              .mapToLong(bytes -> bytes.length)
+              .sum();
+    }
+
+    @Override
+    public long recordBytes() {
+      return 0;
+    }
+
+    @Override
+    public void callRetiredHubs() {}
+  }
+
+  ShareCluster(long seed, int count, int crashes, int liars) {
+    random = new SplittableRandom(seed);
+    VerifyingKey unitKey = SigningKey.generate(random).verifyingKey();
+    RosterChange genesis =
+        new RosterChange.Genesis(
+            SigningKey.generate(random).verifyingKey(),
+            Hash.ZERO,
+            1,
+            newHubs(count),
+            crashes,
+            liars);
+    RosterChange enrolment =
+        new RosterChange.EnrolUnits(List.of(new RosterChange.NewUnit("u", "", unitKey, List.of())));
+    roster = Roster.of(List.of(genesis.toRecord(0), enrolment.toRecord(1)));
+    unit = UnitId.of(1, unitKey);
+    uploader = new Uploader(new Folder(), random.split());
+    hubs.forEach(Member::start);
+  }
+
+  void changeHubs(int added, List<Integer> retired, int crashes, int liars) {
+    roster =
+        roster.apply(
+            new RosterChange.ChangeHubs(newHubs(added), retired, crashes, liars, false)
+                .toRecord(millis));
+    hubs.subList(hubs.size() - added, hubs.size()).forEach(Member::start);
+  }
+
+  /** Saves a record that names a new file, which nobody sends. */
+  Attached record(long writer, int size) {
+    byte[] bytes = new byte[size];
+    random.nextBytes(bytes);
+    Attached attached =
+        new Attached(
+            writer, records.size(), "photo", new Attachment(Hash.of(bytes), size, "image/jpeg"));
+    files.put(attached.file().hash(), bytes);
+    records.add(attached);
+    return attached;
+  }
+
+  Attached attach(int size) {
+    unsaved.add(record(unit, size));
+    return unsaved.getLast();
+  }
+
+  byte[] bytesOf(Attached attached) {
+    return Objects.requireNonNull(files.get(attached.file().hash()));
+  }
+
+  void cutUnitsLink() {
+    link++;
+  }
+
+  List<Member> serving() {
+    return roster.quorum().hubs().stream().map(hubs::get).toList();
+  }
+
+  /** Says whether the condition came true in time. */
+  boolean runUntil(BooleanSupplier condition, long seconds) {
+    for (long end = millis + 1_000 * seconds; millis < end && !condition.getAsBoolean(); ) {
+      millis += TICK_MILLIS;
+      while (!due.isEmpty() && due.firstKey() <= millis) {
+        due.pollFirstEntry().getValue().forEach(Runnable::run);
+      }
+      for (Member hub : hubs) {
+        for (boolean busy = hub.node != null; busy; ) {
+          busy = hub.node().work() == 0;
+        }
+      }
+      if (hubs.get(home).node == null || !roster.quorum().contains(home)) {
+        moveOn();
+      } else {
+        uploader.advance(link, millis);
+      }
+    }
+    return condition.getAsBoolean();
+  }
+
+  void run(long seconds) {
+    boolean _ = runUntil(() -> false, seconds);
+  }
+
+  void saveAll() {
+    assertThat(runUntil(unsaved::isEmpty, 3_600)).as(uploader.trouble()).isTrue();
+  }
+
+  AttachmentNode.@Nullable Found find(Member hub, Attached attached) {
+    return this.<AttachmentNode.Found>await(
+        then -> hub.node().find(attached.file().hash(), _ -> true, then));
+  }
+
+  /** Null if the hub cannot rebuild it. */
+  byte @Nullable [] fetch(Member hub, Attached attached) {
+    AttachmentNode.Found found = find(hub, attached);
+    Encoder all = new Encoder();
+    for (int next = 0; found != null && next < found.coding().stripes(); next++) {
+      int stripe = next;
+      Grid grid = this.<Grid>await(then -> hub.node().read(found.coding(), stripe, then));
+      if (grid == null) {
+        return null;
+      }
+      all.raw(grid.content());
+    }
+    return found == null ? null : all.toByteArray();
+  }
+
+  <T> @Nullable T await(Consumer<Consumer<@Nullable T>> question) {
+    List<Optional<T>> answers = new ArrayList<>();
+    question.accept(answer -> answers.add(Optional.ofNullable(answer)));
+    assertThat(runUntil(() -> !answers.isEmpty(), 600)).isTrue();
+    return answers.getFirst().orElse(null);
+  }
+
+  private List<RosterChange.NewHub> newHubs(int count) {
+    List<RosterChange.NewHub> added = new ArrayList<>();
+    while (added.size() < count) {
+      hubs.add(new Member());
+      added.add(
+          new RosterChange.NewHub(
+              "h" + hubs.size(), "", hubs.getLast().key.verifyingKey(), "sim", 1));
+    }
+    return added;
+  }
+
+  private void moveOn() {
+    home = (home + 1) % hubs.size();
+    link++;
+  }
+
+  private void carry(@Nullable AttachmentMessage message, Consumer<AttachmentMessage> to) {
+    carry(message, random.nextInt(1, 80), to);
+  }
+
+  private void carry(
+      @Nullable AttachmentMessage message, int delayMillis, Consumer<AttachmentMessage> to) {
+    if (message != null) {
+      byte[] frame = Wire.encode(message);
+      due.computeIfAbsent(millis + delayMillis, _ -> new ArrayList<>())
+          .add(() -> to.accept((AttachmentMessage) Wire.decode(frame)));
+    }
+  }
+
+  private final class Folder implements Uploader.Source {
+    @Override
+    public Iterable<Attached> ready() {
+      return unsaved;
+    }
+
+    @Override
+    public byte[] read(Attachment file, long offset, int length) {
+      uploadedBytes += length;
+      return Arrays.copyOfRange(
+          Objects.requireNonNull(files.get(file.hash())), (int) offset, (int) offset + length);
+    }
+
+    @Override
+    public void saved(Attached attached) {
+      unsaved.remove(attached);
+      saved.add(attached);
+      onSaved.accept(attached);
+    }
+
+    @Override
+    public void send(long used, AttachmentMessage message) {
+      Member hub = hubs.get(home);
+      carry(
+          message,
+          TICK_MILLIS,
+          arrived -> {
+            if (used == link) {
+              hub.node()
+                  .fromUnit(
+                      unit,
+                      (AttachmentMessage.OfUnit) arrived,
+                      reply ->
+                          carry(
+                              hub.lie.apply(reply),
+                              back -> {
+                                if (used == link) {
+                                  uploader.receive(back, roster, millis);
+                                }
+                              }));
+            }
+          });
+    }
+
+    @Override
+    public void leave(long used) {
+      moveOn();
+    }
+  }
+}
