@@ -61,6 +61,7 @@ public final class SharedRoom {
   private final Map<Integer, Long> heardAtMillis = new HashMap<>();
   private final Map<Integer, Told> told = new HashMap<>();
   private long notedTotal;
+  private long leastHeardBytes;
 
   public SharedRoom(
       Replica replica, Ledger ledger, Intake intake, Peers peers, Witnesses witnesses, Turn turn) {
@@ -79,12 +80,14 @@ public final class SharedRoom {
       readAmounts(in).forEach(hub -> heard.put(hub.getKey(), hub.getValue()));
     }
     notedTotal = logBytes.total();
+    leastHeardBytes = leastOf(heard);
   }
 
   /** Takes a hub's own word, over a direct link. */
   public void heard(Peer peer, PeerMessage.Room room) {
     heard.put((long) peer.hub(), room.bytes());
     heardAtMillis.put(peer.hub(), turn.millis());
+    leastHeardBytes = leastOf(heard);
   }
 
   /** Whether the disks have room for a run from its own unit. */
@@ -95,6 +98,9 @@ public final class SharedRoom {
     }
     long bytes = LogBytes.of(run, run.start());
     long taken = logBytes.takenBy(run.unit());
+    if (allHave(taken + bytes + RoomRule.leftBy(taken + bytes))) {
+      return true;
+    }
     long recordBytes = bytes / run.records().size();
     long room = roomFor(taken, hub -> Math.min(taken, recordBytes * lackedAt(hub, run)));
     return Math.min(ownRoom, room) - bytes >= mustLeave(run.unit(), taken + bytes)
@@ -103,7 +109,7 @@ public final class SharedRoom {
 
   /** Whose records hubs turn away, or are about to. */
   public SyncStatus.Refusing refusing() {
-    if (isUnlimited()) {
+    if (isUnlimited() || allHave(2 * RoomRule.leftBy(logBytes.total()) + 3L * FieldRecord.MAX_BYTES)) {
       return SyncStatus.Refusing.NOBODY;
     }
     long least = roomFor(logBytes.total(), _ -> 0);
@@ -164,6 +170,14 @@ public final class SharedRoom {
   private boolean canSave() {
     long working = peers.all().stream().filter(peer -> peer.reachable() && !isFull(peer)).count();
     return working + (intake.writable() ? 1 : 0) >= ledger.roster().quorum().receipts();
+  }
+
+  private boolean allHave(long bytes) {
+    return intake.writable() && Math.min(leastHeardBytes, replica.roomBytes()) >= bytes;
+  }
+
+  private static long leastOf(Map<Long, Long> amounts) {
+    return amounts.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   private boolean isUnlimited() {

@@ -1,5 +1,8 @@
 package muster.protocol.save;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import muster.proof.roster.Roster;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -62,6 +65,10 @@ public final class UnitDesk {
   private final LinkMonitor monitor;
   private final Turn turn;
   private final Map<Long, UnitSession> sessions = new LinkedHashMap<>();
+
+  /** Those with anything under way. The rest cost a tick nothing. */
+  private final Set<UnitSession> engaged = new LinkedHashSet<>();
+
   private final UnitMemory memory;
   private final RosterUpdates rosterUpdates = new RosterUpdates();
   private final Deque<Unsynced> unsynced = new ArrayDeque<>();
@@ -71,6 +78,8 @@ public final class UnitDesk {
 
   /** By unit, so that a new connection brings no new share. */
   private final Map<Long, WorkShare> shares = new HashMap<>();
+
+  private List<Roster> rosterBranches = List.of();
 
   public UnitDesk(
       Ledger ledger,
@@ -91,7 +100,7 @@ public final class UnitDesk {
     this.gatherer = gatherer;
     this.monitor = monitor;
     this.turn = turn;
-    this.memory = new UnitMemory(sessions.values(), turn);
+    this.memory = new UnitMemory(engaged, turn);
   }
 
   public void open(long id, long unit) {
@@ -102,6 +111,7 @@ public final class UnitDesk {
     UnitSession session = sessions.remove(id);
     if (session != null) {
       session.closed = true;
+      engaged.remove(session);
       inquiries.remove(session);
       memory.closed(session);
     }
@@ -113,11 +123,11 @@ public final class UnitDesk {
   }
 
   public boolean isHolding() {
-    return sessions.values().stream().anyMatch(UnitSession::isHolding);
+    return engaged.stream().anyMatch(UnitSession::isHolding);
   }
 
   public int waitingUnits() {
-    return (int) sessions.values().stream().filter(session -> session.waiting != null).count();
+    return (int) engaged.stream().filter(session -> session.waiting != null).count();
   }
 
   public void receive(long id, Message message) {
@@ -125,6 +135,7 @@ public final class UnitDesk {
     if (session == null || session.closed || message instanceof Message.Ping) {
       return;
     }
+    engaged.add(session);
     switch (message) {
       case UnitMessage.Hello hello ->
           session.share.began(hello.log().size(), (double) hello.bytesPerSecond(), turn.millis());
@@ -187,12 +198,12 @@ public final class UnitDesk {
   }
 
   public void tick() {
-    admission.tick(sessions.values());
+    admission.tick(engaged);
+    engaged.removeIf(session -> !session.isBusy() && session.reservedBytes == 0);
     serveHeld();
     memory.tick();
-    for (UnitSession session : sessions.values()) {
-
-      session.updateRoster(ledger.holdings());
+    spreadRoster();
+    for (UnitSession session : engaged) {
       Entry waiting = session.waiting;
       if (waiting != null && turn.millis() >= session.progressAtMillis) {
         session.progressAtMillis = Long.MAX_VALUE;
@@ -207,6 +218,14 @@ public final class UnitDesk {
       }
     }
     answerInquiries();
+  }
+
+  private void spreadRoster() {
+    Holdings held = ledger.holdings();
+    if (!held.rosterBranches().equals(rosterBranches)) {
+      rosterBranches = held.rosterBranches();
+      sessions.values().forEach(session -> session.updateRoster(held));
+    }
   }
 
   /**
@@ -252,7 +271,7 @@ public final class UnitDesk {
     Queue<UnitSession> holding =
         new PriorityQueue<>(
             Comparator.comparingDouble(session -> session.share.bytesPerSecond(turn.millis())));
-    sessions.values().stream().filter(UnitSession::isHolding).forEach(holding::add);
+    engaged.stream().filter(UnitSession::isHolding).forEach(holding::add);
     while (!holding.isEmpty()) {
       UnitSession session = holding.remove();
       if (session.isHolding() && !session.closed && admission.takes(session, session.nextHeld())) {
