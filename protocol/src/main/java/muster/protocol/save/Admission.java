@@ -29,6 +29,9 @@ public final class Admission {
   /** If so much has brought no save, the other hubs have the gap too, and could only drop more. */
   private static final int MAX_PUSHED_BEYOND_GAP_BYTES = 1 << 20;
 
+  private static final long HOLDING_MEMORY_MILLIS = 1_000;
+  private static final long NEWCOMER_WAIT_MILLIS = 5_000;
+
   /** Receipts are this large for each signer, with their parity. */
   private static final int RECEIPT_BYTES = 150;
 
@@ -47,6 +50,8 @@ public final class Admission {
 
   private boolean canSave;
   private int busyUnits;
+  private long heldAtMillis = Long.MIN_VALUE / 2;
+  private long heldLiveAtMillis = Long.MIN_VALUE / 2;
 
   public Admission(
       Ledger ledger,
@@ -87,11 +92,15 @@ public final class Admission {
     boolean unsavable = !canSave || isBehindGap(session);
     // Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back.
     if (intake.pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
+      heldAtMillis = turn.millis();
+      heldLiveAtMillis = backlog ? heldLiveAtMillis : turn.millis();
       return false;
     }
     int bytes = append.run().byteSize();
     session.share.took(bytes, turn.millis());
-    placement.took(bytes, turn.millis());
+    if (!backlog) {
+      placement.took(bytes, turn.millis());
+    }
     session.bytesSinceSave += bytes;
     boolean useless =
         append.wantsReceipts()
@@ -133,7 +142,7 @@ public final class Admission {
         monitor.clusterBytesPerSecond(),
         bundler.queuedBytes(),
         turn.millis());
-    Credit shared = sharedCredit(0);
+    Credit shared = sharedCredit(0, 0);
     for (UnitSession session : sessions) {
       if (session.isBusy()) {
         session.share.renew(shared, session.isKeptWaiting(), turn.millis(), session::send);
@@ -141,21 +150,24 @@ public final class Admission {
     }
   }
 
-  /** For a unit that has just said hello, and may be comparing hubs. */
+  /** A unit that says hello may be comparing hubs, so it is told if it would be held here too. */
   void welcome(UnitSession session) {
-    session.share.renew(
-        sharedCredit(session.share.bytesPerSecond(turn.millis())),
-        false,
-        turn.millis(),
-        session::send);
+    double bytesPerSecond = session.share.bytesPerSecond(turn.millis());
+    boolean wouldWait =
+        bytesPerSecond == 0
+            ? turn.millis() - heldAtMillis < HOLDING_MEMORY_MILLIS
+            : turn.millis() - heldLiveAtMillis < HOLDING_MEMORY_MILLIS
+                && !control.isLight(bytesPerSecond, ledger.roster().units().size());
+    Credit shared = sharedCredit(bytesPerSecond, wouldWait ? NEWCOMER_WAIT_MILLIS : 0);
+    session.share.renew(shared, false, turn.millis(), session::send);
   }
 
-  private Credit sharedCredit(double addedBytesPerSecond) {
+  private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {
     long receiptBytes = (long) RECEIPT_BYTES * ledger.roster().quorum().receipts() * busyUnits;
     return new Credit(
         0,
         monitor.batching().unitMillis(receiptBytes),
-        4 * monitor.queueMillis(),
+        waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(
             monitor.links(), monitor.roundTripMillis(), addedBytesPerSecond, turn.millis()));
   }

@@ -22,6 +22,11 @@ final class UnitShare {
   /** What a unit makes between two batches counts up to this. A greater rush is a backlog. */
   private static final long MAX_MADE_BYTES = 128 << 10;
 
+  /** A unit whose last hub has just failed brings up to so much, which is no backlog. */
+  private static final int RESUMED_BYTES = 4 << 10;
+
+  private static final int RESUMED_SECONDS = 3;
+
   /** While a unit is asked for patience, that is said again this often. */
   private static final long RENEW_MILLIS = 250;
 
@@ -34,6 +39,8 @@ final class UnitShare {
   private final RateMeter made;
   private long madeRecords = Long.MAX_VALUE;
 
+  private long oldRecords;
+  private long resumableBytes;
   private @Nullable Credit given;
   private long givenAtMillis;
 
@@ -45,6 +52,8 @@ final class UnitShare {
   /** The records that a unit has made by its hello are all old. It goes on at the rate it says. */
   void began(long records, double bytesPerSecond, long nowMillis) {
     madeRecords = records;
+    oldRecords = records;
+    resumableBytes = bytesPerSecond == 0 ? 0 : RESUMED_BYTES + (long) (RESUMED_SECONDS * bytesPerSecond);
     made.set(bytesPerSecond, nowMillis);
     taken.set(bytesPerSecond, nowMillis);
   }
@@ -64,8 +73,11 @@ final class UnitShare {
   }
 
   boolean isBacklog(Append append, long nowMillis) {
-    return append.behind() > 0
-        && taken.perSecond(nowMillis) >= LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
+    if (append.behind() == 0) {
+      return append.run().start() < oldRecords
+          && append.run().byteSize() > Math.max(resumableBytes, made.perSecond(nowMillis));
+    }
+    return taken.perSecond(nowMillis) >= LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
   }
 
   void took(int bytes, long nowMillis) {

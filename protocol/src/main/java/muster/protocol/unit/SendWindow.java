@@ -35,6 +35,9 @@ final class SendWindow {
   /** A hub that asks for patience could be lying, so that has a limit. */
   private static final long MAX_EXCUSE_MILLIS = 15_000;
 
+  /** A backlog waits on its hub's word alone for this long, or a crowd would treble its dials. */
+  private static final long MAX_BACKLOG_EXCUSE_MILLIS = 8_000;
+
   /** The quickest answer is remembered for one or two spells of this length. */
   private static final long SPELL_MILLIS = 1_000;
 
@@ -72,6 +75,7 @@ final class SendWindow {
   private int unansweredBytes;
   private long reservedBytes;
   private long reserveAskedAtMillis = NEVER;
+  private long backlogEnd;
   private long filledTo;
   private long filledAtMillis = -NEVER;
   private long roundTripMillis = NEVER;
@@ -91,6 +95,11 @@ final class SendWindow {
     excusedUntilMillis =
         Math.max(
             excusedUntilMillis, nowMillis + Math.min(given.patienceMillis(), MAX_EXCUSE_MILLIS));
+  }
+
+  /** The unit comes back with old records up to there, perhaps as one of thousands. */
+  void bringsBacklog(long size) {
+    backlogEnd = size;
   }
 
   boolean hasRoom() {
@@ -177,6 +186,7 @@ final class SendWindow {
 
   /** The hub has accepted a run that ends at {@code size}. */
   void answered(long size, long nowMillis) {
+    backlogEnd = size >= backlogEnd ? 0 : backlogEnd;
     Batch oldest = unanswered.peekFirst();
     for (Iterator<Batch> batches = unanswered.iterator(); batches.hasNext(); ) {
       Batch batch = batches.next();
@@ -280,6 +290,9 @@ final class SendWindow {
       return stalledAtMillis + (crawled ? SLOW_PACKET_MILLIS : 0);
     }
     boolean held = excusedUntilMillis > stalledAtMillis;
+    if (held && backlogEnd > 0) {
+      return Math.min(excusedUntilMillis, stalledAtMillis + MAX_BACKLOG_EXCUSE_MILLIS);
+    }
     return held
         ? Math.min(stalledAtMillis, oldest.sentAtMillis + MAX_BEHIND_OTHERS_MILLIS)
         : stalledAtMillis;

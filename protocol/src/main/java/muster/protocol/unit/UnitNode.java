@@ -188,6 +188,7 @@ public final class UnitNode {
   }
 
   private void advance(Moment now) {
+    writing.saved(log.saved(), now.millis());
     if (hubsStale) {
       List<HubInfo> hubs = HubOrder.of(roster(), signer.unit(), chosenHubs);
       failover.use(hubs, HubOrder.beforeMoves(roster(), hubs), now);
@@ -228,6 +229,9 @@ public final class UnitNode {
 
   private HubSession dial(HubInfo hub, Moment now) {
     SendWindow window = new SendWindow(forAnswer);
+    if (failover.active() == null && writing.hasBacklog(now.millis())) {
+      window.bringsBacklog(log.queued().size());
+    }
     HubSession session =
         new HubSession(++links, hub, now.millis(), window, log, signer, this::emit);
     long bytesPerSecond = writing.bytesPerSecond(now.millis());

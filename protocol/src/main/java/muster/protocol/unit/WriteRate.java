@@ -1,5 +1,6 @@
 package muster.protocol.unit;
 
+import muster.protocol.wire.UnitMessage.Hello;
 import muster.proof.log.Run;
 import muster.transport.flow.RateMeter;
 
@@ -8,14 +9,21 @@ import muster.transport.flow.RateMeter;
  */
 final class WriteRate {
   private static final long MEMORY_MILLIS = 700;
+  private static final long BACKLOG_MILLIS = 2_500;
 
   private final RateMeter records = new RateMeter(MEMORY_MILLIS, -SendWindow.NEVER);
   private long queuedRecords;
   private long sentRecords;
   private long sentBytes;
 
+  /** The log had this size at that time, and not all of it is saved. */
+  private long oldRecords;
+
+  private long unsavedSinceMillis = -SendWindow.NEVER;
+
   WriteRate(long queuedRecords) {
     this.queuedRecords = queuedRecords;
+    this.oldRecords = queuedRecords;
   }
 
   /** More than a batch at once is a backlog, and says nothing of the rate. */
@@ -31,7 +39,23 @@ final class WriteRate {
     sentBytes += run.records().isEmpty() ? 0 : run.byteSize();
   }
 
+  void saved(long size, long nowMillis) {
+    if (size == queuedRecords) {
+      unsavedSinceMillis = SendWindow.NEVER;
+    } else if (size >= oldRecords) {
+      unsavedSinceMillis = nowMillis;
+      oldRecords = queuedRecords;
+    }
+  }
+
+  /** Whether records have waited for longer than a change of hubs takes. */
+  boolean hasBacklog(long nowMillis) {
+    return nowMillis - unsavedSinceMillis > BACKLOG_MILLIS;
+  }
+
+  /** It is 0 only for a quiet unit with a backlog, which a hub could not otherwise tell. */
   long bytesPerSecond(long nowMillis) {
-    return (long) (records.perSecond(nowMillis) * sentBytes / Math.max(1, sentRecords));
+    long rate = 1 + (long) (records.perSecond(nowMillis) * sentBytes / Math.max(1, sentRecords));
+    return rate < Hello.BUSY_BYTES_PER_SECOND && hasBacklog(nowMillis) ? 0 : rate;
   }
 }

@@ -14,10 +14,13 @@ public sealed interface UnitMessage extends Message {
    *
    * @param roaming whether it has receipts from elsewhere to add to, unsaved records at another
    *     hub, or another hub that answers
-   * @param bytesPerSecond how fast it has lately been writing
+   * @param bytesPerSecond how fast it has lately been writing, or 0 if it is quiet and has a backlog
    */
   record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond)
       implements UnitMessage {
+    /** A unit that writes this fast sends as much as several handshakes each second. */
+    public static final int BUSY_BYTES_PER_SECOND = 10_000;
+
     public Hello {
       bytesPerSecond = Math.clamp(bytesPerSecond, 0, HubMessage.Credit.MAX_BYTES);
     }

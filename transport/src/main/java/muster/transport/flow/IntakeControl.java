@@ -50,9 +50,11 @@ public final class IntakeControl {
    * A unit that has had well under an even share of the whole cluster never waits for the others.
    */
   public boolean allowsLive(double unitBytesPerSecond, int enrolledUnits, long nowMillis) {
-    return hasUplinkRoom()
-        && (unitBytesPerSecond * enrolledUnits < LIGHT_SHARE * clusterBytesPerSecond
-            || live.allows(nowMillis));
+    return hasUplinkRoom() && (isLight(unitBytesPerSecond, enrolledUnits) || live.allows(nowMillis));
+  }
+
+  public boolean isLight(double unitBytesPerSecond, int enrolledUnits) {
+    return unitBytesPerSecond * enrolledUnits < LIGHT_SHARE * clusterBytesPerSecond;
   }
 
   public boolean allowsBacklog(long nowMillis) {
