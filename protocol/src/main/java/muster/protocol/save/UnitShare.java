@@ -40,6 +40,7 @@ final class UnitShare {
   private long madeRecords = Long.MAX_VALUE;
 
   private long oldRecords;
+  private long tookAtMillis;
   private long resumableBytes;
   private @Nullable Credit given;
   private long givenAtMillis;
@@ -53,6 +54,7 @@ final class UnitShare {
   void began(long records, double bytesPerSecond, long nowMillis) {
     madeRecords = records;
     oldRecords = records;
+    tookAtMillis = nowMillis;
     resumableBytes = bytesPerSecond == 0 ? 0 : RESUMED_BYTES + (long) (RESUMED_SECONDS * bytesPerSecond);
     made.set(bytesPerSecond, nowMillis);
     taken.set(bytesPerSecond, nowMillis);
@@ -77,11 +79,15 @@ final class UnitShare {
       return append.run().start() < oldRecords
           && append.run().byteSize() > Math.max(resumableBytes, made.perSecond(nowMillis));
     }
-    return taken.perSecond(nowMillis) >= LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
+    double allowed = LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
+    // For a quiet unit one batch is many seconds' worth, which its meter would soon forget.
+    return taken.perSecond(nowMillis) >= allowed
+        || (append.run().start() < oldRecords && append.run().byteSize() > allowed * (1_000 + nowMillis - tookAtMillis) / 1_000);
   }
 
   void took(int bytes, long nowMillis) {
     taken.add(bytes, nowMillis);
+    tookAtMillis = nowMillis;
   }
 
   double bytesPerSecond(long nowMillis) {

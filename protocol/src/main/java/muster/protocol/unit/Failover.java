@@ -40,6 +40,9 @@ final class Failover {
   /** A unit goes home again unless saves would take this much longer there. */
   private static final long HOME_MARGIN_MILLIS = 20;
 
+  /** The longer it has been away, the less often it looks, since each look is a handshake. */
+  private static final long MAX_HOME_PAUSE_MILLIS = 300_000;
+
   /** One each for TCP, TLS and the hello. */
   private static final int ROUND_TRIPS_TO_DIAL = 3;
 
@@ -144,7 +147,8 @@ final class Failover {
       homeAtMillis = backoff.untilMillis(hubs.getFirst(), now.millis());
       if (now.millis() >= homeAtMillis) {
         dial(hubs.getFirst(), now);
-        homeAtMillis = now.millis() + HubBackoff.MIN_MILLIS;
+        long awayMillis = now.millis() - activeSinceMillis;
+        homeAtMillis = now.millis() + Math.clamp(awayMillis / 8, HubBackoff.MIN_MILLIS, MAX_HOME_PAUSE_MILLIS);
       }
     }
     return Math.min(nextMillis, Math.min(dueMillis, homeAtMillis));

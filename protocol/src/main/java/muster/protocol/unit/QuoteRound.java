@@ -69,9 +69,9 @@ final class QuoteRound {
    */
   boolean isDue(long saveMillis, long nowMillis) {
     if (saveMillis > CONTENT_MILLIS && isWorthMoving(saveMillis, askedSaveMillis)) {
-      borneMillis += (saveMillis - askedSaveMillis) * (nowMillis - checkedAtMillis) / 1000.0;
+      borneMillis += (saveMillis - askedSaveMillis) * Math.max(0, nowMillis - checkedAtMillis) / 1000.0;
     }
-    checkedAtMillis = nowMillis;
+    checkedAtMillis = saveMillis == 0 ? SendWindow.NEVER : nowMillis;
     double recentRounds = rounds.perSecond(nowMillis) * ROUNDS_MEMORY_MILLIS / 1000;
     if (borneMillis > temper * PATIENCE_MILLIS * StrictMath.pow(4, recentRounds)) {
       settledAtMillis = nowMillis;

@@ -28,18 +28,38 @@ public final class IntakeControl {
    */
   private static final double LIGHT_SHARE = 0.5;
 
+  /** Below this, so few live records could meet a queue that a backlog need not start with care. */
+  private static final double QUIET_BYTES_PER_SECOND = 20e3;
+
+  /** When the other hubs take this many times what is usual, they have backlogs too. */
+  private static final double CROWDED_SHARE = 1.1;
+
+  /** The same as that of the cluster's rate, from which this hub's is taken away. */
+  private static final long RATE_MEMORY_MILLIS = 700;
+
+  private static final long USUAL_MEMORY_MILLIS = 2_000;
   private static final double LEAST_BACKLOG_SHARE = 0.03;
   private static final double MIN_BYTES_PER_SECOND = 4e3;
   private static final double UNLIMITED_BYTES_PER_SECOND = 1e10;
 
   private final IntakeRate live;
   private final IntakeRate backlog;
+  private final RateMeter ownLive;
+  private final RateMeter ownBacklog;
+
+  /** What the cluster took before this hub's present backlog. */
+  private double usualBytesPerSecond;
+
+  private long reviewedAtMillis;
   private double clusterBytesPerSecond;
   private double uplinkRoomBytes = UNLIMITED_BYTES_PER_SECOND;
 
   public IntakeControl(long nowMillis) {
     this.live = new IntakeRate(LIVE, UNLIMITED_BYTES_PER_SECOND, nowMillis);
     this.backlog = new IntakeRate(BACKLOG, MIN_BYTES_PER_SECOND, nowMillis);
+    this.ownLive = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
+    this.ownBacklog = new RateMeter(RATE_MEMORY_MILLIS, nowMillis);
+    this.reviewedAtMillis = nowMillis;
   }
 
   public boolean hasUplinkRoom() {
@@ -63,6 +83,7 @@ public final class IntakeControl {
 
   public void took(int bytes, boolean isBacklog, long nowMillis) {
     (isBacklog ? backlog : live).took(bytes, nowMillis);
+    (isBacklog ? ownBacklog : ownLive).add(bytes, nowMillis);
     uplinkRoomBytes -= bytes;
   }
 
@@ -94,11 +115,25 @@ public final class IntakeControl {
         nowMillis);
     // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
     double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
+    double mostFirst = usualRoom / hubs / 2;
+    boolean quiet = usualBytesPerSecond < QUIET_BYTES_PER_SECOND;
+    double first = Math.max(usualBytesPerSecond / hubs, ownLive.perSecond(nowMillis));
+    backlog.growGently(othersHaveBacklogs(nowMillis) && !quiet);
     backlog.review(
         links.paceQueueMillis(liars),
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
-        usualRoom / hubs / 2,
+        quiet ? mostFirst : Math.clamp(first, mostFirst / 8, mostFirst),
         nowMillis);
+  }
+
+  private boolean othersHaveBacklogs(long nowMillis) {
+    double own = ownBacklog.perSecond(nowMillis);
+    long elapsedMillis = nowMillis - reviewedAtMillis;
+    reviewedAtMillis = nowMillis;
+    double memoryMillis = own < MIN_BYTES_PER_SECOND / 4 ? USUAL_MEMORY_MILLIS : 20 * USUAL_MEMORY_MILLIS;
+    usualBytesPerSecond +=
+        (clusterBytesPerSecond - own - usualBytesPerSecond) * elapsedMillis / (elapsedMillis + memoryMillis);
+    return clusterBytesPerSecond - own > CROWDED_SHARE * usualBytesPerSecond;
   }
 }
