@@ -43,6 +43,8 @@ final class Failover {
   /** The longer it has been away, the less often it looks, since each look is a handshake. */
   private static final long MAX_HOME_PAUSE_MILLIS = 300_000;
 
+  private static final long MAX_PATIENCE_TO_MOVE_MILLIS = 1_000;
+
   /** One each for TCP, TLS and the hello. */
   private static final int ROUND_TRIPS_TO_DIAL = 3;
 
@@ -248,6 +250,10 @@ final class Failover {
       return true;
     }
     if (active.window.isCrowded() || nowMillis < backoff.untilMillis(other.hub, nowMillis)) {
+      return false;
+    }
+    // In an overload quotes swing, and a hub that would hold the unit's records is no gain.
+    if (other.window.patienceMillis() > Math.max(MAX_PATIENCE_TO_MOVE_MILLIS, active.window.saveMillis())) {
       return false;
     }
     long saveMillis = active.window.saveMillis();

@@ -262,6 +262,10 @@ final class SendWindow {
     return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, 3 * byDistance));
   }
 
+  long patienceMillis() {
+    return credit.patienceMillis();
+  }
+
   /** The longest that records should wait here, by the hub's own word. */
   long offerMillis() {
     return Math.min(Patience.MAX_MILLIS, 2 * saveMillis() + credit.patienceMillis());
