@@ -15,6 +15,7 @@ import muster.protocol.wire.HubMessage.Refused.Cause;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.transport.flow.IntakeControl;
+import muster.transport.flow.TokenBucket;
 
 /**
  * Says whose records the hub takes now, and gives each unit its credit. What the cluster cannot
@@ -29,6 +30,8 @@ public final class Admission {
   /** If so much has brought no save, the other hubs have the gap too, and could only drop more. */
   private static final int MAX_PUSHED_BEYOND_GAP_BYTES = 1 << 20;
 
+  private static final int SMALL_BACKLOG_BYTES_PER_SECOND = 500;
+  private static final long SMALL_BACKLOG_BURST_MILLIS = 30_000;
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
 
@@ -44,6 +47,7 @@ public final class Admission {
   private final Turn turn;
   private final IntakeControl control;
   private final Placement placement;
+  private final TokenBucket smallBacklogs;
 
   /** For each unit that has had nothing saved since it met a gap here, when that was. */
   private final Map<Long, Long> gapAtMillis = new HashMap<>();
@@ -69,6 +73,8 @@ public final class Admission {
     this.monitor = monitor;
     this.turn = turn;
     this.control = new IntakeControl(turn.millis());
+    this.smallBacklogs =
+        new TokenBucket(SMALL_BACKLOG_BYTES_PER_SECOND, SMALL_BACKLOG_BURST_MILLIS, turn.millis());
     this.placement = new Placement(turn.millis());
   }
 
@@ -88,7 +94,7 @@ public final class Admission {
       }
       return false;
     }
-    boolean backlog = session.share.isBacklog(append, turn.millis());
+    boolean backlog = session.share.isBacklog(append, turn.millis()) && !passesAsSmall(append);
     boolean unsavable = !canSave || isBehindGap(session);
     // Promise 5: what a partition or a gap keeps from being saved, only the disk may hold back.
     if (intake.pressure() > PAUSE_AT_PRESSURE || !(unsavable || allows(session, backlog))) {
@@ -119,7 +125,7 @@ public final class Admission {
   }
 
   void released(int bytes) {
-    control.took(bytes, true, turn.millis());
+    control.released(bytes, turn.millis());
   }
 
   void metGap(UnitSession session) {
@@ -170,6 +176,14 @@ public final class Admission {
         waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(
             monitor.links(), monitor.roundTripMillis(), addedBytesPerSecond, turn.millis()));
+  }
+
+  /** The first few small backlogs go at once, since only many of them could make a queue. */
+  private boolean passesAsSmall(Append append) {
+    int bytes = append.run().byteSize();
+    boolean passes = append.behind() == 0 && bytes <= smallBacklogs.balance(turn.millis());
+    smallBacklogs.spend(passes ? bytes : 0.0, turn.millis());
+    return passes;
   }
 
   private boolean allows(UnitSession session, boolean backlog) {

@@ -109,7 +109,8 @@ public final class SharedRoom {
 
   /** Whose records hubs turn away, or are about to. */
   public SyncStatus.Refusing refusing() {
-    if (isUnlimited() || allHave(2 * RoomRule.leftBy(logBytes.total()) + 3L * FieldRecord.MAX_BYTES)) {
+    if (isUnlimited()
+        || allHave(2 * RoomRule.leftBy(logBytes.total()) + 3L * FieldRecord.MAX_BYTES)) {
       return SyncStatus.Refusing.NOBODY;
     }
     long least = roomFor(logBytes.total(), _ -> 0);

@@ -41,7 +41,7 @@ final class UnitShare {
 
   private long oldRecords;
   private long tookAtMillis;
-  private long resumableBytes;
+  private double resumableBytes;
   private @Nullable Credit given;
   private long givenAtMillis;
 
@@ -55,7 +55,7 @@ final class UnitShare {
     madeRecords = records;
     oldRecords = records;
     tookAtMillis = nowMillis;
-    resumableBytes = bytesPerSecond == 0 ? 0 : RESUMED_BYTES + (long) (RESUMED_SECONDS * bytesPerSecond);
+    resumableBytes = bytesPerSecond == 0 ? 0 : RESUMED_BYTES + RESUMED_SECONDS * bytesPerSecond;
     made.set(bytesPerSecond, nowMillis);
     taken.set(bytesPerSecond, nowMillis);
   }
@@ -82,7 +82,8 @@ final class UnitShare {
     double allowed = LIVE_FOR_EACH_MADE * made.perSecond(nowMillis);
     // For a quiet unit one batch is many seconds' worth, which its meter would soon forget.
     return taken.perSecond(nowMillis) >= allowed
-        || (append.run().start() < oldRecords && append.run().byteSize() > allowed * (1_000 + nowMillis - tookAtMillis) / 1_000);
+        || (append.run().start() < oldRecords
+            && append.run().byteSize() > allowed * (1_000 + nowMillis - tookAtMillis) / 1_000);
   }
 
   void took(int bytes, long nowMillis) {

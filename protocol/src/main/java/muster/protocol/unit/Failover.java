@@ -150,7 +150,8 @@ final class Failover {
       if (now.millis() >= homeAtMillis) {
         dial(hubs.getFirst(), now);
         long awayMillis = now.millis() - activeSinceMillis;
-        homeAtMillis = now.millis() + Math.clamp(awayMillis / 8, HubBackoff.MIN_MILLIS, MAX_HOME_PAUSE_MILLIS);
+        homeAtMillis =
+            now.millis() + Math.clamp(awayMillis / 8, HubBackoff.MIN_MILLIS, MAX_HOME_PAUSE_MILLIS);
       }
     }
     return Math.min(nextMillis, Math.min(dueMillis, homeAtMillis));
@@ -253,7 +254,8 @@ final class Failover {
       return false;
     }
     // In an overload quotes swing, and a hub that would hold the unit's records is no gain.
-    if (other.window.patienceMillis() > Math.max(MAX_PATIENCE_TO_MOVE_MILLIS, active.window.saveMillis())) {
+    if (other.window.patienceMillis()
+        > Math.max(MAX_PATIENCE_TO_MOVE_MILLIS, active.window.saveMillis())) {
       return false;
     }
     long saveMillis = active.window.saveMillis();

@@ -35,6 +35,7 @@ final class QuoteRound {
   private long settledAtMillis;
   private long againAtMillis = SendWindow.NEVER;
   private long checkedAtMillis;
+  private boolean wasIdle;
   private double borneMillis;
 
   /** Units of one hub differ in this, so that they do not all move at once. */
@@ -69,9 +70,13 @@ final class QuoteRound {
    */
   boolean isDue(long saveMillis, long nowMillis) {
     if (saveMillis > CONTENT_MILLIS && isWorthMoving(saveMillis, askedSaveMillis)) {
-      borneMillis += (saveMillis - askedSaveMillis) * Math.max(0, nowMillis - checkedAtMillis) / 1000.0;
+      // Only saves that are far too slow are worth a handshake at a quiet unit's first record.
+      long elapsedMillis =
+          wasIdle && saveMillis < 2 * CONTENT_MILLIS ? 0 : nowMillis - checkedAtMillis;
+      borneMillis += (saveMillis - askedSaveMillis) * elapsedMillis / 1000.0;
     }
-    checkedAtMillis = saveMillis == 0 ? SendWindow.NEVER : nowMillis;
+    checkedAtMillis = nowMillis;
+    wasIdle = saveMillis == 0;
     double recentRounds = rounds.perSecond(nowMillis) * ROUNDS_MEMORY_MILLIS / 1000;
     if (borneMillis > temper * PATIENCE_MILLIS * StrictMath.pow(4, recentRounds)) {
       settledAtMillis = nowMillis;

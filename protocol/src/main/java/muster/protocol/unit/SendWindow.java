@@ -160,7 +160,10 @@ final class SendWindow {
     return roundTripMillis + credit.saveMillis();
   }
 
-  /** The same, or 0 for a backlog or after about a second with no records, since no quicker hub would then help. */
+  /**
+   * The same, or 0 for a backlog or after about a second with no records, since no quicker hub
+   * would then help.
+   */
   long saveMillisInUse(long nowMillis) {
     boolean idle = unanswered.isEmpty() && unsaved.isEmpty() && nowMillis - savedAtMillis > 1_000;
     return idle || backlogEnd > 0 ? 0 : saveMillis();

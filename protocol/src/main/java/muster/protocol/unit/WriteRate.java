@@ -1,7 +1,7 @@
 package muster.protocol.unit;
 
-import muster.protocol.wire.UnitMessage.Hello;
 import muster.proof.log.Run;
+import muster.protocol.wire.UnitMessage.Hello;
 import muster.transport.flow.RateMeter;
 
 /**

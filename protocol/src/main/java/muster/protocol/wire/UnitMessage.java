@@ -14,7 +14,8 @@ public sealed interface UnitMessage extends Message {
    *
    * @param roaming whether it has receipts from elsewhere to add to, unsaved records at another
    *     hub, or another hub that answers
-   * @param bytesPerSecond how fast it has lately been writing, or 0 if it is quiet and has a backlog
+   * @param bytesPerSecond how fast it has lately been writing, or 0 if it is quiet and has a
+   *     backlog
    */
   record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond)
       implements UnitMessage {

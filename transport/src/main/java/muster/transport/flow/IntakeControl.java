@@ -34,6 +34,14 @@ public final class IntakeControl {
   /** When the other hubs take this many times what is usual, they have backlogs too. */
   private static final double CROWDED_SHARE = 1.1;
 
+  /**
+   * Nobody knows what a link carries until it has been full, so many hubs must near that slowly.
+   */
+  private static final double CROWDED_GROWTH_PER_SECOND = 0.2;
+
+  /** In a round, beside live records. */
+  private static final double LONE_GROWTH = 0.35;
+
   /** The same as that of the cluster's rate, from which this hub's is taken away. */
   private static final long RATE_MEMORY_MILLIS = 700;
 
@@ -70,7 +78,8 @@ public final class IntakeControl {
    * A unit that has had well under an even share of the whole cluster never waits for the others.
    */
   public boolean allowsLive(double unitBytesPerSecond, int enrolledUnits, long nowMillis) {
-    return hasUplinkRoom() && (isLight(unitBytesPerSecond, enrolledUnits) || live.allows(nowMillis));
+    return hasUplinkRoom()
+        && (isLight(unitBytesPerSecond, enrolledUnits) || live.allows(nowMillis));
   }
 
   public boolean isLight(double unitBytesPerSecond, int enrolledUnits) {
@@ -84,6 +93,12 @@ public final class IntakeControl {
   public void took(int bytes, boolean isBacklog, long nowMillis) {
     (isBacklog ? backlog : live).took(bytes, nowMillis);
     (isBacklog ? ownBacklog : ownLive).add(bytes, nowMillis);
+    uplinkRoomBytes -= bytes;
+  }
+
+  /** Records that the hub already held go as a backlog, but are no part of the cluster's rate. */
+  public void released(int bytes, long nowMillis) {
+    backlog.took(bytes, nowMillis);
     uplinkRoomBytes -= bytes;
   }
 
@@ -113,27 +128,54 @@ public final class IntakeControl {
         MIN_BYTES_PER_SECOND + LEAST_LIVE_SHARE * even,
         UNLIMITED_BYTES_PER_SECOND,
         nowMillis);
-    // The average hub sends as much as the whole cluster takes in, and all hubs may start at once.
-    double usualRoom = 1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3));
-    double mostFirst = usualRoom / hubs / 2;
-    boolean quiet = usualBytesPerSecond < QUIET_BYTES_PER_SECOND;
-    double first = Math.max(usualBytesPerSecond / hubs, ownLive.perSecond(nowMillis));
-    backlog.growGently(othersHaveBacklogs(nowMillis) && !quiet);
+    followUsualRate(nowMillis);
+    backlog.limitGrowth(mostBacklogGrowth(roundMillis, nowMillis));
     backlog.review(
         links.paceQueueMillis(liars),
         roundMillis,
         MIN_BYTES_PER_SECOND + LEAST_BACKLOG_SHARE * even,
-        quiet ? mostFirst : Math.clamp(first, mostFirst / 8, mostFirst),
+        firstBacklogRate(links, nowMillis),
         nowMillis);
   }
 
-  private boolean othersHaveBacklogs(long nowMillis) {
+  /** All hubs may start at once. They then about double the cluster's rate, if there is room. */
+  private double firstBacklogRate(LinkState links, long nowMillis) {
+    int hubs = links.peers().size() + 1;
+    // The average hub sends as much as the whole cluster takes in.
+    double byMedian =
+        1e3 * links.median(load -> (int) (load.roomBytesPerSecond() / 1e3)) / hubs / 2;
+    double byMean = links.relaysRoomBytesPerSecond() / links.concentration() / hubs / 2;
+    double doubling = Math.max(usualBytesPerSecond / hubs, ownLive.perSecond(nowMillis));
+    return Math.clamp(
+        doubling, isQuiet(nowMillis) ? byMedian : byMedian / 8, Math.max(byMedian, byMean));
+  }
+
+  private double mostBacklogGrowth(long roundMillis, long nowMillis) {
+    if (usualBytesPerSecond >= QUIET_BYTES_PER_SECOND
+        && othersBytesPerSecond(nowMillis) > CROWDED_SHARE * usualBytesPerSecond) {
+      return CROWDED_GROWTH_PER_SECOND * roundMillis / 1000;
+    }
+    return isQuiet(nowMillis) ? 1 : LONE_GROWTH;
+  }
+
+  private boolean isQuiet(long nowMillis) {
+    return othersBytesPerSecond(nowMillis) < QUIET_BYTES_PER_SECOND;
+  }
+
+  /** The two meters differ by a little, which a fast backlog must not take for other records. */
+  private double othersBytesPerSecond(long nowMillis) {
+    return Math.max(0, clusterBytesPerSecond - 1.1 * ownBacklog.perSecond(nowMillis));
+  }
+
+  private void followUsualRate(long nowMillis) {
     double own = ownBacklog.perSecond(nowMillis);
     long elapsedMillis = nowMillis - reviewedAtMillis;
     reviewedAtMillis = nowMillis;
-    double memoryMillis = own < MIN_BYTES_PER_SECOND / 4 ? USUAL_MEMORY_MILLIS : 20 * USUAL_MEMORY_MILLIS;
+    double memoryMillis =
+        own < MIN_BYTES_PER_SECOND / 4 ? USUAL_MEMORY_MILLIS : 20 * USUAL_MEMORY_MILLIS;
     usualBytesPerSecond +=
-        (clusterBytesPerSecond - own - usualBytesPerSecond) * elapsedMillis / (elapsedMillis + memoryMillis);
-    return clusterBytesPerSecond - own > CROWDED_SHARE * usualBytesPerSecond;
+        (othersBytesPerSecond(nowMillis) - usualBytesPerSecond)
+            * elapsedMillis
+            / (elapsedMillis + memoryMillis);
   }
 }

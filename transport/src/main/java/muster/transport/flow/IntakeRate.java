@@ -21,7 +21,6 @@ public final class IntakeRate {
   private static final double MAX_CUT = 0.5;
   private static final double FIRST_GROWTH = 0.025;
 
-  private static final double GENTLE_GROWTH = 0.05;
   private static final double MAX_GROWTH = 0.7;
 
   /** News of a queue comes late, so the links were full at about this share of the rate then. */
@@ -75,9 +74,9 @@ public final class IntakeRate {
     return allowed;
   }
 
-  /** While many hubs grow at once, a link that nobody has yet filled must be neared slowly. */
-  void growGently(boolean gently) {
-    mostGrowth = gently ? GENTLE_GROWTH : MAX_GROWTH;
+  /** From now on a round adds no more than this share. */
+  void limitGrowth(double share) {
+    mostGrowth = share;
   }
 
   public void took(int bytes, long nowMillis) {
@@ -121,7 +120,10 @@ public final class IntakeRate {
       if (limited) {
         double distance = Math.abs(1 - FULL_SHARE * uncutBytesPerSecond / rate);
         rate +=
-            Math.min(Math.min(growth, mostGrowth), Math.max(FIRST_GROWTH, tuning.approach() * distance)) * (rate + least);
+            Math.min(
+                    Math.min(growth, mostGrowth),
+                    Math.max(FIRST_GROWTH, tuning.approach() * distance))
+                * (rate + least);
       } else if (growth == MAX_GROWTH) {
         rate = Math.max(idle, Math.min(rate, 2 * use.perSecond(nowMillis)));
       }
