@@ -62,6 +62,23 @@ before(async () => {
 after(() => cluster.stop());
 
 describe('with all hubs up', { concurrency: 4 }, () => {
+  test('a picture is shown, and no other attachment is drawn or run', async (t) => {
+    const script = '<svg xmlns="http://www.w3.org/2000/svg" onload="top.ran = true"/>';
+    const others = ['drawing.svg', 'page.html', 'fake.png'].map((name) => `${cluster.path}/${name}`);
+    for (const file of others) writeFileSync(file, script);
+    await cluster.save('u0', set('damage', 'B1', 'down', { attach: [`${import.meta.dirname}/../../../../docs/console.png`, ...others] }));
+    const page = await search(t, { kind: 'damage' });
+    await page.locator('.attached').first().scrollIntoViewIfNeeded();
+    assert.ok(await page.locator('.attached img').evaluate((picture) => picture.naturalWidth > 100));
+    await page.locator('.attached').last().scrollIntoViewIfNeeded();
+    await shows(page, '.attached', 'not the picture');
+    const download = page.waitForEvent('download');
+    await page.locator('.attached', { hasText: 'image/svg+xml' }).getByRole('button').click();
+    assert.match((await download).suggestedFilename(), /\.bin$/);
+    assert.equal(await page.locator('.attached img').count(), 1);
+    assert.equal(await page.evaluate(() => window.ran), undefined);
+  });
+
   test('a result follows the road as it closes, and every search is fresh', async (t) => {
     const page = await search(t, { kind: 'road', key: 'R12' });
     await shows(page, '#results', 'open');

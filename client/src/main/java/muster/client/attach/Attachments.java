@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * their shares. Safe for use from several threads.
  */
 public final class Attachments {
+  private static final int TIDY_EVERY_FILES = 256;
   private static final Comparator<Attached> OLDEST_FIRST =
       Comparator.comparingLong(Attached::unit)
           .thenComparingLong(Attached::position)
@@ -41,6 +42,7 @@ public final class Attachments {
   private final Map<Hash, List<Attached>> byHash = new HashMap<>();
 
   private Runnable whenNoted = () -> {};
+  private long addedFiles;
   private boolean closed;
   private volatile String trouble = "";
 
@@ -118,7 +120,10 @@ public final class Attachments {
   public void adopt(Path otherUnitFolder, Entry cutOff) throws IOException {
     AttachmentFolder other = new AttachmentFolder(otherUnitFolder);
     for (Attached each : other.unsaved()) {
-      Attachment _ = folder.add(other.pathOf(each.file()));
+      // A backup may have the note of a file that was saved while it was made.
+      if (Files.exists(other.pathOf(each.file()))) {
+        Attachment _ = folder.add(other.pathOf(each.file()));
+      }
       // A later record is about to be copied, and its copy then names the file.
       if (each.unit() != cutOff.unit() || each.position() < cutOff.size()) {
         boolean _ = note(each);
@@ -188,7 +193,10 @@ public final class Attachments {
     return attached.unit() != unit || attached.position() < savedRecords;
   }
 
-  private synchronized Attachment added(Attachment file) {
+  private synchronized Attachment added(Attachment file) throws IOException {
+    if (++addedFiles % TIDY_EVERY_FILES == 0) {
+      folder.deleteUnclaimed();
+    }
     byHash.putIfAbsent(file.hash(), new ArrayList<>());
     return file;
   }

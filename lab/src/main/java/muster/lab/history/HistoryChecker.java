@@ -24,6 +24,9 @@ public final class HistoryChecker {
     ReadChecks reads = new ReadChecks(cluster, ledger, source, conditions, violations);
     histories.forEach(reads::check);
     long lost = new EndChecks(histories, ledger, source, conditions, violations).check();
+    new FileFates(
+            all(histories, Observation.OfFile.class), all(histories, Observation.Opened.class))
+        .check(conditions, violations);
     return new Judgement(violations.list(), lost, reads.tally(histories), ledger);
   }
 
@@ -37,5 +40,9 @@ public final class HistoryChecker {
       }
     }
     return keys;
+  }
+
+  private static <T extends Observation> List<T> all(List<History> histories, Class<T> type) {
+    return histories.stream().flatMap(history -> history.all(type).stream()).toList();
   }
 }

@@ -14,6 +14,7 @@ public sealed interface Observation
     permits Observation.OfUnit,
         Observation.Proved,
         Observation.Audited,
+        Observation.OfFile,
         Observation.Usage,
         Observation.Metered,
         Observation.MachineUse,
@@ -89,6 +90,16 @@ public sealed interface Observation
    * @param failure empty if it passed
    */
   record Audited(long atMillis, int hub, boolean full, String failure) implements Observation {}
+
+  /** What became of the attachment of one record. */
+  record OfFile(long atMillis, int unit, int serial, Step step) implements Observation {
+    /** A file is read back at the end of the run, and its hash is checked. */
+    public enum Step {
+      ATTACHED,
+      SAVED,
+      READ_BACK
+    }
+  }
 
   /** What a hub's processes have used so far, and the memory that it holds now. */
   record Usage(long atMillis, int hub, long cpuMicros, long rssBytes, long wireBytesIn)

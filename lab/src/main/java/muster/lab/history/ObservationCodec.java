@@ -56,6 +56,8 @@ final class ObservationCodec {
               .list(
                   List.copyOf(figures.entrySet()),
                   (figure, to) -> Fields.writeSigned(to.text(figure.getKey()), figure.getValue()));
+      case Observation.OfFile file ->
+          Fields.writeEnum(out.u8(20).varint(file.unit()).varint(file.serial()), file.step());
       case MachineUse use -> write(use, out.u8(10));
       case Alive(long _, boolean finished) -> out.u8(8).bool(finished);
     }
@@ -76,6 +78,12 @@ final class ObservationCodec {
       case 8 -> new Alive(at, in.bool());
       case 9 -> readMetered(at, in);
       case 10 -> readMachineUse(at, in);
+      case 20 ->
+          new Observation.OfFile(
+              at,
+              in.count(MAX),
+              in.count(MAX),
+              Fields.readEnum(in, Observation.OfFile.Step.values()));
       default -> throw new MalformedException("unknown kind of observation");
     };
   }

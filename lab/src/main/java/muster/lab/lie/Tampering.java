@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import muster.lab.scenario.LieMode;
+import muster.proof.codec.Bytes;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pulled;
@@ -23,6 +25,9 @@ final class Tampering {
       case Bundle bundle -> bundle(lies, bundle);
       case Pulled pulled -> pulled(lies, pulled);
       case Cells cells when lies.has(LieMode.CORRUPT) -> CellLie.corrupted(cells);
+      case AttachmentMessage.Response(long id, Bytes body)
+          when body != null && body.length() > AttachmentMessage.MAX_PROMPT_BYTES ->
+          share(lies, id, body.toArray());
       case Routed(List<Integer> path, Message inner) -> {
         Message told = apply(lies, inner);
         yield told == null ? null : new Routed(path, told);
@@ -57,6 +62,16 @@ final class Tampering {
         corrupted(lies, bundle.runs()),
         bundle.asks(),
         bundle.heartbeats());
+  }
+
+  /** Receipts are smaller, so the hub goes on signing for what it does not give. */
+  private static @Nullable Message share(Lies lies, long id, byte[] body) {
+    if (lies.has(LieMode.CORRUPT)) {
+      body[body.length / 2] ^= 1;
+    }
+    return lies.has(LieMode.WITHHOLD) || lies.discards()
+        ? null
+        : new AttachmentMessage.Response(id, Bytes.of(body));
   }
 
   private static Pulled pulled(Lies lies, Pulled pulled) {

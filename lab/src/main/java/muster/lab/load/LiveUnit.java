@@ -16,6 +16,7 @@ final class LiveUnit implements RunningUnit {
   private final UnitClock clock = new UnitClock();
   private final PowerCutDisk disk;
   private final Unit unit;
+  private final UnitFiles files;
   private NodeState state;
   private List<Integer> hubs;
   private boolean mayBeBehind;
@@ -43,6 +44,7 @@ final class LiveUnit implements RunningUnit {
                 .withClock(clock)
                 .withHubs(List.of())
                 .withListener(journal::progressed));
+    this.files = new UnitFiles(index, unit.attachments(), script.workload(), recorder);
     journal.opened(unit.entry(), unit.progress(), mayBeBehind);
     unit.useHubs(hubs);
     follow(state);
@@ -74,7 +76,9 @@ final class LiveUnit implements RunningUnit {
         mayBeBehind = false;
         unit.awaitHubs();
       }
+      files.add(firstSerial, firstSerial + records.size());
       ids = unit.submit(records);
+      files.watch(firstSerial, firstSerial + records.size());
     } catch (IOException e) {
       if (state.diskFull()) {
         return;
@@ -88,7 +92,7 @@ final class LiveUnit implements RunningUnit {
 
   @Override
   public boolean allSaved() {
-    return journal.isSaved(unit.entry().size());
+    return journal.isSaved(unit.entry().size()) && files.allSaved();
   }
 
   @Override

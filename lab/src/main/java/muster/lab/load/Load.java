@@ -1,6 +1,7 @@
 package muster.lab.load;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -18,6 +19,7 @@ import muster.lab.history.HistoryFile;
 import muster.lab.history.Observation;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
+import muster.lab.scenario.World;
 
 /** One machine's part of a scenario: its units' writes, the reads at its hubs, and their audit. */
 public final class Load implements AutoCloseable {
@@ -103,6 +105,7 @@ public final class Load implements AutoCloseable {
       settle(clock);
       meters.throwIfFailed();
       audit(clock, watches);
+      readBackFiles(clock, readers);
       recorder.finish();
       background.await();
     }
@@ -180,6 +183,46 @@ public final class Load implements AutoCloseable {
       }
       crew.await();
     }
+  }
+
+  /** The honest hubs that are left take turns, each on its own machine. */
+  private void readBackFiles(RunClock clock, Map<Integer, HubReader> readers)
+      throws IOException, InterruptedException {
+    World end = script.timeline().at(script.scenario().endMillis());
+    int[] hubs =
+        IntStream.range(0, script.scenario().hubs())
+            .filter(hub -> end.hub(hub).running() && !end.hub(hub).lying())
+            .toArray();
+    try (TaskGroup crew = new TaskGroup()) {
+      for (int i = 0; i < hubs.length; i++) {
+        int turn = i;
+        HubReader reader = readers.get(hubs[turn]);
+        if (reader != null) {
+          crew.start(() -> {
+            for (int unit = turn; unit < script.scenario().units(); unit += hubs.length) {
+              readBackFiles(clock, reader, unit);
+            }
+          });
+        }
+      }
+      crew.await();
+    }
+  }
+
+  private void readBackFiles(RunClock clock, HubReader reader, int unit) {
+    script
+        .workload()
+        .attachments(unit)
+        .forEach((serial, file) -> {
+          try {
+            long _ = reader.client().fetch(file.hash(), OutputStream.nullOutputStream());
+            recorder.add(
+                new Observation.OfFile(
+                    clock.nowMillis(), unit, serial, Observation.OfFile.Step.READ_BACK));
+          } catch (IOException _) {
+            // The checker knows whether it was saved.
+          }
+        });
   }
 
   /** A hub that has been through a fault is the likeliest to lack something. */

@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.lab.history.RecordSource;
@@ -16,6 +19,9 @@ import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Skew;
 import muster.lab.scenario.Timeline;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 
@@ -38,6 +44,8 @@ public final class Workload implements RecordSource {
   /** When each unit's records after the preload are due. */
   private final int[][] dueMillis;
 
+  private final List<NavigableMap<Integer, Attachment>> attachments;
+
   public Workload(Scenario scenario, Timeline timeline) {
     this.scenario = scenario;
     this.timeline = timeline;
@@ -56,6 +64,11 @@ public final class Workload implements RecordSource {
             .parallel()
             .mapToObj(this::arrivals)
             .toArray(int[][]::new);
+    this.attachments =
+        IntStream.range(0, scenario.hasAttachments() ? scenario.units() : 0)
+            .parallel()
+            .mapToObj(this::planAttachments)
+            .toList();
   }
 
   private int[] deal(Scenario.Preload preload, int[] before) {
@@ -158,8 +171,43 @@ public final class Workload implements RecordSource {
     long due = dueMillis(unit, Math.toIntExact(serial));
     long timeMillis = FIRST_DAY_MILLIS + due + timeline.at(due).unit(unit).clockOffsetMillis();
     byte[] value = Long.toString(serial % 3 == 0 ? -serial : serial).getBytes(US_ASCII);
-    return FieldRecord.of(
-        kind.name(), key, Op.valueOf(kind.op().name()), timeMillis, "", List.of(), value, payload);
+    FieldRecord record =
+        FieldRecord.of(
+            kind.name(),
+            key,
+            Op.valueOf(kind.op().name()),
+            timeMillis,
+            "",
+            List.of(),
+            value,
+            payload);
+    Attachment file = kind.maxFileBytes() == 0 ? null : attachments(unit).get((int) serial);
+    return file == null ? record : record.with(Details.NONE.withAttachments(List.of(file)));
+  }
+
+  /** By serial. Preloaded records have none. */
+  NavigableMap<Integer, Attachment> attachments(int unit) {
+    return attachments.isEmpty() ? Collections.emptyNavigableMap() : attachments.get(unit);
+  }
+
+  /** The content of a record's attachment, which is empty if it has none. */
+  byte[] file(int unit, int serial) {
+    SplittableRandom random = Draws.RECORD.stream(scenario.seed(), unit, serial);
+    Scenario.Kind kind = drawKind(random);
+    byte[] file = new byte[drawSize(kind.minFileBytes(), kind.maxFileBytes(), random)];
+    random.nextBytes(file);
+    return file;
+  }
+
+  private NavigableMap<Integer, Attachment> planAttachments(int unit) {
+    NavigableMap<Integer, Attachment> planned = new TreeMap<>();
+    for (int serial = firstSerial(unit); serial < planned(unit); serial++) {
+      byte[] file = file(unit, serial);
+      if (file.length > 0) {
+        planned.put(serial, new Attachment(Hash.of(file), file.length, Attachment.UNKNOWN_TYPE));
+      }
+    }
+    return planned;
   }
 
   /** The serial of the record with this value. */
@@ -185,9 +233,13 @@ public final class Workload implements RecordSource {
   }
 
   private static int drawSize(Scenario.Kind kind, SplittableRandom random) {
-    double least = Math.max(1, kind.minBytes());
-    double size = least * StrictMath.pow(kind.maxBytes() / least, random.nextDouble());
-    return Math.clamp(Math.round(size), kind.minBytes(), kind.maxBytes());
+    return drawSize(kind.minBytes(), kind.maxBytes(), random);
+  }
+
+  private static int drawSize(int minBytes, int maxBytes, SplittableRandom random) {
+    double least = Math.max(1, minBytes);
+    double size = least * StrictMath.pow(maxBytes / least, random.nextDouble());
+    return Math.clamp(Math.round(size), minBytes, maxBytes);
   }
 
   /** A key of this kind, by its skew. */

@@ -9,8 +9,10 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.lab.history.FileFates;
 import muster.lab.history.History;
 import muster.lab.history.Judgement;
+import muster.lab.history.Observation;
 import muster.lab.history.Observation.Audited;
 import muster.lab.history.Observation.Metered;
 import muster.lab.history.Observation.Proved;
@@ -182,6 +184,9 @@ final class Figures {
     Judgement.Tally tally = run.judgement().tally();
     List<Audited> audits = run.all(Audited.class);
     long full = audits.stream().filter(Audited::full).count();
+    FileFates files = new FileFates(run.all(Observation.OfFile.class), List.of());
+    Samples saving = new Samples();
+    files.savingMillis().asDoubleStream().forEach(saving::add);
     return new RunReport.Checked(
         tally.proofs(),
         tally.answers(),
@@ -189,6 +194,9 @@ final class Figures {
         tally.liesCaught(),
         full,
         audits.size() - full,
+        files.attached(),
+        saving.quantiles(),
+        files.readBack(),
         historyBytes,
         run.unfinishedMachines());
   }

@@ -144,6 +144,9 @@ public record RunReport(
       long liesCaught,
       long fullAudits,
       long spotAudits,
+      long attachments,
+      Quantiles attachmentSavedMs,
+      long attachmentsReadBack,
       long historyBytes,
       List<Integer> unfinishedMachines) {}
 

@@ -149,6 +149,16 @@ public final class Summary {
             checked.fullAudits(),
             checked.spotAudits(),
             checked.liesCaught()));
+    if (checked.attachments() > 0) {
+      rows.add(
+          row(
+              "attachments",
+              "%,d made, %,d saved, %,d read back; saved in %s",
+              checked.attachments(),
+              checked.attachmentSavedMs().count(),
+              checked.attachmentsReadBack(),
+              millis(checked.attachmentSavedMs())));
+    }
     if (!checked.unfinishedMachines().isEmpty()) {
       rows.add(
           row(

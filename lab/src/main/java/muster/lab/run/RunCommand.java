@@ -165,6 +165,11 @@ public final class RunCommand implements Callable<Integer> {
     } catch (BadScenarioException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "docs/scenarios.md has the format.");
     }
+    if (plan.staging().lean() && plan.scenario().hasAttachments()) {
+      throw CommandFailure.badInput(
+          "Lean units send no attachments.",
+          "Leave out --lean and --slow, and have at most 2,000 units on a machine.");
+    }
     if (slow != null && !SlowMotion.isOn()) {
       return runInSlowMotion(plan.staging());
     }

@@ -38,7 +38,21 @@ public record Scenario(
 
   /** A share of the records: payload sizes are log-uniform, and keys are drawn by skew. */
   public record Kind(
-      String name, Op op, double share, int minBytes, int maxBytes, int keys, double keySkew) {
+      String name,
+      Op op,
+      double share,
+      int minBytes,
+      int maxBytes,
+      int keys,
+      double keySkew,
+      int minFileBytes,
+      int maxFileBytes) {
+    /** With no attachments. */
+    public Kind(
+        String name, Op op, double share, int minBytes, int maxBytes, int keys, double keySkew) {
+      this(name, op, share, minBytes, maxBytes, keys, keySkew, 0, 0);
+    }
+
     double meanBytes() {
       return minBytes == maxBytes
           ? minBytes
@@ -76,6 +90,10 @@ public record Scenario(
       @Nullable Long forMillis,
       long everyMillis,
       int times) {}
+
+  public boolean hasAttachments() {
+    return kinds.stream().anyMatch(kind -> kind.maxFileBytes() > 0);
+  }
 
   /** When units stop retrying and the audit begins. */
   public long endMillis() {

@@ -19,6 +19,7 @@ import muster.lab.scenario.Scenario.Preload;
 import muster.lab.scenario.Scenario.RatePoint;
 import muster.lab.scenario.Scenario.Read;
 import muster.lab.scenario.Scenario.ReadType;
+import muster.proof.log.Attachment;
 import org.jspecify.annotations.Nullable;
 
 /** Reads version 1 of the scenario format, and refuses anything that it does not define. */
@@ -202,7 +203,9 @@ public final class ScenarioFile {
   }
 
   private static Kind kind(Field kind) {
-    kind.only("name", "op", "share", "bytes", "keys", "skew");
+    kind.only("name", "op", "share", "bytes", "keys", "skew", "attach");
+    List<Field> file = kind.get("attach").present() ? kind.get("attach").items(2, 2) : List.of();
+    int minFileBytes = file.isEmpty() ? 0 : file.get(0).count(1, Attachment.MAX_BYTES);
     List<Field> bytes = kind.get("bytes").items(2, 2);
     int minBytes = bytes.get(0).count(1, MAX_PAYLOAD_BYTES);
     return new Kind(
@@ -212,7 +215,9 @@ public final class ScenarioFile {
         minBytes,
         bytes.get(1).count(minBytes, MAX_PAYLOAD_BYTES),
         kind.get("keys").count(1, MAX_KEYS),
-        kind.get("skew").number(0, MAX_SKEW, 0));
+        kind.get("skew").number(0, MAX_SKEW, 0),
+        minFileBytes,
+        file.isEmpty() ? 0 : file.get(1).count(minFileBytes, Attachment.MAX_BYTES));
   }
 
   private static Read read(Field read, NodeSets sets, List<Kind> kinds) {
