@@ -57,7 +57,7 @@ public final class Hub implements AutoCloseable {
   /** A new hub whose disk is full has no view until there is room, and starts all the same. */
   private static final int FIRST_VIEW_SECONDS = 10;
 
-  private static final int MAX_PREPARED_KEYS = 2_000;
+  private static final int MAX_PREPARED_KEYS = 20_000;
 
   private final Deque<AutoCloseable> toClose;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();

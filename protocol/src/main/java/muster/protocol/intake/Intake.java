@@ -49,6 +49,7 @@ public final class Intake {
   private final Map<Long, WorkShare> keptShares = new HashMap<>();
   private final Replays replays = new Replays();
   private final LogBytes logBytes;
+  private @Nullable Map<Integer, Heard> heardCopy;
   private boolean writable = true;
   private boolean savingStopped;
   private boolean spareRoomSpent;
@@ -172,7 +173,10 @@ public final class Intake {
   }
 
   public Map<Integer, Heard> heard() {
-    return Map.copyOf(heard);
+    if (heardCopy == null) {
+      heardCopy = Map.copyOf(heard);
+    }
+    return heardCopy;
   }
 
   public @Nullable Heard lastHeard(long unit) {
@@ -199,7 +203,7 @@ public final class Intake {
     boolean news =
         !known && isSigned(head) && (last == null || replays.admit(head, last, turn.now()));
     if (news) {
-      heard.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
+      setHeard(head);
     }
     if (!(known || news) || !due) {
       wastedMicros += Costs.SIGNATURE;
@@ -528,7 +532,12 @@ public final class Intake {
 
   private void note(Head head) {
     replays.seenAlive(head.unit());
+    setHeard(head);
+  }
+
+  private void setHeard(Head head) {
     heard.put(UnitId.ordinal(head.unit()), new Heard(head, turn.now()));
+    heardCopy = null;
   }
 
   private boolean isSigned(Head head) {
