@@ -15,11 +15,12 @@ import muster.protocol.node.Event;
  */
 public final class StoreThreads implements Closeable {
   /**
-   * A sync costs CPU however little it covers, so under steady load commits are this far apart. A
-   * hundred a second take a twentieth of a core.
+   * A sync costs CPU however little it covers, so under steady load commits are this far apart. That
+   * takes about a tenth of a core. journal/flat-path.md has the trade.
    */
-  private static final Duration COMMIT_SPACING =
-      Duration.ofMillis(Runtime.getRuntime().availableProcessors() == 1 ? 20 : 10);
+  public static final Duration COMMIT_SPACING = Duration.ofMillis(5);
+
+  private static final Duration ONE_CORE_SPACING = Duration.ofMillis(20);
 
   /** After a lull, this many commits may follow each other with no wait. */
   private static final int COMMIT_BURST = 4;
@@ -77,7 +78,8 @@ public final class StoreThreads implements Closeable {
   }
 
   private void commit() {
-    long spacingNanos = COMMIT_SPACING.toNanos();
+    boolean oneCore = Runtime.getRuntime().availableProcessors() == 1;
+    long spacingNanos = (oneCore ? ONE_CORE_SPACING : COMMIT_SPACING).toNanos();
     long turnNanos = System.nanoTime() - COMMIT_BURST * spacingNanos;
     while (!stopping) {
       long nowNanos = System.nanoTime();

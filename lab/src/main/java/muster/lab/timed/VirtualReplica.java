@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import muster.hub.store.StoreThreads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's store, from one start to the next. It commits as the real one does, and never rots. */
 final class VirtualReplica implements Replica {
-  private static final long COMMIT_SPACING_NANOS = 10 * Computer.MILLI;
+  private static final long COMMIT_SPACING_NANOS = StoreThreads.COMMIT_SPACING.toNanos();
   private static final int COMMIT_BURST = 4;
   private static final long RETRY_NANOS = 250 * Computer.MILLI;
 
