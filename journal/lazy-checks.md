@@ -22,7 +22,7 @@ checking later could lose a saved record, and stops there. This one removes them
 6. **After a bad head, a hub checks first for ten minutes.**
 
 A round checks each log's newest head. Rounds are 250 ms apart at 10,000 records a second or more, closer below that,
-and 5 ms apart while a fresh read waits.
+and 5 ms apart while a fresh read waits. [flat-path.md](flat-path.md) has since made them fewer.
 
 | Hazard | What removes it |
 |---|---|

@@ -15,8 +15,8 @@ import muster.protocol.node.Event;
  */
 public final class StoreThreads implements Closeable {
   /**
-   * A sync costs CPU however little it covers, so under steady load commits are this far apart. That
-   * takes about a tenth of a core. journal/flat-path.md has the trade.
+   * A sync costs CPU however little it covers, so under steady load commits are this far apart.
+   * That takes about a tenth of a core. journal/flat-path.md has the trade.
    */
   public static final Duration COMMIT_SPACING = Duration.ofMillis(5);
 

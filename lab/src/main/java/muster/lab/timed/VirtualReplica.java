@@ -1,6 +1,5 @@
 package muster.lab.timed;
 
-import muster.hub.store.StoreThreads;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import muster.hub.store.StoreThreads;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
