@@ -44,7 +44,9 @@ import java.util.stream.Stream;
 import muster.cli.CommandFailure;
 import muster.cli.Durations;
 import muster.cli.Exit;
-import muster.cli.write.LocalConnection.AppGoneException;
+import muster.cli.http.LocalConnection;
+import muster.cli.http.LocalConnection.AppGoneException;
+import muster.cli.http.UnitServer;
 import muster.client.attach.Attachments;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.JsonLines;
@@ -69,7 +71,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
 /** What a unit's HTTP API answers. Every request needs the token. */
-final class LocalRoutes {
+final class LocalRoutes implements UnitServer.Routes {
   static final String APPEND = "/v1/append";
   static final String ATTACHMENTS = "/v1/attachments";
   static final String STATUS = "/v1/status";
@@ -132,7 +134,8 @@ final class LocalRoutes {
     this.log = log;
   }
 
-  void answer(HttpRequest request, LocalConnection app) throws IOException {
+  @Override
+  public void answer(HttpRequest request, LocalConnection app) throws IOException {
     try {
       route(request, app);
     } catch (AppGoneException e) {
@@ -163,14 +166,16 @@ final class LocalRoutes {
     }
   }
 
-  void fail(LocalConnection app, Exception cause) throws IOException {
+  @Override
+  public void fail(LocalConnection app, Exception cause) throws IOException {
     String text = cause instanceof IOException ? cause.getMessage() : null;
     text = Objects.requireNonNullElse(text, cause.toString());
     log.accept("A request failed: " + text);
     refuse(app, HTTP_UNAVAILABLE, text);
   }
 
-  boolean hasToken(HttpRequest request) {
+  @Override
+  public boolean hasToken(HttpRequest request) {
     String offered = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     return offered.regionMatches(true, 0, BEARER, 0, BEARER.length())
         && MessageDigest.isEqual(token, offered.substring(BEARER.length()).strip().getBytes(UTF_8));

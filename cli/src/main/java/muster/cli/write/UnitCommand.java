@@ -7,11 +7,15 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.cli.ServiceStreams;
+import muster.cli.http.UnitServer;
+import muster.cli.phone.Gateway;
+import muster.cli.phone.GatewayOptions;
 import muster.cli.read.Hubs;
 import muster.client.read.ApiJson;
 import muster.client.unit.UnitFolder;
@@ -19,6 +23,7 @@ import muster.hub.api.PrivateJson;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +34,8 @@ import picocli.CommandLine.Parameters;
     name = "unit",
     description = {
       "Keep a unit up: retry, send heartbeats, and serve POST /v1/append on loopback.",
-      "UNITDIR/api.json holds the URL and the token."
+      "UNITDIR/api.json holds the URL and the token.",
+      "With --listen and --forms, also serve phones that run ODK Collect or KoboCollect."
     })
 public final class UnitCommand implements Callable<Integer> {
   private static final String TOKEN_FILE = "token.json";
@@ -49,8 +55,11 @@ public final class UnitCommand implements Callable<Integer> {
       names = "--hub",
       paramLabel = "HUB",
       description =
-          "The hub that /v1/decide and /v1/resolve read: its folder, or a file like its api.json.")
+          "The hub to read for decisions and forms' lists: its folder, or a file like api.json.")
   private @Nullable Path hub;
+
+  @ArgGroup(exclusive = false, heading = "For phones:%n")
+  private @Nullable GatewayOptions phones;
 
   @Mixin private Output output;
 
@@ -82,15 +91,23 @@ public final class UnitCommand implements Callable<Integer> {
     String token = onceThereIsRoom(handle, this::token);
     Path accessFile = folder.resolve(UnitAccess.FILE_NAME);
     DispatchRoutes dispatch = new DispatchRoutes(folder, handle.unit(), hub);
-    try (UnitServer server =
-        new UnitServer(new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
+    try (Gateway gateway =
+            phones == null ? null : new Gateway(handle.unit(), phones, hub, output::progress);
+        UnitServer server =
+            new UnitServer(
+                new LocalRoutes(unit, handle, dispatch, token, output::progress), port)) {
       UnitAccess access = new UnitAccess(server.url(), token, via, UnitAccess.VERSION);
       onceThereIsRoom(handle, () -> stored(accessFile, access));
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, handle, accessFile)));
       String name = handle.unit().name();
-      output.result(
-          Map.of("unit", name, "url", server.url()),
-          name + " serves POST " + server.url() + LocalRoutes.APPEND + ", token in " + accessFile);
+      Map<String, String> result = new TreeMap<>(Map.of("unit", name, "url", server.url()));
+      String text =
+          name + " serves POST " + server.url() + LocalRoutes.APPEND + ", token in " + accessFile;
+      if (gateway != null) {
+        result.put("phones", gateway.url());
+        text += "\nIt serves phones at " + gateway.url() + ". Add each with `muster device add`.";
+      }
+      output.result(result, text);
       output.out().flush();
       handle.unit().awaitFailure();
     } catch (BindException e) {

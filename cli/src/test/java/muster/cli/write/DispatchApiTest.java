@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import muster.cli.http.UnitServer;
 import muster.cli.read.RunningCluster;
 import muster.client.read.ApiJson;
 import muster.client.unit.Unit;

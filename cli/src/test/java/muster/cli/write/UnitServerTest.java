@@ -25,6 +25,8 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
+import muster.cli.http.LocalConnection;
+import muster.cli.http.UnitServer;
 import muster.client.input.RecordJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;

@@ -26,16 +26,21 @@ import muster.io.folder.BadFolderException;
  * @param host the first name or address that the certificate is valid for
  * @param pem the server's certificate alone, since its file might hold the key too
  */
-record ApiCertificate(
+public record ApiCertificate(
     SslContext context, String host, String pem, Instant validFrom, Instant validUntil) {
   private static final int DNS_NAME = 2;
   private static final int IP_ADDRESS = 7;
 
-  boolean isValidAt(Instant now) {
+  public boolean isValidAt(Instant now) {
     return !now.isBefore(validFrom) && !now.isAfter(validUntil);
   }
 
   static ApiCertificate load(ApiListener.Tls files) throws IOException {
+    return load(files, List.of("TLSv1.3"));
+  }
+
+  public static ApiCertificate load(ApiListener.Tls files, List<String> protocols)
+      throws IOException {
     byte[] chain = BoundedFile.read(files.certificate(), BoundedFile.SMALL_BYTES);
     byte[] key = BoundedFile.read(files.key(), BoundedFile.SMALL_BYTES);
     try {
@@ -47,7 +52,7 @@ record ApiCertificate(
           SslContextBuilder.forServer(
                   new ByteArrayInputStream(chain), new ByteArrayInputStream(key))
               .sslProvider(SslProvider.JDK)
-              .protocols("TLSv1.3")
+              .protocols(protocols)
               .build();
       requireHandshake(context, leaf);
       String pem =

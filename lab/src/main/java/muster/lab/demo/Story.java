@@ -14,6 +14,9 @@ import muster.cli.Exit;
 import muster.cli.Main;
 import muster.cli.Output;
 import muster.cli.cluster.ClusterFolder;
+import muster.client.read.ApiAccess;
+import muster.io.json.CanonicalJson;
+import muster.proof.crypto.Hash;
 import muster.proof.roster.Quorum;
 
 /** Tells the demo's story by running the real commands, and stops if one does not do as told. */
@@ -46,6 +49,7 @@ final class Story {
     saveProveAndCheck();
     cutOff();
     heal();
+    photo();
   }
 
   void say(String text) {
@@ -108,6 +112,27 @@ final class Story {
     cluster.setCut(far, false);
     show(Exit.DONE, askRoad("--fresh", PATIENCE));
     show(Exit.DONE, "flush", folder.unit(1), "--wait", PATIENCE);
+  }
+
+  private void photo() throws IOException {
+    byte[] picture = BridgePicture.png();
+    Path photo = Files.write(folder.path().resolve("bridge.png"), picture);
+    Path report =
+        file(
+            "bridge.jsonl",
+            "{\"kind\": \"road-report\", \"key\": \"R12\", \"op\": \"log\", \"value\": \"bridge down\", \"attach\": [%s]}"
+                .formatted(CanonicalJson.string(photo.toAbsolutePath().toString())));
+    say("6. A PHOTO. It travels behind the records, and each hub keeps only a share of it.");
+    show(Exit.DONE, "append", folder.unit(0), report, "--wait", PATIENCE);
+    show(Exit.DONE, "query", folder.hub(far), "--kind", "road-report", "--fresh", PATIENCE);
+    show(
+        Exit.DONE,
+        "fetch",
+        folder.hub(far),
+        Hash.of(picture).hex(),
+        "-o",
+        folder.path().resolve("fetched.png"));
+    say("See it at " + ApiAccess.read(folder.hub(far)).consoleLink() + "&kind=road-report&key=R12");
   }
 
   private void awaitProvisional() throws InterruptedException {

@@ -147,7 +147,14 @@ class ClusterCommandsTest {
     assertThat(demo.exitCode()).as(demo.toString()).isEqualTo(Exit.DONE);
     assertThat(demo.out())
         .containsSubsequence(
-            "saved", "copy complete", "Valid", "NOT SAVED", "PROVISIONAL", "R12 closed", "#token=");
+            "saved",
+            "copy complete",
+            "Valid",
+            "NOT SAVED",
+            "PROVISIONAL",
+            "R12 closed",
+            "image/png",
+            "#token=");
   }
 
   private Typed init(int basePort) {

@@ -1,4 +1,4 @@
-package muster.cli.write;
+package muster.cli.http;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One app's connection to the local API, as a blocking thread sees it: requests in order, each with
- * a stream for its body. The socket is read all the while, so it shows when the app has gone.
+ * One app's connection to a unit, as a blocking thread sees it: requests in order, each with a
+ * stream for its body. The socket is read all the while, so it shows when the app has gone.
  */
-final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
+public final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The socket is not read while this many parts, of up to 8 KiB each, wait for the thread. */
   private static final int MAX_WAITING_PARTS = 32;
 
@@ -43,17 +43,17 @@ final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
   // Used by the serving thread alone.
   private BodyPart current = new BodyPart(new ByteArrayInputStream(new byte[0]), true);
 
-  LocalConnection(Channel channel) {
+  public LocalConnection(Channel channel) {
     this.channel = channel;
   }
 
   /** Whether the app has hung up, or at least will send no more. */
-  boolean gone() {
+  public boolean gone() {
     return gone;
   }
 
   /** The next request, or null if the app has gone or is idle. The last body must be read first. */
-  @Nullable HttpRequest nextRequest() throws IOException {
+  public @Nullable HttpRequest nextRequest() throws IOException {
     if (!(take(IDLE_SECONDS) instanceof RequestHead(HttpRequest request))) {
       return null;
     }
@@ -62,7 +62,7 @@ final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** The body of the present request. It throws if the app goes before the body is whole. */
-  InputStream body() {
+  public InputStream body() {
     return new InputStream() {
       @Override
       public int read() throws IOException {
@@ -77,18 +77,18 @@ final class LocalConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Returns once the socket has taken it, so a slow app slows the thread and fills no memory. */
-  void send(HttpObject message) throws IOException {
+  public void send(HttpObject message) throws IOException {
     if (!channel.writeAndFlush(message).awaitUninterruptibly().isSuccess()) {
       throw new AppGoneException();
     }
   }
 
-  void close() {
+  public void close() {
     var _ = channel.close();
   }
 
   /** The app hung up in the middle of a request or a reply. */
-  static final class AppGoneException extends IOException {
+  public static final class AppGoneException extends IOException {
     private static final long serialVersionUID = 1;
   }
 

@@ -1,4 +1,4 @@
-package muster.cli.write;
+package muster.cli.http;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -25,10 +25,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import muster.hub.api.Strangers;
 
-/** Serves {@link LocalRoutes} on loopback, with a virtual thread for each connection. */
-final class UnitServer implements Closeable {
+/** Serves HTTP, with a virtual thread for each connection. */
+public final class UnitServer implements Closeable {
   /**
    * Of those that have shown the token. Those past it get a 503. Past twice as many, they are
    * closed unanswered.
@@ -40,11 +41,27 @@ final class UnitServer implements Closeable {
           1, new DefaultThreadFactory("unit-api", true), NioIoHandler.newFactory());
   private final AtomicInteger connections = new AtomicInteger();
   private final ReadWriteLock answering = new ReentrantReadWriteLock();
-  private final LocalRoutes routes;
+  private final Routes routes;
   private final Strangers strangers;
   private final Channel listener;
 
-  UnitServer(LocalRoutes routes, int port) throws BindException {
+  /** What a server does with its requests. */
+  public interface Routes {
+    boolean hasToken(HttpRequest request);
+
+    void answer(HttpRequest request, LocalConnection app) throws IOException;
+
+    void fail(LocalConnection app, Exception cause) throws IOException;
+  }
+
+  /** Serves on loopback, with no TLS. */
+  public UnitServer(Routes routes, int port) throws BindException {
+    this(routes, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), port), _ -> {});
+  }
+
+  /** {@code belowHttp} adds a new connection's first handlers, such as that of TLS. */
+  public UnitServer(Routes routes, InetSocketAddress address, Consumer<Channel> belowHttp)
+      throws BindException {
     this.routes = routes;
     this.strangers = new Strangers(routes::hasToken);
     ChannelFuture bound =
@@ -56,10 +73,11 @@ final class UnitServer implements Closeable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
+                    belowHttp.accept(channel);
                     accept(channel);
                   }
                 })
-            .bind(InetAddress.ofLiteral("127.0.0.1"), port)
+            .bind(address)
             .awaitUninterruptibly();
     listener = bound.channel();
     if (!bound.isSuccess()) {
@@ -68,8 +86,13 @@ final class UnitServer implements Closeable {
     }
   }
 
-  String url() {
-    return "http://127.0.0.1:" + ((InetSocketAddress) listener.localAddress()).getPort();
+  /** That of a server on loopback. */
+  public String url() {
+    return "http://127.0.0.1:" + port();
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
   /** Gives requests under way a second to finish. */

@@ -1,0 +1,105 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import muster.cli.NewFile;
+import muster.cli.read.ChoiceList;
+import muster.client.read.HubClient;
+import muster.proof.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest answer on each kind that a form carries. It is kept on disk, for when no hub answers.
+ */
+final class CarriedLists implements Closeable {
+  private static final Duration UNASKED_GAP = Duration.ofMinutes(15);
+  private static final Duration ASKED_GAP = Duration.ofMinutes(1);
+  private static final Duration PHONE_WAIT = Duration.ofSeconds(10);
+
+  private final Path folder;
+  private final Set<String> kinds;
+  private final @Nullable Path hub;
+  private final Consumer<String> log;
+  private final ScheduledExecutorService reader =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("phone-lists").factory());
+  private @Nullable Future<?> asked;
+  private long askedNanos;
+
+  CarriedLists(Path folder, FormFolder forms, @Nullable Path hub, Consumer<String> log)
+      throws IOException {
+    this.folder = Files.createDirectories(folder);
+    this.kinds =
+        forms.offered().stream()
+            .flatMap(form -> form.rules().kindsByFile().values().stream())
+            .collect(Collectors.toSet());
+    this.hub = hub;
+    this.log = log;
+    if (hub == null && !kinds.isEmpty()) {
+      log.accept(
+          "warning: With no --hub, phones get no new list of " + String.join(" or ", kinds) + ".");
+    }
+    var _ = reader.scheduleWithFixedDelay(this::read, 0, UNASKED_GAP.toSeconds(), TimeUnit.SECONDS);
+  }
+
+  /** Asks the hub first, unless another phone has just had that done. */
+  ServedFile latest(String kind) throws IOException {
+    try {
+      recentRead().get(PHONE_WAIT.toSeconds(), TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException _) {
+      // The last list says how old it is.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    Path file = fileOf(kind);
+    return ServedFile.of(() ->
+        Files.exists(file)
+            ? Files.newInputStream(file)
+            : new ByteArrayInputStream(ChoiceList.EMPTY.getBytes(UTF_8)));
+  }
+
+  @Override
+  public void close() {
+    reader.shutdownNow();
+  }
+
+  private synchronized Future<?> recentRead() {
+    if (asked == null || (asked.isDone() && System.nanoTime() - askedNanos > ASKED_GAP.toNanos())) {
+      askedNanos = System.nanoTime();
+      asked = reader.submit(this::read);
+    }
+    return asked;
+  }
+
+  private void read() {
+    if (hub == null) {
+      return;
+    }
+    for (String kind : kinds) {
+      try (NewFile file = new NewFile(fileOf(kind))) {
+        ChoiceList.write(HubClient.open(hub), kind, file.out());
+        file.commit();
+      } catch (IOException | RuntimeException e) {
+        log.accept("warning: Phones keep the last list of " + kind + ". " + e.getMessage());
+      }
+    }
+  }
+
+  private Path fileOf(String kind) {
+    return folder.resolve(Hash.of(kind.getBytes(UTF_8)).hex() + ".csv");
+  }
+}

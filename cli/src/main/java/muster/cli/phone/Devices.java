@@ -1,0 +1,81 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.List;
+import java.util.regex.Pattern;
+import muster.client.read.ApiJson;
+import muster.hub.api.PrivateJson;
+import muster.io.disk.FolderDisk;
+import muster.proof.crypto.Hash;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phones that a unit lets in. Each has a file, read at each request, with a password's hash.
+ */
+final class Devices {
+  static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._-]{0,63}");
+
+  private static final String SUFFIX = ".json";
+  private static final int PASSWORD_DIGITS = 24;
+
+  private record Device(@Nullable String passwordSha256) {}
+
+  private final Path folder;
+
+  Devices(Path unit) {
+    folder = unit.resolve(Gateway.FOLDER, "devices");
+  }
+
+  /** It is random, so its hash needs no salt. */
+  static String newPassword() {
+    return Hash.random(new SecureRandom()).hex().substring(0, PASSWORD_DIGITS);
+  }
+
+  void add(String name, String password) throws IOException {
+    PrivateJson.replace(folder.resolve(name + SUFFIX), deviceWith(password));
+  }
+
+  void revoke(String name) throws IOException {
+    Files.delete(folder.resolve(name + SUFFIX));
+    FolderDisk.at(folder).syncFolder();
+  }
+
+  List<String> names() throws IOException {
+    return FolderDisk.at(folder).list().stream()
+        .filter(file -> file.endsWith(SUFFIX))
+        .map(file -> file.substring(0, file.length() - SUFFIX.length()))
+        .sorted()
+        .toList();
+  }
+
+  /** The phone whose name and password the request has, by HTTP Basic, or null. */
+  @Nullable String senderOf(HttpRequest request) {
+    String[] header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
+    if (header.length < 2 || !header[0].equalsIgnoreCase("Basic")) {
+      return null;
+    }
+    try {
+      String[] given = new String(Base64.getDecoder().decode(header[1]), UTF_8).split(":", 2);
+      if (given.length < 2 || !NAME.matcher(given[0]).matches()) {
+        return null;
+      }
+      Device known =
+          ApiJson.MAPPER.readValue(folder.resolve(given[0] + SUFFIX).toFile(), Device.class);
+      return deviceWith(given[1]).equals(known) ? given[0] : null;
+    } catch (IllegalArgumentException | IOException unknown) {
+      return null;
+    }
+  }
+
+  private static Device deviceWith(String password) {
+    return new Device(Hash.of(password.getBytes(UTF_8)).hex());
+  }
+}

@@ -1,0 +1,231 @@
+package muster.cli.phone;
+
+import static muster.proof.codec.MalformedException.require;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import muster.client.input.Times;
+import muster.client.read.ApiJson;
+import muster.client.table.Table;
+import muster.io.json.CanonicalJson;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+
+/** Which records a form's answers become, and which kinds it carries, as its JSON file says. */
+final class FormRules {
+  private static final int MAX_RECORDS = 1000;
+  private static final int MAX_VALUE_CHARS = 4 << 20;
+  private static final Pattern QUESTION = Pattern.compile("\\$?\\{([^{}]+)}");
+
+  /** What one record is to say. {@code files} has the names that the phone gave them. */
+  record Fact(String kind, String key, Op op, long timeMillis, String value, List<String> files) {}
+
+  /** {@code each}, {@code time} and {@code attach} are paths in the form. */
+  private record Rule(
+      String kind,
+      String key,
+      Op op,
+      JsonNode value,
+      String each,
+      @Nullable String time,
+      List<String> attach) {}
+
+  private final XForm form;
+  private final List<Rule> rules = new ArrayList<>();
+  private final Map<String, String> kindsByFile = new TreeMap<>();
+
+  /** Refuses now whatever would fail, or lose a file, once a phone sends the form. */
+  FormRules(XForm form, byte[] file) throws IOException {
+    this.form = form;
+    JsonNode json;
+    try {
+      json =
+          ApiJson.MAPPER
+              .reader()
+              .with(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+              .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .readTree(file);
+    } catch (JsonProcessingException e) {
+      throw CanonicalJson.notJson(e);
+    }
+    requireOnly(json, List.of("records", "lists"));
+    require(
+        json.path("records").isArray() && !json.path("records").isEmpty(),
+        "\"records\" must list at least one record");
+    json.path("records").forEach(rule -> rules.add(rule(rule)));
+    require(
+        !json.has("lists") || json.get("lists").isObject(),
+        "\"lists\" must be like {\"roads.csv\": \"road\"}");
+    json.path("lists")
+        .fieldNames()
+        .forEachRemaining(name -> kindsByFile.put(name, text(json.path("lists"), name)));
+    for (String path : form.types().keySet()) {
+      require(
+          !form.isFile(path)
+              || rules.stream()
+                  .flatMap(rule -> rule.attach.stream())
+                  .anyMatch(outer -> XForm.isWithin(path, outer)),
+          "no record has \"" + path + "\" in its \"attach\", so that file would be lost");
+    }
+  }
+
+  Map<String, String> kindsByFile() {
+    return kindsByFile;
+  }
+
+  List<Fact> facts(Element filled, long nowMillis) {
+    Xml.tree(filled)
+        .map(XForm::pathOf)
+        .forEach(path ->
+            require(
+                form.types().containsKey(path) || path.startsWith("/meta/"),
+                "the unit's version of the form has no question " + path));
+    List<Fact> facts = new ArrayList<>();
+    long chars = 0;
+    int turns = 0;
+    for (Rule rule : rules) {
+      for (Element turn : XForm.find(filled, rule.each)) {
+        JsonNode value =
+            rule.value.isMissingNode() ? form.answer(turn, rule.each) : fill(rule.value, turn);
+        String json =
+            value.isMissingNode() ? "null" : rule.op == Op.ADD ? value.asText() : value.toString();
+        chars += json.length();
+        require(
+            ++turns <= MAX_RECORDS && chars <= MAX_VALUE_CHARS,
+            "it makes over 1,000 records, or over 4 MiB of them");
+        List<String> files =
+            rule.attach.stream()
+                .flatMap(path -> XForm.find(turn, path).stream())
+                .flatMap(form::fileNames)
+                .distinct()
+                .toList();
+        if (!value.isMissingNode() || !files.isEmpty()) {
+          facts.add(
+              new Fact(
+                  rule.kind,
+                  key(rule, turn),
+                  rule.op,
+                  timeMillis(rule, turn, nowMillis),
+                  CanonicalJson.of(json),
+                  files));
+        }
+      }
+    }
+    require(!facts.isEmpty(), "it has no answer that makes a record");
+    Set<String> attached =
+        facts.stream().flatMap(fact -> fact.files.stream()).collect(Collectors.toSet());
+    require(
+        form.fileNames(filled).allMatch(attached::contains),
+        "it has a file, but not the answers for that file's record");
+    return facts;
+  }
+
+  private Rule rule(JsonNode json) {
+    requireOnly(json, List.of("kind", "key", "op", "value", "each", "time", "attach"));
+    String each = json.has("each") ? form.pathNamed(text(json, "each")) : "";
+    require(each.isEmpty() || form.repeats().contains(each), "\"each\" must name a repeat");
+    require(
+        !json.has("attach") || json.get("attach").isArray(),
+        "\"attach\" must be a list of questions");
+    Op op = Op.parse(text(json, "op"));
+    require(
+        op != Op.ADD || json.path("value").isValueNode(),
+        "an add needs one \"value\", such as \"{amount}\"");
+    requireQuestions(json.path("key"), each);
+    requireQuestions(json.path("value"), each);
+    return new Rule(
+        text(json, "kind"),
+        text(json, "key"),
+        op,
+        json.path("value"),
+        each,
+        json.has("time") ? singlePath(text(json, "time"), each) : form.endTime(),
+        json.path("attach").valueStream().map(name -> form.pathNamed(name.asText())).toList());
+  }
+
+  private void requireQuestions(JsonNode template, String each) {
+    template.forEach(part -> requireQuestions(part, each));
+    QUESTION
+        .matcher(template.asText())
+        .results()
+        .forEach(found -> singlePath(found.group(1), each));
+  }
+
+  private String singlePath(String name, String each) {
+    String path = form.pathNamed(name);
+    for (String repeat : form.repeats()) {
+      require(
+          !path.startsWith(repeat + "/") || XForm.isWithin(each, repeat),
+          "\"%s\" is in a repeat, so its record needs \"each\": \"%s\"".formatted(name, repeat));
+    }
+    return path;
+  }
+
+  private JsonNode fill(JsonNode template, Element turn) {
+    if (template.isObject()) {
+      ObjectNode filled = ApiJson.MAPPER.createObjectNode();
+      template.forEachEntry((name, part) -> filled.set(name, fill(part, turn)));
+      return filled.removeIf(JsonNode::isMissingNode);
+    }
+    if (template.isArray()) {
+      return ApiJson.MAPPER
+          .createArrayNode()
+          .addAll(template.valueStream().map(part -> fill(part, turn)).toList());
+    }
+    if (!template.isTextual()) {
+      return template;
+    }
+    Matcher questions = QUESTION.matcher(template.asText());
+    return questions.matches()
+        ? form.answer(turn, form.pathNamed(questions.group(1)))
+        : TextNode.valueOf(
+            questions.replaceAll(found -> Matcher.quoteReplacement(typed(found.group(1), turn))));
+  }
+
+  private String key(Rule rule, Element turn) {
+    return QUESTION
+        .matcher(rule.key)
+        .replaceAll(found -> {
+          String part = Table.tidy(typed(found.group(1), turn));
+          require(!part.isEmpty(), "\"" + found.group(1) + "\" is blank, and a key needs it");
+          return Matcher.quoteReplacement(part);
+        });
+  }
+
+  private String typed(String question, Element turn) {
+    return Xml.text(XForm.find(turn, form.pathNamed(question)));
+  }
+
+  /** A phone's clock may be years ahead, and its report would then outrank all later ones. */
+  private static long timeMillis(Rule rule, Element turn, long nowMillis) {
+    String time = rule.time == null ? "" : Xml.text(XForm.find(turn, rule.time));
+    return time.isEmpty() ? nowMillis : Math.min(nowMillis, Times.ISO_UTC.millis(time));
+  }
+
+  private static String text(JsonNode json, String name) {
+    require(
+        json.path(name).isTextual() && !json.path(name).asText().isBlank(),
+        "\"" + name + "\" must be given, as text");
+    return json.path(name).asText();
+  }
+
+  private static void requireOnly(JsonNode json, List<String> names) {
+    json.fieldNames()
+        .forEachRemaining(
+            name -> require(names.contains(name), "\"" + name + "\" is not one of " + names));
+  }
+}

@@ -1,0 +1,120 @@
+package muster.cli.phone;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.NetUtil;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import muster.cli.CommandFailure;
+import muster.cli.http.UnitServer;
+import muster.client.read.ApiJson;
+import muster.client.unit.Unit;
+import muster.hub.api.PrivateJson;
+import org.jspecify.annotations.Nullable;
+
+/** A unit's server for phones. All that it keeps is in the unit's {@code phones/}. */
+public final class Gateway implements Closeable {
+  static final String FOLDER = "phones";
+
+  private static final String ADDRESS_FILE = "gateway.json";
+
+  /** A phone that walks out of range closes nothing. */
+  private static final Duration SILENCE = Duration.ofMinutes(2);
+
+  private final CarriedLists lists;
+  private final UnitServer server;
+  private final String url;
+
+  /** Starts serving. The lists that forms carry are read from {@code hub}. */
+  public Gateway(Unit unit, GatewayOptions options, @Nullable Path hub, Consumer<String> log)
+      throws IOException {
+    InetSocketAddress address = options.address();
+    Path folder = Files.createDirectories(unit.folder().path().resolve(FOLDER));
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    GatewayCertificate certificate = certificate(options, folder, log);
+    if (!Files.exists(options.forms)) {
+      FormFolder.create(options.forms);
+      log.accept("Made " + options.forms + ", with forms for a road, a delivery and a casualty.");
+    }
+    FormFolder forms = FormFolder.read(options.forms);
+    Submissions submissions = new Submissions(unit, forms, folder);
+    lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
+    var routes =
+        new OpenRosaRoutes(
+            new Devices(unit.folder().path()), forms, lists, submissions, options.saveWait, log);
+    try {
+      server =
+          new UnitServer(
+              routes,
+              address,
+              channel -> {
+                SslHandler tls = certificate.context().newHandler(channel.alloc());
+                tls.setHandshakeTimeoutMillis(SILENCE.toMillis());
+                channel.pipeline().addLast(closerAfter(SILENCE.plus(options.saveWait)), tls);
+              });
+    } catch (BindException e) {
+      lists.close();
+      throw CommandFailure.failed(
+          options.listen + " cannot be used: " + e.getMessage() + ".", "Give another --listen.");
+    }
+    url =
+        "https://"
+            + NetUtil.toSocketAddressString(
+                Objects.requireNonNullElse(certificate.host(), address.getHostString()),
+                server.port());
+    boolean reachable = certificate.host() != null || !address.getAddress().isAnyLocalAddress();
+    PrivateJson.replace(folder.resolve(ADDRESS_FILE), reachable ? Map.of("url", url) : Map.of());
+  }
+
+  /** Where phones last reached this unit, or nothing if that is not known. */
+  static String lastUrl(Path unit) throws IOException {
+    Path file = unit.resolve(FOLDER, ADDRESS_FILE);
+    return Files.exists(file) ? ApiJson.MAPPER.readTree(file.toFile()).path("url").asText() : "";
+  }
+
+  public String url() {
+    return url;
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    lists.close();
+  }
+
+  private static IdleStateHandler closerAfter(Duration silence) {
+    return new IdleStateHandler(0, 0, silence.toSeconds(), TimeUnit.SECONDS) {
+      @Override
+      protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+        var _ = context.close();
+      }
+    };
+  }
+
+  private static GatewayCertificate certificate(
+      GatewayOptions options, Path folder, Consumer<String> log) throws IOException {
+    if (options.certificate != null && options.key != null) {
+      return GatewayCertificate.read(options.certificate, options.key, log);
+    }
+    if (options.certificate != null || options.key != null) {
+      throw CommandFailure.badInput("--cert and --key go together.", "Give both.");
+    }
+    log.accept(
+        "warning: Stock Collect refuses the self-signed "
+            + folder.resolve("certificate.pem")
+            + ". For real phones, give --cert and --key from a public authority.");
+    return GatewayCertificate.selfSigned(folder, options.address().getHostString());
+  }
+}

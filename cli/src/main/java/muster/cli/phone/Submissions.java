@@ -1,0 +1,265 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.proof.codec.MalformedException.require;
+
+import io.netty.handler.codec.http.HttpRequest;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import muster.client.input.RecordVersions;
+import muster.client.outbox.Lineage;
+import muster.client.outbox.Outbox.Span;
+import muster.client.read.ApiJson;
+import muster.client.read.Words;
+import muster.client.unit.Unit;
+import muster.hub.api.PrivateJson;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.RunningHash;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.w3c.dom.Element;
+
+/**
+ * Writes each submission once, however often it comes, and says whether the phone may let it go.
+ */
+final class Submissions {
+  private static final Pattern INSTANCE_ID = Pattern.compile("[!-~]{1,128}");
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  /** Only so many submissions are in memory. The others wait on disk. */
+  private static final int AT_ONCE = 8;
+
+  /** A phone takes 201 and 202 for success, and keeps its form after any other status. */
+  record Outcome(int status, String message) {}
+
+  /** The positions of a submission's records, and how many of its files they lack. */
+  private record Queued(long from, long to, int missingFiles) {}
+
+  private record Filled(
+      String phone, String id, String editOf, Hash xmlHash, List<FormRules.Fact> facts) {}
+
+  private final Unit unit;
+  private final FormFolder forms;
+  private final Path notes;
+  private final Path scratch;
+  private final Semaphore inMemory = new Semaphore(AT_ONCE, true);
+  private final List<ReentrantLock> locks = Stream.generate(ReentrantLock::new).limit(256).toList();
+
+  Submissions(Unit unit, FormFolder forms, Path folder) throws IOException {
+    this.unit = unit;
+    this.forms = forms;
+    notes = folder.resolve("submissions");
+    // Nothing there was synced, and the phones still have all of it. Backups skip it.
+    scratch = Files.createDirectories(folder.resolve(".incoming"));
+    PathUtils.cleanDirectory(scratch);
+  }
+
+  Outcome take(String phone, HttpRequest request, InputStream body, Duration wait)
+      throws IOException {
+    Queued queued;
+    long deadlineNanos;
+    try (PostedForm post = new PostedForm(scratch)) {
+      post.read(request, body);
+      deadlineNanos = System.nanoTime() + wait.toNanos();
+      inMemory.acquireUninterruptibly();
+      try {
+        queued = queue(parse(phone, post.xml()), post);
+      } finally {
+        inMemory.release();
+      }
+    }
+    return queued == null
+        ? new Outcome(202, "Send the remaining files.")
+        : await(queued, deadlineNanos);
+  }
+
+  private Outcome await(Queued queued, long deadlineNanos) throws IOException {
+    Supplier<Duration> left =
+        () -> Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+    if (unit.awaitSaved(queued.to, left.get()).saved() < queued.to) {
+      unit.requireNotRevoked();
+      return new Outcome(
+          503,
+          "Not saved yet. The unit has the report, and goes on sending it. Send it again later.");
+    }
+    if (queued.missingFiles > 0) {
+      return new Outcome(
+          422,
+          "The report is saved, but without %s that it names. Send it again."
+              .formatted(Words.count(queued.missingFiles, "file")));
+    }
+    if (unit.attachments().awaitSaved(queued.from, queued.to, left.get()) > 0) {
+      return new Outcome(
+          503, "The report is saved, and the unit goes on sending its files. Send it again later.");
+    }
+    return new Outcome(201, "Saved.");
+  }
+
+  private Filled parse(String phone, byte[] xml) {
+    Element data = Xml.parse(xml);
+    FormRules rules = forms.find(data.getAttribute("id"), data.getAttribute("version")).rules();
+    String id = Xml.text(Xml.at(data, "meta/instanceID"));
+    require(
+        INSTANCE_ID.matcher(id).matches(),
+        "it needs a meta/instanceID of up to 128 ASCII characters");
+    String editOf = Xml.text(Xml.at(data, "meta/deprecatedID"));
+    return new Filled(
+        phone, id, editOf, Hash.of(xml), rules.facts(data, System.currentTimeMillis()));
+  }
+
+  /** Null if more POSTs are to come. A record holds its files' hashes, so it waits for the last. */
+  private @Nullable Queued queue(Filled form, PostedForm post) throws IOException {
+    Set<String> named =
+        form.facts.stream().flatMap(fact -> fact.files().stream()).collect(Collectors.toSet());
+    EarlyFiles early = new EarlyFiles(scratch.resolve("from-" + form.phone), form.xmlHash);
+    Lock lock = locks.get(Math.floorMod(form.id.hashCode(), locks.size()));
+    lock.lock();
+    try {
+      Map<String, Path> files = early.with(post, named);
+      Queued queued =
+          post.isIncomplete() ? null : writeOnce(form, files, named.size() - files.size());
+      if (queued == null || queued.missingFiles > 0) {
+        early.keep(files);
+      } else {
+        early.delete(named);
+      }
+      return queued;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Queued writeOnce(Filled form, Map<String, Path> paths, int missing) throws IOException {
+    Map<String, Attachment> files = new TreeMap<>();
+    Map<String, String> hashes = new TreeMap<>();
+    for (Map.Entry<String, Path> path : paths.entrySet()) {
+      Attachment file = describe(path.getKey(), path.getValue());
+      files.put(path.getKey(), file);
+      hashes.put(path.getKey(), file.hash().hex());
+    }
+    SubmissionNote known = note(form.id);
+    if (known != null && !known.agreesWith(form.xmlHash.hex(), hashes)) {
+      throw new PhoneRefusal(
+          409, "Another submission has the id " + form.id + ". Fill in a new form.");
+    }
+    if (known != null && !hashes.keySet().containsAll(known.files().keySet())) {
+      return new Queued(known.end().size(), known.end().size(), missing);
+    }
+    SubmissionNote note;
+    if (known != null && known.files().equals(hashes)) {
+      long end = known.end().size();
+      if (unit.place(known.end()) == Lineage.ON_LOG) {
+        return new Queued(end - known.records().size(), end, missing);
+      }
+      // The outbox can no longer show that they were written, and a repeat does no harm.
+      note = known;
+    } else {
+      // A submission that brings files which it lacked is an edit of itself.
+      SubmissionNote earlier = known != null ? known : original(form);
+      note =
+          new SubmissionNote(
+              earlier == null ? form.id : earlier.name(),
+              form.xmlHash.hex(),
+              hashes,
+              earlier == null ? List.of() : earlier.records(),
+              new ArrayList<>());
+    }
+    String requestId =
+        "phone/" + form.phone + "/" + form.id + (missing == 0 ? "" : "/lacks-" + missing);
+    List<FieldRecord> records =
+        SubmissionRecords.of(form.facts, note.name(), requestId, files, note.replaced());
+    // A unit that would refuse the records must not be left with their files at each retry.
+    unit.requireNotRevoked();
+    RecordVersions.fitting(records.getFirst(), unit.roster());
+    for (Path path : paths.values()) {
+      unit.attachments().add(path);
+    }
+    Span span =
+        unit.append(
+            records.iterator(), note.records().isEmpty() ? noting(form.id, records, note) : null);
+    return new Queued(span.to() - records.size(), span.to(), missing);
+  }
+
+  /** The note is on disk before the append is whole, so no crash leaves records with no note. */
+  private Consumer<RecordId> noting(String id, List<FieldRecord> records, SubmissionNote note) {
+    return recordId -> {
+      FieldRecord record = records.get(note.records().size());
+      note.records()
+          .add(
+              new SubmissionNote.Written(
+                  record.kind(),
+                  record.key(),
+                  record.op(),
+                  record.details().name(),
+                  recordId.toString()));
+      if (note.records().size() == records.size()) {
+        try {
+          PrivateJson.replace(noteFile(id), note);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
+
+  private @Nullable SubmissionNote original(Filled form) throws IOException {
+    SubmissionNote original = form.editOf.isEmpty() ? null : note(form.editOf);
+    if (original == null && !form.editOf.isEmpty()) {
+      throw new PhoneRefusal(
+          409,
+          "This edits a submission that this unit does not have. Send it to the unit that took that one.");
+    }
+    return original;
+  }
+
+  /** Null also if a crash or a restore has taken its records from the log. */
+  private @Nullable SubmissionNote note(String id) throws IOException {
+    if (!Files.exists(noteFile(id))) {
+      return null;
+    }
+    SubmissionNote note = ApiJson.MAPPER.readValue(noteFile(id).toFile(), SubmissionNote.class);
+    return unit.place(note.end()).isLost() ? null : note;
+  }
+
+  private Path noteFile(String id) {
+    String hash = Hash.of(id.getBytes(UTF_8)).hex();
+    return notes.resolve(hash.substring(0, 2), hash + ".json");
+  }
+
+  /** The type follows from the name, so that every unit writes the same record. */
+  private static Attachment describe(String name, Path file) throws IOException {
+    RunningHash hash = new RunningHash();
+    try (InputStream in = Files.newInputStream(file)) {
+      for (byte[] chunk = in.readNBytes(CHUNK_BYTES);
+          chunk.length > 0;
+          chunk = in.readNBytes(CHUNK_BYTES)) {
+        hash.add(chunk);
+      }
+    }
+    return new Attachment(
+        hash.finish(),
+        Files.size(file),
+        Attachment.typeOf(URLConnection.guessContentTypeFromName(name)));
+  }
+}

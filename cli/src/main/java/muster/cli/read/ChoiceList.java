@@ -1,0 +1,79 @@
+package muster.cli.read;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import de.siegmar.fastcsv.writer.CsvWriter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.merge.Page;
+
+/**
+ * A kind's answer as the CSV from which a phone's form takes its choices: one row for each value.
+ */
+public final class ChoiceList {
+  public static final String EMPTY = "name,label,value,time,contested,status,as_of,warning\r\n";
+
+  private ChoiceList() {}
+
+  public static void write(HubClient hub, String kind, OutputStream out) throws IOException {
+    Question question = Question.ofPrefix(kind, "").withLimit(Page.MAX_LIMIT);
+    Instant asked = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    Reading page = hub.query(question, ReadOptions.RECENT);
+    AnswerLabel label = new AnswerLabel(page);
+    AnswerRows rows = new AnswerRows(label, asked);
+    out.write(EMPTY.getBytes(UTF_8));
+    CsvWriter csv = CsvWriter.builder().build(out);
+    while (true) {
+      label.add(page);
+      for (JsonNode result : page.results()) {
+        List<ObjectNode> reports = rows.of(result);
+        if (!reports.isEmpty()) {
+          csv.writeRecord(choice(reports, asked));
+        }
+      }
+      if (page.cursor() == null) {
+        csv.flush();
+        return;
+      }
+      page = hub.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
+    }
+  }
+
+  private static List<String> choice(List<ObjectNode> reports, Instant asked) {
+    ObjectNode last =
+        Collections.max(reports, Comparator.comparing(report -> report.path("time").asText()));
+    String key = last.path("key").asText();
+    boolean contested = last.path("contested").asBoolean();
+    String value =
+        reports.stream()
+            .map(report -> words(report.path(AnswerRows.VALUE)))
+            .collect(Collectors.joining(" / "));
+    return List.of(
+        key,
+        key + ": " + value + (contested ? " (contested)" : ""),
+        value,
+        last.path("time").asText(),
+        Boolean.toString(contested),
+        last.path("status").asText(),
+        last.path("as_of").asText(asked.toString()),
+        last.path("warning").asText());
+  }
+
+  /** A value of one field, such as a state, reads best as that alone. */
+  private static String words(JsonNode value) {
+    JsonNode shown = value.size() == 1 ? value.iterator().next() : value;
+    return shown.isValueNode() ? shown.asText() : shown.toString();
+  }
+}

@@ -1,0 +1,120 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import muster.cli.CommandFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FormRulesTest {
+  /** Shaped as pyxform writes one, with a template for each repeat. */
+  private static final String FORM =
+      """
+      <h:html xmlns="http://www.w3.org/2002/xforms" xmlns:h="http://www.w3.org/1999/xhtml"
+          xmlns:jr="http://openrosa.org/javarosa" xmlns:orx="http://openrosa.org/xforms">
+        <h:head><h:title>Survey</h:title><model>
+          <instance><s id="survey" version="2">
+            <end/><area><name/></area>
+            <house jr:template=""><name/><room jr:template=""><beds/><picture/></room></house>
+            <orx:meta><orx:instanceID/></orx:meta>
+          </s></instance>
+          <bind nodeset="/s/end" type="dateTime" jr:preload="timestamp" jr:preloadParams="end"/>
+          <bind nodeset="/s/house/room/beds" type="xsd:decimal"/>
+          <bind nodeset="/s/house/room/picture" type="binary"/>
+        </model></h:head>
+        <h:body><repeat nodeset="/s/house"><repeat nodeset="/s/house/room"/></repeat></h:body>
+      </h:html>
+      """;
+
+  private static final String FILLED =
+      """
+      <s id="survey"><end>2027-01-05T05:45:00.000+05:45</end><area><name>$1 {beds}</name></area>
+        <house><name>a</name><room><beds>20.0</beds></room><room><beds/></room></house>
+        <house><name>b</name><room><beds>1.0E7</beds><picture>1.jpg</picture></room></house>
+      </s>
+      """;
+
+  private static final String WHOLE = "{'kind': 'k', 'key': 'x', 'op': 'log', 'attach': ['house']}";
+
+  @TempDir Path folder;
+
+  @Test
+  void theDefaultValueHasEveryAnswerAndARepeatIsAlwaysAList() throws IOException {
+    FormRules.Fact fact = facts(WHOLE, Long.MAX_VALUE).getFirst();
+    assertThat(fact.value().replace('"', '\''))
+        .contains(
+            "'area':{'name':'$1 {beds}'}",
+            "{'name':'b','room':[{'beds':10000000,'picture':'1.jpg'}]}");
+    assertThat(fact.files()).containsExactly("1.jpg");
+  }
+
+  @Test
+  void eachTurnOfARepeatSeesTheAnswersAroundIt() throws IOException {
+    String beds =
+        "{'each': 'room', 'kind': 'beds', 'key': '{area/name}/${house/name}', 'op': 'add', 'value': '{beds}'}";
+    assertThat(
+            facts(WHOLE + "," + beds, 0).stream()
+                .skip(1)
+                .map(fact -> fact.key() + "=" + fact.value()))
+        .containsExactly("$1 {beds}/a=20", "$1 {beds}/b=10000000");
+  }
+
+  @Test
+  void aRecordHasThePhonesTimeUnlessThatIsInTheFuture() throws IOException {
+    assertThat(facts(WHOLE, Long.MAX_VALUE).getFirst().timeMillis())
+        .isEqualTo(Instant.parse("2027-01-05T00:00:00Z").toEpochMilli());
+    assertThat(facts(WHOLE, 77).getFirst().timeMillis()).isEqualTo(77);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'x'       | '{nmae}'       | no question "nmae"
+          'x'       | '{name}'       | could be any of
+          'x'       | '{house/name}' | is in a repeat
+          ['house'] | []             | would be lost
+          'log'     | 'add'          | an add needs
+          'attach'  | 'atach'        | "atach" is not one of
+          'kind'    | 'key'          | Duplicate
+          """)
+  void aMistakeInTheRulesIsNamedAtTheStart(String right, String wrong, String words) {
+    assertThatThrownBy(() -> facts(WHOLE.replace(right, wrong), 0))
+        .isInstanceOf(CommandFailure.class)
+        .hasMessageContainingAll("survey.json", words);
+  }
+
+  @Test
+  void anEarlierVersionKeepsItsOwnRules() throws IOException {
+    write(folder, FORM, WHOLE);
+    write(folder.resolve("old"), FORM.replace("\"2\"", "\"1\""), WHOLE);
+    FormFolder forms = FormFolder.read(folder);
+    assertThat(forms.find("survey", "1")).isSameAs(forms.old().getFirst());
+    assertThat(forms.offered()).containsExactly(forms.find("survey", "0"));
+  }
+
+  private List<FormRules.Fact> facts(String records, long nowMillis) throws IOException {
+    write(folder, FORM, records);
+    return FormFolder.read(folder)
+        .find("survey", null)
+        .rules()
+        .facts(Xml.parse(FILLED.getBytes(UTF_8)), nowMillis);
+  }
+
+  private static void write(Path folder, String form, String records) throws IOException {
+    Files.writeString(Files.createDirectories(folder).resolve("survey.xml"), form);
+    Files.writeString(
+        folder.resolve("survey.json"), ("{'records': [" + records + "]}").replace('\'', '"'));
+  }
+}

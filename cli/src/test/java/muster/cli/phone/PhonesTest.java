@@ -1,0 +1,442 @@
+package muster.cli.phone;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.zxing.BinaryBitmap;
+import com.google.zxing.DecodeHintType;
+import com.google.zxing.client.j2se.BufferedImageLuminanceSource;
+import com.google.zxing.common.HybridBinarizer;
+import com.google.zxing.qrcode.QRCodeReader;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.InflaterInputStream;
+import javax.imageio.ImageIO;
+import muster.cli.Main;
+import muster.cli.cluster.FreePorts;
+import muster.cli.read.RunningCluster;
+import muster.client.read.ApiJson;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Attachment;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Phones against real hubs, through {@code muster unit} in a process of its own with a small heap.
+ */
+class PhonesTest {
+  @TempDir Path temp;
+  private RunningCluster cluster;
+  private final Map<Integer, Process> gateways = new HashMap<>();
+  private final List<Phone> phones = new ArrayList<>();
+  private int firstPort;
+
+  @BeforeEach
+  void startHubs() throws IOException {
+    cluster = new RunningCluster(temp);
+    firstPort = FreePorts.consecutive(2);
+  }
+
+  @AfterEach
+  void stop() {
+    phones.forEach(Phone::close);
+    gateways.keySet().forEach(this::kill);
+    cluster.close();
+  }
+
+  @Test
+  void aPhoneIsSetUpByItsCodeReportsWithAPhotoAndIsRevoked() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Files.write(
+        Files.createDirectory(temp.resolve("forms/casualty-media")).resolve("tag 1+.jpg"),
+        photo(0, 99_000));
+    start(0);
+    Path code = temp.resolve("code.png");
+    muster("device", "add", cluster.folder.unit(0), "--name", "team-4", "--qr", code).exitedWith(0);
+    var image = new BufferedImageLuminanceSource(ImageIO.read(code.toFile()));
+    String text =
+        new QRCodeReader()
+            .decode(
+                new BinaryBitmap(new HybridBinarizer(image)),
+                Map.of(DecodeHintType.PURE_BARCODE, true))
+            .getText();
+    JsonNode settings =
+        ApiJson.MAPPER.readTree(
+            new InflaterInputStream(new ByteArrayInputStream(Base64.getDecoder().decode(text))));
+    assertThat(settings.has("admin")).isTrue();
+    Phone phone =
+        Phone.of(
+            cluster.folder.unit(0),
+            settings.at("/general/server_url").asText(),
+            settings.at("/general/username").asText(),
+            settings.at("/general/password").asText());
+    phones.add(phone);
+
+    String xml =
+        fill(
+                phone,
+                "casualty",
+                "site=वडा-4 ",
+                "tag=0017",
+                "triage=minor",
+                "age=31",
+                "geometry=27.7 85.3 1400 5",
+                "photo=फोटो.jpg")
+            .xml();
+    phone.send(xml, Map.of("फोटो.jpg", photo(1, 3_000_000))).is(201, "Saved");
+
+    assertThat(temp.resolve("tag 1+.jpg")).hasBinaryContent(photo(0, 99_000));
+    JsonNode entry = value("casualty", "वडा-4").get(0);
+    assertThat(entry.toString())
+        .contains(
+            "phone/team-4/",
+            "\"name\":\"" + idOf(xml),
+            "\"tag\":\"0017\"",
+            "\"age\":31",
+            "[85.3,27.7,1400]",
+            "image/jpeg");
+    assertThat(fetched(photo(1, 3_000_000))).isTrue();
+    muster("device", "revoke", cluster.folder.unit(0), "--name", "team-4").exitedWith(0);
+    phone.post(Phone.body(xml, Map.of())).is(401, "revoked");
+  }
+
+  @Test
+  void aSubmissionCountsOnceAtAnyUnitAndAnEditReplacesIt() throws Exception {
+    start(0);
+    start(1);
+    Phone phone = phone(0, "a");
+    Phone elsewhere = phone(1, "a");
+    String[] answers = {
+      "depot=d",
+      "item=water",
+      "amount=40",
+      "another",
+      "item=water",
+      "amount=40",
+      "another",
+      "item=rice",
+      "amount=7"
+    };
+    String twice = fill(phone, "delivery", answers).xml();
+    for (Phone each : List.of(phone, phone, elsewhere)) {
+      each.send(twice).is(201, "Saved");
+    }
+    assertThat(written(0)).isEqualTo(4);
+    assertThat(value("supply", "d/water").asInt()).isEqualTo(80);
+    assertThat(value("delivery", "d")).hasSize(1);
+    phone.send(twice.replace(">7<", ">8<")).is(409, "Another submission");
+
+    String first = fill(phone, "delivery", answers).xml();
+    String second = edit(first).replace(">rice<", ">fuel<");
+    String third = edit(second).replace(">40<", ">1<");
+    for (String xml : List.of(first, second, third, second, first)) {
+      phone.send(xml).is(201, "Saved");
+    }
+    elsewhere.send(third).is(409, "the unit that took");
+    assertThat(Stream.of("d/water", "d/rice", "d/fuel").map(key -> value("supply", key).asInt()))
+        .containsExactly(82, 7, 7);
+    assertThat(value("delivery", "d"))
+        .filteredOn(entry -> !entry.path("superseded").asBoolean())
+        .hasSize(2);
+  }
+
+  @Test
+  void aSplitSubmissionIsNotSentUntilEveryFileIsSaved() throws Exception {
+    FormFolder.create(temp.resolve("forms"));
+    Path form = temp.resolve("forms/casualty.xml");
+    Files.writeString(
+        form, Files.readString(form).replace("remark\" type=\"string", "remark\" type=\"binary"));
+    Path rules = temp.resolve("forms/casualty.json");
+    Files.writeString(rules, Files.readString(rules).replace("\"photo\"", "\"photo\", \"remark\""));
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml =
+        fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg", "remark=../2.jpg")
+            .xml();
+    Map<String, byte[]> first =
+        Map.of("1.jpg", photo(1, 9000), "*isIncomplete*", "yes".getBytes(UTF_8));
+    Map<String, byte[]> last = Map.of("../2.jpg", photo(2, 9000));
+
+    phone.send(xml, first).is(202, "remaining");
+    kill(0);
+    start(0);
+    phone.send(xml, last).is(422, "without 1 file");
+    assertThat(value("casualty", "w")).hasSize(1);
+    phone.send(xml, first).is(202, "remaining");
+    phone.send(xml, last).is(201, "Saved");
+
+    assertThat(value("casualty", "w"))
+        .filteredOn(entry -> !entry.path("superseded").asBoolean())
+        .singleElement()
+        .matches(entry -> entry.path("attachments").size() == 2);
+    assertThat(List.of(photo(1, 9000), photo(2, 9000))).allMatch(this::fetched);
+    assertThat(incomingBytes()).isZero();
+  }
+
+  @Test
+  void withNoHubsAPhoneHasTheRoadsAndIsToldToTryAgain() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    phone.send(fill(phone, "road", "unlisted=R12", "state=open").xml()).is(201, "Saved");
+    cluster.awaitCurrent(0);
+    kill(0);
+    start(0);
+    phone.download("road", temp);
+    kill(0);
+    IntStream.range(0, 3).forEach(hub -> cluster.hub(hub).close());
+    start(0, "1s");
+
+    FilledForm closed = fill(phone, "road", "listed=R12", "state=closed", "photo=1.jpg");
+    assertThat(closed.shown())
+        .contains("R12: open")
+        .anyMatch(text -> text.matches(".*This list was complete, \\d minutes ago."));
+    Map<String, byte[]> files = Map.of("1.jpg", photo(1, 50_000));
+    phone.send(closed.xml(), files).is(503, "Not saved yet");
+    kill(0);
+    for (int hub = 0; hub < 3; hub++) {
+      cluster.start(hub, UnaryOperator.identity());
+    }
+    start(0);
+    eventually(() -> fetched(photo(1, 50_000)), found -> found);
+    phone.send(closed.xml(), files).is(201, "Saved");
+    assertThat(value("road", "R12")).hasToString("{\"state\":\"closed\"}");
+    assertThat(written(0)).isEqualTo(4);
+  }
+
+  @Test
+  void anOlderReportThatArrivesLaterPutsItsKeyInDoubt() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    String older =
+        fill(phone, "road", "unlisted=R1", "state=open")
+            .xml()
+            .replaceFirst("<finished>\\d{4}", "<finished>2024");
+    phone(0, "b").send(fill(phone, "road", "unlisted=R1", "state=closed").xml()).is(201, "Saved");
+    phone.send(older).is(201, "Saved");
+    assertThat(query("road", "R1").path("doubts").toString()).contains("hidden_report");
+  }
+
+  @Test
+  void badRequestsAreRefusedAndWriteNothing() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "delivery", "depot=d", "item=water", "amount=40", "photo=1.jpg").xml();
+    Map<String, byte[]> files = Map.of("1.jpg", photo(1, 9000));
+    URI secret = Files.writeString(temp.resolve("secret"), "secret").toUri();
+    String bare = xml.substring(xml.indexOf("<data")).replace(">d<", ">&b;<");
+
+    phone.send("<!DOCTYPE data [<!ENTITY b SYSTEM '" + secret + "'>]>" + bare).is(400, "DOCTYPE");
+    phone.send("<!DOCTYPE data [<!ENTITY a 'a'><!ENTITY b '&a;&a;'>]>" + bare).is(400, "DOCTYPE");
+    phone.send("<a>".repeat(100_000)).is(400, "depth");
+    phone.send(xml.replace("</data>", ""), files).is(400, "bad XML on line 1");
+    phone.send(xml.replace("\"delivery\"", "\"../other\""), files).is(404, "no form");
+    phone.send(xml.replace(">40<", ">1e999999999<"), files).is(400, "not a number");
+    phone.send(xml.replace(">40<", ">1.5<"), files).is(400, "Nothing was written");
+    phone.send(xml.replace(">d<", "> <"), files).is(400, "\"depot\" is blank");
+    phone.send(xml.replace("<depot>", "<new>1</new><depot>"), files).is(400, "no question /new");
+    phone.send(xml.replace(idOf(xml), ""), files).is(400, "instanceID");
+    phone.send(xml.replace("<depot>", "<goods/>".repeat(5000) + "<depot>")).is(400, "1,000");
+    phone.send(xml + " ".repeat(1 << 20), files).is(413, "1 MiB");
+    phone.send(xml, Map.of("1.jpg", new byte[Attachment.MAX_BYTES + 1])).is(413, "100 MiB");
+    phone.post(Arrays.copyOf(Phone.body(xml, files), 5000)).is(400, "multipart");
+    phone.post(new byte[0]).is(400, "xml_submission_file");
+    assertThat(phone.ask("GET", "/media?formID=road&name=../road.json", new byte[0]).statusCode())
+        .isEqualTo(404);
+    new Phone(phone.http(), phone.url(), "../devices/a", phone.password())
+        .post(Phone.body(xml, files))
+        .is(401, "password");
+    var challenge =
+        new Phone(phone.http(), phone.url(), "a", "wrong").ask("HEAD", "/submission", new byte[0]);
+    assertThat(challenge.headers().firstValue("WWW-Authenticate"))
+        .contains("Basic realm=\"Muster\"");
+
+    assertThat(written(0)).isZero();
+    assertThat(incomingBytes()).isZero();
+    assertThat(cluster.folder.unit(0).resolve("attachments")).doesNotExist();
+    phone.send(xml, files).is(201, "Saved");
+  }
+
+  @Test
+  void fiveHundredPhonesCountOnceThoughLinksAreCutAndTheUnitIsKilled() throws Exception {
+    int count = 500;
+    start(0);
+    byte[] blank = phone(0, "first").download("delivery", temp);
+    CountDownLatch midUpload = new CountDownLatch(count);
+    CountDownLatch someSent = new CountDownLatch(count / 10);
+    List<Callable<Boolean>> reports = new ArrayList<>();
+    for (int i = 1; i <= count; i++) {
+      Phone phone = phone(0, "p" + i);
+      String xml =
+          FilledForm.of(blank, temp, "depot=d", "item=water", "amount=" + i, "photo=1.jpg").xml();
+      byte[] body = Phone.body(xml, Map.of("1.jpg", photo(i, 100_000)));
+      int cutAt = new Random(i).nextInt(body.length);
+      reports.add(() -> {
+        try (Socket _ = phone.begin(body, cutAt)) {
+          midUpload.countDown();
+          midUpload.await();
+        }
+        while (!isSent(phone, body)) {
+          Thread.sleep(1000);
+        }
+        someSent.countDown();
+        return true;
+      });
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<Boolean>> all = reports.stream().map(threads::submit).toList();
+      someSent.await();
+      kill(0);
+      start(0);
+      for (Future<Boolean> each : all) {
+        each.get();
+      }
+    }
+    assertThat(written(0)).isEqualTo(2 * count);
+    // Every phone was told "sent", so the hubs must do without the unit.
+    kill(0);
+    assertThat(value("supply", "d/water").asInt()).isEqualTo(count * (count + 1) / 2);
+    assertThat(IntStream.rangeClosed(1, count)).allMatch(i -> fetched(photo(i, 100_000)));
+  }
+
+  private static boolean isSent(Phone phone, byte[] body) throws Exception {
+    try {
+      Phone.Told told = phone.post(body);
+      assertThat(told.status()).as(told.message()).isIn(201, 503);
+      return told.status() == 201;
+    } catch (IOException unitIsDown) {
+      return false;
+    }
+  }
+
+  private void start(int unit) throws Exception {
+    start(unit, "60s");
+  }
+
+  private void start(int unit, String wait) throws Exception {
+    Path log = Files.createTempFile(temp, "unit", ".log");
+    List<String> command =
+        Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java"),
+                "-Xmx256m",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:ActiveProcessorCount=4",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "unit",
+                cluster.folder.unit(unit),
+                "--listen",
+                "127.0.0.1:" + (firstPort + unit),
+                "--forms",
+                temp.resolve("forms"),
+                "--hub",
+                cluster.folder.hub(0),
+                "--wait",
+                wait)
+            .map(Object::toString)
+            .toList();
+    Process process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    gateways.put(unit, process);
+    assertThat(
+            eventually(
+                () -> Files.readString(log),
+                said -> said.contains("serves phones") || !process.isAlive()))
+        .contains("serves phones");
+  }
+
+  private void kill(int unit) {
+    Objects.requireNonNull(gateways.get(unit)).destroyForcibly().onExit().join();
+  }
+
+  private Phone phone(int unit, String name) throws Exception {
+    String password = Devices.newPassword();
+    new Devices(cluster.folder.unit(unit)).add(name, password);
+    phones.add(
+        Phone.of(
+            cluster.folder.unit(unit), "https://127.0.0.1:" + (firstPort + unit), name, password));
+    return phones.getLast();
+  }
+
+  private FilledForm fill(Phone phone, String form, String... answers) throws Exception {
+    return FilledForm.of(phone.download(form, temp), temp, answers);
+  }
+
+  private JsonNode query(String kind, String key) {
+    return muster(
+            "query",
+            cluster.folder.hub(1),
+            "--kind",
+            kind,
+            "--key",
+            key,
+            "--fresh",
+            "60s",
+            "--json")
+        .json();
+  }
+
+  private JsonNode value(String kind, String key) {
+    JsonNode answer = query(kind, key);
+    assertThat(answer.path("doubts")).isEmpty();
+    return answer.at("/results/0/value");
+  }
+
+  private int written(int unit) {
+    return muster("status", cluster.folder.unit(unit), "--json").json().required("queued").asInt();
+  }
+
+  private long incomingBytes() throws IOException {
+    return PathUtils.sizeOfDirectory(cluster.folder.unit(0).resolve("phones/.incoming"));
+  }
+
+  private boolean fetched(byte[] photo) {
+    Path file = temp.resolve(Hash.of(photo).hex());
+    muster("fetch", cluster.folder.hub(2), Hash.of(photo).hex(), "-o", file);
+    return file.toFile().length() == photo.length && file.toFile().delete();
+  }
+
+  private static byte[] photo(int seed, int bytes) {
+    byte[] photo = new byte[bytes];
+    new Random(seed).nextBytes(photo);
+    return photo;
+  }
+
+  private static String idOf(String xml) {
+    return Xml.text(Xml.at(Xml.parse(xml.getBytes(UTF_8)), "meta/instanceID"));
+  }
+
+  private static String edit(String xml) {
+    return xml.replaceFirst(
+        "<meta>.*</meta>",
+        "<meta><instanceID>uuid:%s</instanceID><deprecatedID>%s</deprecatedID></meta>"
+            .formatted(UUID.randomUUID(), idOf(xml)));
+  }
+}
