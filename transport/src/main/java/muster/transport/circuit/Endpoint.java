@@ -82,9 +82,11 @@ public final class Endpoint {
     return new Endpoint(false, firstBytesPerSecond, tally, random, nowMicros);
   }
 
-  /** For one link of a unit. Its first guess at the uplink is 4 Mbit/s. */
+  /** For one link of a unit. Its first guess at the uplink is 4 Mbit/s, and up to 16 near the hub, so that a busy unit does not fall behind each time that it moves. */
   public static Endpoint forUnit(Tally tally, RandomGenerator random, long nowMicros) {
-    return new Endpoint(true, 500e3, tally, random, nowMicros);
+    Endpoint endpoint = new Endpoint(true, 500e3, tally, random, nowMicros);
+    endpoint.uplink.mostNearness = 2;
+    return endpoint;
   }
 
   /** Starts a circuit. In the rare case that its id is taken, it is broken at once. */

@@ -79,6 +79,9 @@ final class UplinkRate {
   final UplinkLoss loss;
   private final double firstBytesPerSecond;
 
+  /** Above 1, the first guess also rises on paths that are nearer than {@link #NEAR_MICROS}, up to its square. */
+  double mostNearness = 1;
+
   private final Runnable lengthened;
   private final SharedQueue queue = new SharedQueue();
   private double linkBytesPerSecond;
@@ -175,7 +178,7 @@ final class UplinkRate {
   /** The nearest peer sets the first guess, so one that is slow to answer does no harm. */
   private void guess(long roundTripMicros) {
     if (roundTripMicros < leastRoundTripMicros && growth == MAX_GROWTH) {
-      double nearness = Math.min(1, NEAR_MICROS / Math.max(1, roundTripMicros));
+      double nearness = Math.min(mostNearness, NEAR_MICROS / Math.max(1, roundTripMicros));
       double least =
           leastRoundTripMicros == Long.MAX_VALUE ? MIN_BYTES_PER_SECOND : linkBytesPerSecond;
       linkBytesPerSecond = Math.max(least, firstBytesPerSecond * nearness * nearness);
