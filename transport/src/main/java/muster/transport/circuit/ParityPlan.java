@@ -4,16 +4,18 @@ import java.nio.ByteBuffer;
 
 /**
  * Decides which of a path's packets form a {@link ParityGroup}, and how many parity packets end it.
- * A guarded message gets them as soon as it has left.
+ * A guarded message gets them as soon as it has left. Live records get one only where it is cheap
+ * and still well ahead of a resend, which is on the paths that carry most. Those need it: they
+ * nearly always have a loss outstanding, and it holds up the later runs of the same logs.
  */
 final class ParityPlan {
   /** A path that loses less gets no parity. */
   private static final double CLEAN_LOSS = 0.001;
 
-  /**
-   * On a unit's link, whose bytes are few, a second parity packet follows if one would leave over
-   * this share of the groups unmended.
-   */
+  /** Live records spend about one byte on parity for this many. */
+  private static final int LIVE_BYTES_FOR_EACH = 14;
+
+  /** On a unit's link, whose bytes are few, a second parity packet follows if one would leave over this share of the groups unmended. */
   private static final double UNMENDED_SHARE = 0.0005;
 
   /** But only if it adds no more than one byte for this many. */
@@ -48,11 +50,16 @@ final class ParityPlan {
     return group.packets() > 0;
   }
 
-  /** Whether a packet with pieces is worth beginning a group for. */
-  boolean isWorthAGroup(boolean guarded, long nowMicros) {
+  /**
+   * Whether a packet with pieces is worth beginning a group for.
+   *
+   * @param livePackets how many packets of live records are likely in the next half round trip
+   */
+  boolean isWorthAGroup(boolean guarded, int livePackets, long nowMicros) {
     // A unit's messages arrive in order, so any that is lost holds up the next guarded one.
     boolean inTheWay = !betweenHubs && nowMicros - guardedAtMicros < rtt.smoothedMicros();
-    return (guarded || inTheWay) && loss.share() > CLEAN_LOSS;
+    return (guarded || inTheWay || livePackets >= LIVE_BYTES_FOR_EACH)
+        && loss.share() > CLEAN_LOSS;
   }
 
   /** Adds the pieces of a packet, from that position up to the buffer's. */
@@ -79,13 +86,13 @@ final class ParityPlan {
     if (groupGuarded) {
       return !(continues && guarded) || (betweenHubs && packets >= MIN_FULL_PACKETS);
     }
-    return !continues && isStale(nowMicros);
+    return !continues && (costsOneIn(LIVE_BYTES_FOR_EACH) || isStale(nowMicros));
   }
 
   /** How many parity packets the group gets, if it ends now. */
   int parityPackets() {
     if (!groupGuarded) {
-      return 0;
+      return costsOneIn(LIVE_BYTES_FOR_EACH - 1) ? 1 : 0;
     }
     double pairs = group.packets() * (group.packets() + 1) / 2.0;
     return pairs * loss.share() * loss.share() > UNMENDED_SHARE

@@ -18,6 +18,9 @@ final class Sender {
   /** A path with such a queue has a full link somewhere, and no room for parity. */
   private static final int QUEUE_MILLIS = 100;
 
+  /** That of live records is worth less, and gives way sooner. */
+  private static final int LIVE_QUEUE_MILLIS = 25;
+
   private static final long STATUS_EVERY_MICROS = 20_000;
 
   /** A busy hub often leaves packets unread for this long. */
@@ -127,7 +130,7 @@ final class Sender {
       }
     }
     // A group is of consecutive packets, so one that has begun takes this one whatever it holds.
-    if (parity.hasBegun() || gainsByParity(guarded, nowMicros)) {
+    if (parity.hasBegun() || gainsByParity(guarded, turn, nowMicros)) {
       joinGroup(out, from, guarded, nowMicros);
     }
     int bytes = finish(out, turn, true);
@@ -217,8 +220,13 @@ final class Sender {
     parity.add(lastNumber + 1, out, from, guarded, nowMicros);
   }
 
-  private boolean gainsByParity(boolean guarded, long nowMicros) {
-    return parity.isWorthAGroup(guarded, nowMicros)
+  private boolean gainsByParity(boolean guarded, TrafficClass turn, long nowMicros) {
+    // What is in flight has left in about one round trip.
+    int livePackets =
+        turn == TrafficClass.LIVE && outward.usualMillis() < LIVE_QUEUE_MILLIS
+            ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
+            : 0;
+    return parity.isWorthAGroup(guarded, livePackets, nowMicros)
         && endpoint.hasRoomForParity()
         && outward.usualMillis() < QUEUE_MILLIS + 2 * outward.jitterMillis()
         && !window.isLossHeavy();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How many messages wait for a resend on a lossy path, and what it costs to spare them that. */
 class ParityTest {
@@ -36,6 +38,32 @@ class ParityTest {
             });
 
     assertThat(outcome.lateShare()).isLessThan(0.008);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7000", "20000"})
+  void liveRecordsOnABusyPathSeldomWaitForAResend(int bytes) {
+    Cluster pair = new Cluster(2);
+    Outcome outcome = play(pair, 0.01, () -> pair.hub(0).broadcast(stamped(pair, bytes)));
+
+    assertThat(outcome.lateShare()).isLessThan(0.02);
+    assertThat(outcome.extraBytesShare()).isLessThan(0.09);
+  }
+
+  @Test
+  void liveRecordsOnAQuietPathGetNoParity() {
+    Cluster pair = new Cluster(2);
+    Outcome outcome = play(pair, 0.01, () -> pair.hub(0).broadcast(stamped(pair, 2_000)));
+
+    assertThat(outcome.extraBytesShare()).isLessThan(0.03);
+  }
+
+  @Test
+  void liveRecordsOnACleanPathGetNoParity() {
+    Cluster pair = new Cluster(2);
+    Outcome outcome = play(pair, 0, () -> pair.hub(0).broadcast(stamped(pair, 20_000)));
+
+    assertThat(outcome.extraBytesShare()).isZero();
   }
 
   private static Outcome play(Cluster cluster, double loss, Runnable load) {
