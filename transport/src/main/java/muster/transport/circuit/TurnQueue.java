@@ -5,9 +5,9 @@ import java.util.ArrayDeque;
 /** The circuits that have packets of one class to send, and take turns at it. */
 final class TurnQueue {
   /**
-   * A circuit keeps its turn for this long, so that messages finish one by one and not together.
+   * A circuit keeps its turn for this long, so that messages finish one by one and not together. The largest bundles at a peak take one turn.
    */
-  private static final int PACKETS_IN_A_TURN = 8;
+  private static final int PACKETS_IN_A_TURN = 32;
 
   final TrafficClass trafficClass;
   private final int bit;
