@@ -82,7 +82,10 @@ public final class Endpoint {
     return new Endpoint(false, firstBytesPerSecond, tally, random, nowMicros);
   }
 
-  /** For one link of a unit. Its first guess at the uplink is 4 Mbit/s, and up to 16 near the hub, so that a busy unit does not fall behind each time that it moves. */
+  /**
+   * For one link of a unit. Its first guess at the uplink is 4 Mbit/s, and up to 16 near the hub,
+   * so that a busy unit does not fall behind each time that it moves.
+   */
   public static Endpoint forUnit(Tally tally, RandomGenerator random, long nowMicros) {
     Endpoint endpoint = new Endpoint(true, 500e3, tally, random, nowMicros);
     endpoint.uplink.mostNearness = 2;

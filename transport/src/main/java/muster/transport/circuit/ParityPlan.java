@@ -15,7 +15,10 @@ final class ParityPlan {
   /** Live records spend about one byte on parity for this many. */
   private static final int LIVE_BYTES_FOR_EACH = 14;
 
-  /** On a unit's link, whose bytes are few, a second parity packet follows if one would leave over this share of the groups unmended. */
+  /**
+   * On a unit's link, whose bytes are few, a second parity packet follows if one would leave over
+   * this share of the groups unmended.
+   */
   private static final double UNMENDED_SHARE = 0.0005;
 
   /** But only if it adds no more than one byte for this many. */
@@ -58,8 +61,7 @@ final class ParityPlan {
   boolean isWorthAGroup(boolean guarded, int livePackets, long nowMicros) {
     // A unit's messages arrive in order, so any that is lost holds up the next guarded one.
     boolean inTheWay = !betweenHubs && nowMicros - guardedAtMicros < rtt.smoothedMicros();
-    return (guarded || inTheWay || livePackets >= LIVE_BYTES_FOR_EACH)
-        && loss.share() > CLEAN_LOSS;
+    return (guarded || inTheWay || livePackets >= LIVE_BYTES_FOR_EACH) && loss.share() > CLEAN_LOSS;
   }
 
   /** Adds the pieces of a packet, from that position up to the buffer's. */

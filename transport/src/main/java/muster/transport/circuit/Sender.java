@@ -223,7 +223,9 @@ final class Sender {
   private boolean gainsByParity(boolean guarded, TrafficClass turn, long nowMicros) {
     // What is in flight has left in about one round trip.
     int livePackets =
-        turn == TrafficClass.LIVE && outward.usualMillis() < LIVE_QUEUE_MILLIS
+        turn == TrafficClass.LIVE
+                && outward.usualMillis() < LIVE_QUEUE_MILLIS
+                && !endpoint.uplink.isBelowFirstGuess()
             ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
             : 0;
     return parity.isWorthAGroup(guarded, livePackets, nowMicros)

@@ -5,18 +5,24 @@ import java.util.ArrayDeque;
 /** The circuits that have packets of one class to send, and take turns at it. */
 final class TurnQueue {
   /**
-   * A circuit keeps its turn for this long, so that messages finish one by one and not together. The largest bundles at a peak take one turn.
+   * A circuit keeps its turn for this long, so that messages finish one by one and not together.
    */
-  private static final int PACKETS_IN_A_TURN = 32;
+  private static final int PACKETS_IN_A_TURN = 8;
+
+  /** The largest bundles at a peak take one turn. */
+  private static final int PACKETS_IN_A_LIVE_TURN = 32;
 
   final TrafficClass trafficClass;
   private final int bit;
+  private final int mostPackets;
   private final ArrayDeque<Circuit> circuits = new ArrayDeque<>(1);
   private int packetsInTurn;
 
   TurnQueue(TrafficClass trafficClass) {
     this.trafficClass = trafficClass;
     this.bit = 1 << trafficClass.rank;
+    this.mostPackets =
+        trafficClass == TrafficClass.LIVE ? PACKETS_IN_A_LIVE_TURN : PACKETS_IN_A_TURN;
   }
 
   /** Adds a circuit, if it wants a turn and is not yet waiting for one. */
@@ -43,7 +49,7 @@ final class TurnQueue {
   Circuit sendPacket(long nowMicros) {
     Circuit circuit = circuits.getFirst();
     circuit.sender.sendPacket(trafficClass, 0, nowMicros);
-    if (++packetsInTurn == PACKETS_IN_A_TURN) {
+    if (++packetsInTurn == mostPackets) {
       packetsInTurn = 0;
       circuits.add(circuits.remove());
     }

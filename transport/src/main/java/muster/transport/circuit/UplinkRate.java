@@ -79,7 +79,10 @@ final class UplinkRate {
   final UplinkLoss loss;
   private final double firstBytesPerSecond;
 
-  /** Above 1, the first guess also rises on paths that are nearer than {@link #NEAR_MICROS}, up to its square. */
+  /**
+   * Above 1, the first guess also rises on paths that are nearer than {@link #NEAR_MICROS}, up to
+   * its square.
+   */
   double mostNearness = 1;
 
   private final Runnable lengthened;

@@ -66,6 +66,25 @@ class ParityTest {
     assertThat(outcome.extraBytesShare()).isZero();
   }
 
+  @Test
+  void liveRecordsOnAThinUplinkGetNoParity() {
+    Cluster pair = new Cluster(2);
+    pair.hub(0).upBytesPerSecond = 250e3;
+    pair.hub(0).broadcast(stamped(pair, 300_000));
+    int[] turns = {0};
+    Outcome outcome =
+        play(
+            pair,
+            0.01,
+            () -> {
+              if (turns[0]++ % 25 == 0) {
+                pair.hub(0).broadcast(stamped(pair, 20_000));
+              }
+            });
+
+    assertThat(outcome.extraBytesShare()).isLessThan(0.03);
+  }
+
   private static Outcome play(Cluster cluster, double loss, Runnable load) {
     cluster.hubs.forEach(hub -> hub.loss = loss);
     cluster.run(5_000, 20, load);
