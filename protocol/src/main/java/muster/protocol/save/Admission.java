@@ -148,10 +148,12 @@ public final class Admission {
         monitor.clusterBytesPerSecond(),
         bundler.queuedBytes(),
         turn.millis());
+    placement.tick(monitor.clusterBytesPerSecond(), turn.millis());
     Credit shared = sharedCredit(0, 0);
+    long excessMillis = placement.excessMillis(monitor.links(), 0, turn.millis());
     for (UnitSession session : sessions) {
       if (session.isBusy()) {
-        session.share.renew(shared, session.isKeptWaiting(), turn.millis(), session::send);
+        session.share.renew(shared, excessMillis, session.isKeptWaiting(), turn.millis(), session::send);
       }
     }
   }
@@ -165,7 +167,9 @@ public final class Admission {
             : turn.millis() - heldLiveAtMillis < HOLDING_MEMORY_MILLIS
                 && !control.isLight(bytesPerSecond, ledger.roster().units().size());
     Credit shared = sharedCredit(bytesPerSecond, wouldWait ? NEWCOMER_WAIT_MILLIS : 0);
-    session.share.renew(shared, false, turn.millis(), session::send);
+    long excessMillis = placement.excessMillis(monitor.links(), bytesPerSecond, turn.millis());
+    session.share.renew(shared, excessMillis, false, turn.millis(), session::send);
+    placement.quotedNewcomer(bytesPerSecond, turn.millis());
   }
 
   private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {

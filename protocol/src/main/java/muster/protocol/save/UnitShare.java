@@ -1,5 +1,6 @@
 package muster.protocol.save;
 
+import muster.protocol.wire.UnitMessage.Hello;
 import java.util.function.Consumer;
 import muster.proof.log.Run;
 import muster.protocol.wire.HubMessage.Credit;
@@ -34,6 +35,9 @@ final class UnitShare {
 
   /** Less than this is within the patience that a unit has unasked. */
   private static final long NEGLIGIBLE_MILLIS = 100;
+
+  /** A busy unit compares quotes this finely. */
+  private static final long FINE_MILLIS = 15;
 
   private final RateMeter taken;
   private final RateMeter made;
@@ -96,14 +100,15 @@ final class UnitShare {
   }
 
   /** Sends the unit its credit, if what it was last told is well off. */
-  void renew(Credit shared, boolean held, long nowMillis, Consumer<Credit> send) {
+  void renew(Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
     long patienceMillis = Math.max(shared.patienceMillis(), held ? HELD_PATIENCE_MILLIS : 0);
+    boolean busy = made.perSecond(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
     Credit next =
         new Credit(
             (long) (bytesPerSecond(nowMillis) * CREDIT_MILLIS / 1000) + Credit.MIN_BYTES,
             shared.batchMillis(),
             patienceMillis < NEGLIGIBLE_MILLIS ? 0 : patienceMillis,
-            shared.saveMillis());
+            shared.saveMillis() + (busy ? excessMillis : 0));
     Credit last = given;
     boolean due =
         last == null
@@ -112,6 +117,7 @@ final class UnitShare {
                 && (next.patienceMillis() > 0
                     || last.bytes() > 2 * next.bytes()
                     || differ(last.batchMillis(), next.batchMillis())
+                    || (busy && Math.abs(last.saveMillis() - next.saveMillis()) > FINE_MILLIS)
                     || differ(last.saveMillis(), next.saveMillis())));
     if (due) {
       given = next;

@@ -45,6 +45,9 @@ final class Failover {
 
   private static final long MAX_PATIENCE_TO_MOVE_MILLIS = 1_000;
 
+  /** Beside what a busy unit sends a move costs little, so a small gain is worth it. */
+  private static final long BUSY_MARGIN_MILLIS = 10;
+
   /** One each for TCP, TLS and the hello. */
   private static final int ROUND_TRIPS_TO_DIAL = 3;
 
@@ -57,6 +60,7 @@ final class Failover {
   private final Consumer<UnitEffect> effects;
   private final SplittableRandom jitter;
   private final QuoteRound quotes;
+  private final WriteRate writing;
   private final List<HubSession> dialling = new ArrayList<>();
   private final HubBackoff backoff = new HubBackoff();
   private final Patience patience = new Patience();
@@ -84,7 +88,8 @@ final class Failover {
   /** On a thin link, dials that followed each other faster than they finish would fill it. */
   private long dialEveryMillis = DIAL_NEXT_MILLIS;
 
-  Failover(Dialler dialler, Consumer<UnitEffect> effects, long seed) {
+  Failover(Dialler dialler, Consumer<UnitEffect> effects, WriteRate writing, long seed) {
+    this.writing = writing;
     this.dialler = dialler;
     this.effects = effects;
     this.jitter = new SplittableRandom(seed);
@@ -142,7 +147,7 @@ final class Failover {
     if (active != null && active.window.isCrowded()) {
       return Math.min(nextMillis, dueMillis);
     }
-    if (active != null && quotes.isDue(active.window.saveMillisInUse(now.millis()), now.millis())) {
+    if (active != null && quotes.isDue(active.window.saveMillisInUse(now.millis()), writing.isBusy(now.millis()), now.millis())) {
       askForQuotes(now);
     }
     if (now.millis() >= homeAtMillis) {
@@ -259,6 +264,9 @@ final class Failover {
       return false;
     }
     long saveMillis = active.window.saveMillis();
+    if (writing.isBusy(nowMillis)) {
+      return other.window.saveMillis() + (isHome(other) ? 0 : BUSY_MARGIN_MILLIS + saveMillis / 20) <= saveMillis;
+    }
     return QuoteRound.isWorthMoving(saveMillis, other.window.saveMillis())
         || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);
   }

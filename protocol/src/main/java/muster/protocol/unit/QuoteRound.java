@@ -20,6 +20,11 @@ final class QuoteRound {
 
   private static final long MIN_PAUSE_MILLIS = 60_000;
 
+  /** A busy unit at a slow hub asks sooner, since the next hubs' own units may have moved on. */
+  private static final long MIN_BUSY_PAUSE_MILLIS = 3_000;
+
+  private static final long BUSY_CONTENT_MILLIS = 250;
+
   /**
    * In an overload quotes swing, and units would chase them. So each recent round makes a unit four
    * times as patient.
@@ -34,6 +39,7 @@ final class QuoteRound {
 
   private long settledAtMillis;
   private long againAtMillis = SendWindow.NEVER;
+  private long busyAgainAtMillis = SendWindow.NEVER;
   private long checkedAtMillis;
   private boolean wasIdle;
   private double borneMillis;
@@ -68,7 +74,7 @@ final class QuoteRound {
    *
    * @param saveMillis how long a save should take at the hub in use, or 0 if the unit is idle
    */
-  boolean isDue(long saveMillis, long nowMillis) {
+  boolean isDue(long saveMillis, boolean busy, long nowMillis) {
     if (saveMillis > CONTENT_MILLIS && isWorthMoving(saveMillis, askedSaveMillis)) {
       // Only saves that are far too slow are worth a handshake at a quiet unit's first record.
       long elapsedMillis =
@@ -80,7 +86,7 @@ final class QuoteRound {
     double recentRounds = rounds.perSecond(nowMillis) * ROUNDS_MEMORY_MILLIS / 1000;
     if (borneMillis > temper * PATIENCE_MILLIS * StrictMath.pow(4, recentRounds)) {
       settledAtMillis = nowMillis;
-    } else if (saveMillis <= CONTENT_MILLIS || nowMillis < againAtMillis) {
+    } else if (saveMillis <= CONTENT_MILLIS || nowMillis < Math.min(againAtMillis, busy && saveMillis > BUSY_CONTENT_MILLIS ? busyAgainAtMillis : SendWindow.NEVER)) {
       return false;
     }
     rounds.add(1, nowMillis);
@@ -93,6 +99,7 @@ final class QuoteRound {
     checkedAtMillis = nowMillis;
     borneMillis = 0;
     temper = jitter.nextDouble(0.5, 1.5);
+    busyAgainAtMillis = nowMillis + (long) (temper * MIN_BUSY_PAUSE_MILLIS) + (nowMillis - settledAtMillis);
     againAtMillis = nowMillis + MIN_PAUSE_MILLIS + (nowMillis - settledAtMillis);
   }
 }

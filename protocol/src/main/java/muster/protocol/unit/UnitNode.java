@@ -81,7 +81,7 @@ public final class UnitNode {
     this.rosters = new RosterFollower(roster, checks);
     this.book = new ReceiptBook(checks);
     this.writing = new WriteRate(log.queued().size());
-    this.failover = new Failover(this::dial, effects::add, self.id());
+    this.failover = new Failover(this::dial, effects::add, writing, self.id());
     this.savedRoot = Objects.requireNonNull(log.peaksAt(log.saved()), "unreadable log").root();
     this.copies = book.copies(log.saved() + 1, roster);
   }

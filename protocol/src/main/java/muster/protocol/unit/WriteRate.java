@@ -55,7 +55,14 @@ final class WriteRate {
 
   /** It is 0 only for a quiet unit with a backlog, which a hub could not otherwise tell. */
   long bytesPerSecond(long nowMillis) {
-    long rate = 1 + (long) (records.perSecond(nowMillis) * sentBytes / Math.max(1, sentRecords));
-    return rate < Hello.BUSY_BYTES_PER_SECOND && hasBacklog(nowMillis) ? 0 : rate;
+    return !isBusy(nowMillis) && hasBacklog(nowMillis) ? 0 : 1 + measured(nowMillis);
+  }
+
+  boolean isBusy(long nowMillis) {
+    return measured(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
+  }
+
+  private long measured(long nowMillis) {
+    return (long) (records.perSecond(nowMillis) * sentBytes / Math.max(1, sentRecords));
   }
 }

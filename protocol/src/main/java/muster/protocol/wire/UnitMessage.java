@@ -19,8 +19,8 @@ public sealed interface UnitMessage extends Message {
    */
   record Hello(Entry roster, Entry log, boolean roaming, long bytesPerSecond)
       implements UnitMessage {
-    /** A unit that writes this fast sends as much as several handshakes each second. */
-    public static final int BUSY_BYTES_PER_SECOND = 10_000;
+    /** A unit that writes this fast sends as much as a handshake each second. */
+    public static final int BUSY_BYTES_PER_SECOND = 4_000;
 
     public Hello {
       bytesPerSecond = Math.clamp(bytesPerSecond, 0, HubMessage.Credit.MAX_BYTES);
