@@ -36,6 +36,11 @@ final class HubSession {
   /** Where saves have gone on in spite of a hub's gap, the next has this long to do so too. */
   private static final long NEEDLESS_FILL_WAIT_MILLIS = 2_000;
 
+  /** So many fill several packets, and leave this soon unless the hub has asked for fewer batches. */
+  private static final int EARLY_RECORDS = 4;
+
+  private static final long EARLY_MILLIS = 7;
+
   private static final int MAX_STANDINGS = 1024;
 
   /** Loss notices and damaged logs in all of those together: at most about 25 MB. */
@@ -222,7 +227,7 @@ final class HubSession {
       long dueMillis =
           queued - sent >= UnitNode.AMPLE_RECORDS
               ? readAtMillis
-              : Math.max(readAtMillis, gatherSinceMillis + window.gatherMillis());
+              : Math.max(readAtMillis, gatherSinceMillis + gatherMillis(queued - sent));
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
@@ -234,6 +239,11 @@ final class HubSession {
       offer(new Batch(stretch, false), now);
     }
     return NEVER;
+  }
+
+  private long gatherMillis(long records) {
+    long millis = window.gatherMillis();
+    return millis == Batching.UNIT_MILLIS && records >= EARLY_RECORDS ? EARLY_MILLIS : millis;
   }
 
   private boolean maySend() {
