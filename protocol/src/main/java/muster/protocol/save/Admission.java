@@ -32,6 +32,9 @@ public final class Admission {
 
   private static final int SMALL_BACKLOG_BYTES_PER_SECOND = 500;
   private static final long SMALL_BACKLOG_BURST_MILLIS = 30_000;
+  /** Units gather for the sake of the uplink only once their receipts take this much of it. */
+  private static final double FREE_RECEIPT_SHARE = 0.2;
+
   private static final long HOLDING_MEMORY_MILLIS = 1_000;
   private static final long NEWCOMER_WAIT_MILLIS = 5_000;
 
@@ -174,9 +177,12 @@ public final class Admission {
 
   private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {
     long receiptBytes = (long) RECEIPT_BYTES * ledger.roster().quorum().receipts() * busyUnits;
+    // A quiet unit is busy with one record, and its gathering would save nothing.
+    double share = RECEIPT_BYTES * placement.batchesPerSecond(turn.millis()) * ledger.roster().quorum().receipts() / monitor.links().uplinkBytesPerSecond();
+    double pressure = Math.clamp(share / FREE_RECEIPT_SHARE - 1, 0, 1);
     return new Credit(
         0,
-        monitor.batching().unitMillis(receiptBytes),
+        monitor.batching().unitMillis((long) (pressure * receiptBytes)),
         waitMillis + 4 * monitor.queueMillis(),
         placement.saveMillis(
             monitor.links(), monitor.roundTripMillis(), addedBytesPerSecond, turn.millis()));
