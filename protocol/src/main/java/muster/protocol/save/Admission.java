@@ -32,6 +32,7 @@ public final class Admission {
 
   private static final int SMALL_BACKLOG_BYTES_PER_SECOND = 500;
   private static final long SMALL_BACKLOG_BURST_MILLIS = 30_000;
+
   /** Units gather for the sake of the uplink only once their receipts take this much of it. */
   private static final double FREE_RECEIPT_SHARE = 0.2;
 
@@ -156,7 +157,8 @@ public final class Admission {
     long excessMillis = placement.excessMillis(monitor.links(), 0, turn.millis());
     for (UnitSession session : sessions) {
       if (session.isBusy()) {
-        session.share.renew(shared, excessMillis, session.isKeptWaiting(), turn.millis(), session::send);
+        session.share.renew(
+            shared, excessMillis, session.isKeptWaiting(), turn.millis(), session::send);
       }
     }
   }
@@ -178,7 +180,11 @@ public final class Admission {
   private Credit sharedCredit(double addedBytesPerSecond, long waitMillis) {
     long receiptBytes = (long) RECEIPT_BYTES * ledger.roster().quorum().receipts() * busyUnits;
     // A quiet unit is busy with one record, and its gathering would save nothing.
-    double share = RECEIPT_BYTES * placement.batchesPerSecond(turn.millis()) * ledger.roster().quorum().receipts() / monitor.links().uplinkBytesPerSecond();
+    double share =
+        RECEIPT_BYTES
+            * placement.batchesPerSecond(turn.millis())
+            * ledger.roster().quorum().receipts()
+            / monitor.links().uplinkBytesPerSecond();
     double pressure = Math.clamp(share / FREE_RECEIPT_SHARE - 1, 0, 1);
     return new Credit(
         0,

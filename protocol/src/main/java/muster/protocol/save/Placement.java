@@ -94,7 +94,8 @@ final class Placement {
 
   /** What only busy units are quoted on top, since it is their moving that relieves a hub. */
   long excessMillis(LinkState links, double addedBytesPerSecond, long nowMillis) {
-    double coming = addedBytesPerSecond > 0 ? addedBytesPerSecond + promised.perSecond(nowMillis) : 0;
+    double coming =
+        addedBytesPerSecond > 0 ? addedBytesPerSecond + promised.perSecond(nowMillis) : 0;
     double free = clusterBytesPerSecond / (links.peers().size() + 1) * FREE_SHARES;
     double excess = bytes.perSecond(nowMillis) + coming - free;
     return (long) Math.clamp(MILLIS_FOR_EACH_EXCESS_BYTE_A_SECOND * excess, 0, MAX_EXCESS_MILLIS);

@@ -1,10 +1,10 @@
 package muster.protocol.save;
 
-import muster.protocol.wire.UnitMessage.Hello;
 import java.util.function.Consumer;
 import muster.proof.log.Run;
 import muster.protocol.wire.HubMessage.Credit;
 import muster.protocol.wire.UnitMessage.Append;
+import muster.protocol.wire.UnitMessage.Hello;
 import muster.transport.flow.RateMeter;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +100,8 @@ final class UnitShare {
   }
 
   /** Sends the unit its credit, if what it was last told is well off. */
-  void renew(Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
+  void renew(
+      Credit shared, long excessMillis, boolean held, long nowMillis, Consumer<Credit> send) {
     long patienceMillis = Math.max(shared.patienceMillis(), held ? HELD_PATIENCE_MILLIS : 0);
     boolean busy = made.perSecond(nowMillis) >= Hello.BUSY_BYTES_PER_SECOND;
     Credit next =

@@ -147,7 +147,11 @@ final class Failover {
     if (active != null && active.window.isCrowded()) {
       return Math.min(nextMillis, dueMillis);
     }
-    if (active != null && quotes.isDue(active.window.saveMillisInUse(now.millis()), writing.isBusy(now.millis()), now.millis())) {
+    if (active != null
+        && quotes.isDue(
+            active.window.saveMillisInUse(now.millis()),
+            writing.isBusy(now.millis()),
+            now.millis())) {
       askForQuotes(now);
     }
     if (now.millis() >= homeAtMillis) {
@@ -265,7 +269,8 @@ final class Failover {
     }
     long saveMillis = active.window.saveMillis();
     if (writing.isBusy(nowMillis)) {
-      return other.window.saveMillis() + (isHome(other) ? 0 : BUSY_MARGIN_MILLIS + saveMillis / 20) <= saveMillis;
+      return other.window.saveMillis() + (isHome(other) ? 0 : BUSY_MARGIN_MILLIS + saveMillis / 20)
+          <= saveMillis;
     }
     return QuoteRound.isWorthMoving(saveMillis, other.window.saveMillis())
         || (isHome(other) && other.window.saveMillis() <= saveMillis + HOME_MARGIN_MILLIS);

@@ -36,8 +36,8 @@ final class HubSession {
   /** Where saves have gone on in spite of a hub's gap, the next has this long to do so too. */
   private static final long NEEDLESS_FILL_WAIT_MILLIS = 2_000;
 
-  /** So many fill several packets, and leave this soon unless the hub has asked for fewer batches. */
-  private static final int EARLY_RECORDS = 4;
+  /** Records that fill two packets leave this soon unless the hub has asked for fewer batches. */
+  private static final int EARLY_BYTES = 2_800;
 
   private static final long EARLY_MILLIS = 7;
 
@@ -76,6 +76,7 @@ final class HubSession {
 
   private long fillAtMillis = -NEVER;
   private long unheardSinceMillis = NEVER;
+  private int recordBytes;
   private long fillFrom;
   private long fillTo;
   private long fillWaitMillis;
@@ -243,7 +244,9 @@ final class HubSession {
 
   private long gatherMillis(long records) {
     long millis = window.gatherMillis();
-    return millis == Batching.UNIT_MILLIS && records >= EARLY_RECORDS ? EARLY_MILLIS : millis;
+    return millis == Batching.UNIT_MILLIS && records * recordBytes >= EARLY_BYTES
+        ? EARLY_MILLIS
+        : millis;
   }
 
   private boolean maySend() {
@@ -279,6 +282,8 @@ final class HubSession {
       return;
     }
     runEnd = run.end();
+    recordBytes =
+        run.records().stream().mapToInt(FieldRecord::encodedSize).sum() / run.records().size();
     sent = Math.max(sent, runEnd);
     window.sent(runEnd, run.byteSize(), now.millis());
     headAtMillis = now.millis();

@@ -86,7 +86,11 @@ final class QuoteRound {
     double recentRounds = rounds.perSecond(nowMillis) * ROUNDS_MEMORY_MILLIS / 1000;
     if (borneMillis > temper * PATIENCE_MILLIS * StrictMath.pow(4, recentRounds)) {
       settledAtMillis = nowMillis;
-    } else if (saveMillis <= CONTENT_MILLIS || nowMillis < Math.min(againAtMillis, busy && saveMillis > BUSY_CONTENT_MILLIS ? busyAgainAtMillis : SendWindow.NEVER)) {
+    } else if (saveMillis <= CONTENT_MILLIS
+        || nowMillis
+            < Math.min(
+                againAtMillis,
+                busy && saveMillis > BUSY_CONTENT_MILLIS ? busyAgainAtMillis : SendWindow.NEVER)) {
       return false;
     }
     rounds.add(1, nowMillis);
@@ -99,7 +103,8 @@ final class QuoteRound {
     checkedAtMillis = nowMillis;
     borneMillis = 0;
     temper = jitter.nextDouble(0.5, 1.5);
-    busyAgainAtMillis = nowMillis + (long) (temper * MIN_BUSY_PAUSE_MILLIS) + (nowMillis - settledAtMillis);
+    busyAgainAtMillis =
+        nowMillis + (long) (temper * MIN_BUSY_PAUSE_MILLIS) + (nowMillis - settledAtMillis);
     againAtMillis = nowMillis + MIN_PAUSE_MILLIS + (nowMillis - settledAtMillis);
   }
 }

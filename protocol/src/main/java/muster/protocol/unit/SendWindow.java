@@ -261,8 +261,8 @@ final class SendWindow {
   /** How long records may wait at any hub, over a link like this one. */
   long leastWaitMillis() {
     long bySaves = quickestSaveMillis == NEVER ? 0 : quickestSaveMillis * 5 / 2;
-    long byDistance = roundTripMillis == NEVER ? 0 : 3 * roundTripMillis;
-    return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, 3 * byDistance));
+    long byDistance = roundTripMillis == NEVER ? 0 : 6 * roundTripMillis;
+    return Math.max(MIN_WAIT_MILLIS, Math.clamp(bySaves, byDistance, byDistance * 3 / 2));
   }
 
   long patienceMillis() {
