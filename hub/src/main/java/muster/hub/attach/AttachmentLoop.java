@@ -30,7 +30,6 @@ import muster.protocol.attach.AttachmentHost;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareDisk;
 import muster.protocol.node.Event;
-import muster.protocol.replica.DamagedException;
 import muster.protocol.share.Attached;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.AttachmentMessage;
@@ -246,14 +245,7 @@ public final class AttachmentLoop implements AutoCloseable {
 
     @Override
     public boolean holds(Attached attached) {
-      long at = attached.position();
-      try {
-        return view().holdings().branches(attached.unit()).stream()
-            .anyMatch(branch ->
-                at < branch.size() && attached.isIn(branch.read(at, at + 1, 1).getFirst()));
-      } catch (DamagedException _) {
-        return false;
-      }
+      return attached.isIn(view().holdings());
     }
 
     @Override

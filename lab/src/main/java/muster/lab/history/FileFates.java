@@ -48,12 +48,15 @@ public final class FileFates {
         .mapToLong(each -> each.getValue() - attached.getOrDefault(each.getKey(), each.getValue()));
   }
 
-  void check(Conditions conditions, Violations violations) {
+  void checkReadBack(Conditions conditions, Violations violations) {
     saved.forEach((owner, atMillis) -> {
       if (!readBack.containsKey(owner) && conditions.copiesSurvive()) {
         violations.add(Violation.Kind.LOST, atMillis, owner + " was saved, and not read back");
       }
     });
+  }
+
+  void checkSaved(Conditions conditions, Violations violations) {
     attached.forEach((owner, atMillis) -> {
       if (!saved.containsKey(owner)
           && conditions.units().get(owner.unit).mustSave()

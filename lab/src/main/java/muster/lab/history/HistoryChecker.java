@@ -24,9 +24,13 @@ public final class HistoryChecker {
     ReadChecks reads = new ReadChecks(cluster, ledger, source, conditions, violations);
     histories.forEach(reads::check);
     long lost = new EndChecks(histories, ledger, source, conditions, violations).check();
-    new FileFates(
-            all(histories, Observation.OfFile.class), all(histories, Observation.Opened.class))
-        .check(conditions, violations);
+    FileFates files =
+        new FileFates(
+            all(histories, Observation.OfFile.class), all(histories, Observation.Opened.class));
+    files.checkSaved(conditions, violations);
+    if (!histories.getFirst().origin().links().equals("simulated")) {
+      files.checkReadBack(conditions, violations);
+    }
     return new Judgement(violations.list(), lost, reads.tally(histories), ledger);
   }
 

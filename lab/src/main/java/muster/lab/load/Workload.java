@@ -186,12 +186,12 @@ public final class Workload implements RecordSource {
   }
 
   /** By serial. Preloaded records have none. */
-  NavigableMap<Integer, Attachment> attachments(int unit) {
+  public NavigableMap<Integer, Attachment> attachments(int unit) {
     return attachments.isEmpty() ? Collections.emptyNavigableMap() : attachments.get(unit);
   }
 
   /** The content of a record's attachment, which is empty if it has none. */
-  byte[] file(int unit, int serial) {
+  public byte[] file(int unit, int serial) {
     SplittableRandom random = Draws.RECORD.stream(scenario.seed(), unit, serial);
     Scenario.Kind kind = drawKind(random);
     byte[] file = new byte[drawSize(kind.minFileBytes(), kind.maxFileBytes(), random)];

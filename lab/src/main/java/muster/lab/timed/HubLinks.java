@@ -12,8 +12,10 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.protocol.attach.AttachmentNode;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
@@ -98,6 +100,14 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     port.close();
   }
 
+  void toPeer(int hub, AttachmentMessage message) {
+    send(peers.get(hub), message, message.trafficClass(Wire.encode(message).length));
+  }
+
+  boolean reaches(int hub) {
+    return peers.containsKey(hub);
+  }
+
   LinkState state() {
     return mesh.state();
   }
@@ -171,6 +181,9 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
         replaced.close();
       }
       program.post(new Event.PeerUp(index));
+      if (program.shares != null) {
+        program.shares.run(node -> node.linkChanged(index));
+      }
     } else {
       sessions.put(conduit, ++lastSession);
       units.put(lastSession, conduit);
@@ -199,7 +212,11 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
   private void received(Conduit conduit, byte[] frame) {
     Message message = site.setting.messages().decode(frame);
     Long session = sessions.get(conduit);
-    if (session != null) {
+    VirtualShares shares = program.shares;
+    if (shares != null && message instanceof AttachmentMessage about) {
+      site.trace.count(session == null ? "shares_in_bytes" : "uploads_in_bytes", frame.length);
+      computer.later(computer.nanos(), () -> shares.run(node -> deliver(node, conduit, about)));
+    } else if (session != null) {
       List<Run> runs = message instanceof UnitMessage.Append it ? List.of(it.run()) : List.of();
       site.trace.received(runs);
       site.trace.count("unit_hellos", message instanceof UnitMessage.Hello ? 1 : 0);
@@ -211,6 +228,16 @@ final class HubLinks implements VirtualPort.Owner, Mesh.Listener {
     } else {
       site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
       program.loop.run(() -> fromPeer(conduit, message));
+    }
+  }
+
+  private void deliver(AttachmentNode node, Conduit conduit, AttachmentMessage message) {
+    int index = conduit.peer.id.index();
+    if (message instanceof AttachmentMessage.OfUnit ofUnit) {
+      node.fromUnit(
+          site.setting.unitId(index), ofUnit, reply -> send(conduit, reply, TrafficClass.CONTROL));
+    } else {
+      node.fromHub(index, message);
     }
   }
 

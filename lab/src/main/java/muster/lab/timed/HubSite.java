@@ -33,6 +33,7 @@ final class HubSite extends Site<VirtualReplica.Image> {
   final HubClients clients;
   private final Liar liar;
   private VirtualReplica.Image disk;
+  private MemoryShareDisk shareDisk = new MemoryShareDisk();
   private @Nullable Program program;
 
   /**
@@ -74,6 +75,8 @@ final class HubSite extends Site<VirtualReplica.Image> {
   @Override
   void start(VirtualReplica.Image image, boolean restored) {
     disk = image.copy();
+    shareDisk = restored ? new MemoryShareDisk() : shareDisk;
+    shareDisk.cutPower(computer.random);
     liar.tell(Lies.of(computer.state().lies()));
     computer.later(
         computer.nanos() + BOOT_NANOS + computer.random.nextLong(100 * Computer.MILLI),
@@ -107,6 +110,10 @@ final class HubSite extends Site<VirtualReplica.Image> {
         new Alarm(computer, () -> loop.run(() -> handle(new Event.Tick(links.state()))));
     private final VirtualProver prover = new VirtualProver(computer, this::post);
     private final Processor.Worker donor = computer.processor.newWorker();
+    final @Nullable VirtualShares shares =
+        setting.scenario().hasAttachments()
+            ? new VirtualShares(computer, setting, links, shareDisk)
+            : null;
     private final Donor answers;
     private final Node node;
     private boolean readWaited;
@@ -172,6 +179,9 @@ final class HubSite extends Site<VirtualReplica.Image> {
 
     private void publish(HubView view) {
       trace.see(view);
+      if (shares != null) {
+        shares.see(view);
+      }
       prover.publish(view);
       clients.connect(prover);
     }

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import muster.proof.roster.HubInfo;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
+import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Circuit;
@@ -123,6 +124,7 @@ final class UnitLinks implements VirtualPort.Owner {
   }
 
   private static void send(Conduit conduit, Message message) {
-    conduit.send(TrafficClass.CONTROL, Wire.encode(message), true);
+    boolean part = message instanceof AttachmentMessage.UploadPart;
+    conduit.send(part ? TrafficClass.BULK : TrafficClass.CONTROL, Wire.encode(message), !part);
   }
 }

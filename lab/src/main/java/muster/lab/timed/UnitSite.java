@@ -5,9 +5,11 @@ import muster.lab.load.UnitJournal;
 import muster.lab.load.Workload;
 import muster.lab.scenario.NodeState;
 import muster.proof.log.Entry;
+import muster.proof.log.RecordId;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.unit.UnitNode;
+import muster.protocol.wire.AttachmentMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +43,7 @@ final class UnitSite extends Site<VirtualOutbox> {
   /** Whether it has nothing left that the cluster is bound to save. */
   boolean settled() {
     return program == null
-        || program.journal.isSaved(outbox.appended())
+        || (program.journal.isSaved(outbox.appended()) && program.uploads.allSaved())
         || !setting.script().conditions().units().get(index).mustSave();
   }
 
@@ -92,6 +94,7 @@ final class UnitSite extends Site<VirtualOutbox> {
     private final Alarm syncer = new Alarm(computer, this::sync);
     private final UnitNode node =
         new UnitNode(setting.keyOf(computer.id), setting.roster(), outbox, setting.unitChecks());
+    final VirtualUploads uploads = new VirtualUploads(computer, setting, node, links, this::handle);
     private long askHubsUntilNanos;
 
     Program(boolean restored) {
@@ -113,7 +116,9 @@ final class UnitSite extends Site<VirtualOutbox> {
       int planned = workload.planned(index);
       for (; nextSerial < planned && dueNanos() <= computer.nanos(); nextSerial++) {
         if (!computer.state().diskFull()) {
-          journal.made(nextSerial, outbox.append(nextSerial), computer.nowMillis());
+          RecordId id = outbox.append(nextSerial);
+          journal.made(nextSerial, id, computer.nowMillis());
+          uploads.made(nextSerial, id);
         }
       }
       long unsynced = outbox.appended() - outbox.queued().size();
@@ -142,6 +147,10 @@ final class UnitSite extends Site<VirtualOutbox> {
     }
 
     private void handle(UnitEvent event) {
+      if (event instanceof UnitEvent.Received(long _, AttachmentMessage message)) {
+        uploads.receive(message);
+        return;
+      }
       for (UnitEffect effect : node.handle(event, computer.now())) {
         switch (effect) {
           case UnitEffect.Report report -> journal.progressed(report.progress());

@@ -22,10 +22,11 @@ class FileFatesTest {
             .map(step -> new OfFile(5, 0, 7, step))
             .toList();
     Violations violations = new Violations();
-    new FileFates(seen, List.of())
-        .check(
-            new Conditions(List.of(Conditions.Unit.HEALTHY), List.of(), Spans.NEVER, true),
-            violations);
+    FileFates files = new FileFates(seen, List.of());
+    Conditions sound =
+        new Conditions(List.of(Conditions.Unit.HEALTHY), List.of(), Spans.NEVER, true);
+    files.checkSaved(sound, violations);
+    files.checkReadBack(sound, violations);
     return violations.list().stream().map(Violation::kind).toList();
   }
 }

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import muster.proof.codec.Bytes;
@@ -50,6 +51,9 @@ public final class Uploader {
     final Attached attached;
     long taken;
     long sent;
+
+    /** Whether the hub has said where to go on from. */
+    boolean begun;
 
     Sending(Attached attached) {
       this.attached = attached;
@@ -137,7 +141,7 @@ public final class Uploader {
       return;
     }
     switch (message) {
-      case UploadTaken taken -> sendMore(id, upload, taken.bytes(), nowMillis);
+      case UploadTaken taken -> taken(upload, taken.bytes(), nowMillis);
       case UploadSaved saved when saved.receipts().save(upload.attached, roster, id) -> {
         uploads.remove(id);
         postponed.keySet().removeIf(upload.attached::sharesWith);
@@ -150,9 +154,12 @@ public final class Uploader {
       case UploadRefused refused -> postpone(id, upload, refused.reason(), nowMillis);
       default -> postpone(id, upload, "the hub's receipts do not count", nowMillis);
     }
+    List.copyOf(uploads.entrySet())
+        .forEach(each -> sendMore(each.getKey(), each.getValue(), nowMillis));
   }
 
-  private void sendMore(long id, Sending upload, long takenBytes, long nowMillis) {
+  private void taken(Sending upload, long takenBytes, long nowMillis) {
+    upload.begun = true;
     Attachment file = upload.attached.file();
     upload.taken = Math.clamp(takenBytes, upload.taken, file.size());
     upload.sent = Math.max(upload.sent, upload.taken);
@@ -160,7 +167,15 @@ public final class Uploader {
       furthest.put(file.hash(), upload.taken);
       movedAtMillis = nowMillis;
     }
-    while (upload.sent < Math.min(file.size(), upload.taken + AttachmentMessage.WINDOW_BYTES)) {
+  }
+
+  /** All uploads have one window, which the oldest fills first, so that files finish one by one. */
+  private void sendMore(long id, Sending upload, long nowMillis) {
+    Attachment file = upload.attached.file();
+    while (upload.begun
+        && upload.sent < file.size()
+        && uploads.values().stream().mapToLong(each -> each.sent - each.taken).sum()
+            < AttachmentMessage.WINDOW_BYTES) {
       int length = (int) Math.min(AttachmentMessage.PART_BYTES, file.size() - upload.sent);
       byte[] part = source.read(file, upload.sent, length);
       if (part == null) {

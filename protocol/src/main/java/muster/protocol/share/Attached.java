@@ -4,6 +4,8 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.protocol.replica.DamagedException;
+import muster.protocol.view.Holdings;
 
 /** An attachment, with the place and the kind of a record that names it. */
 public record Attached(long unit, long position, String kind, Attachment file) {
@@ -25,6 +27,17 @@ public record Attached(long unit, long position, String kind, Attachment file) {
 
   public boolean isIn(FieldRecord record) {
     return record.details().attachments().contains(file) && record.kind().equals(kind);
+  }
+
+  /** It may wait for the disk. */
+  public boolean isIn(Holdings held) {
+    try {
+      return held.branches(unit).stream()
+          .anyMatch(branch ->
+              position < branch.size() && isIn(branch.read(position, position + 1, 1).getFirst()));
+    } catch (DamagedException _) {
+      return false;
+    }
   }
 
   /** The name of its shares, if it is coded in that epoch. */

@@ -20,7 +20,7 @@ public sealed interface AttachmentMessage extends Message {
   int PART_TAG = 65;
   int PART_BYTES = 16 << 10;
 
-  /** How far a unit may send beyond what its hub has taken of one file. */
+  /** How far a unit may send beyond what its hub has taken. */
   int WINDOW_BYTES = 16 * PART_BYTES;
 
   /** The asker's name for an upload or a request. An upload's is the nonce of its receipts. */

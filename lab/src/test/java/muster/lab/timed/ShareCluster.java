@@ -1,4 +1,4 @@
-package muster.protocol.attach;
+package muster.lab.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +25,9 @@ import muster.proof.log.Attachment;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.protocol.attach.AttachmentHost;
+import muster.protocol.attach.AttachmentNode;
+import muster.protocol.attach.Uploader;
 import muster.protocol.share.Attached;
 import muster.protocol.stripe.Grid;
 import muster.protocol.wire.AttachmentMessage;

@@ -1,4 +1,4 @@
-package muster.protocol.attach;
+package muster.lab.timed;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import muster.protocol.attach.ShareDisk;
 import muster.protocol.share.ShareName;
 import org.jspecify.annotations.Nullable;
 
+/** A hub's shares and drafts, in memory. */
 final class MemoryShareDisk implements ShareDisk {
   final TreeMap<ShareName, byte[]> shares = new TreeMap<>();
   final TreeMap<String, byte[]> drafts = new TreeMap<>();

@@ -1,4 +1,4 @@
-package muster.protocol.attach;
+package muster.lab.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

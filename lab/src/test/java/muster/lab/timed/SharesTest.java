@@ -1,4 +1,4 @@
-package muster.protocol.attach;
+package muster.lab.timed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
+import muster.protocol.attach.AttachmentNode;
+import muster.protocol.attach.ShareSample;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.ShareName;
