@@ -228,7 +228,8 @@ final class Sender {
                 && !endpoint.uplink.isBelowFirstGuess()
             ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
             : 0;
-    return parity.isWorthAGroup(guarded, livePackets, nowMicros)
+    return (guarded || turn != TrafficClass.BULK)
+        && parity.isWorthAGroup(guarded, livePackets, nowMicros)
         && endpoint.hasRoomForParity()
         && outward.usualMillis() < QUEUE_MILLIS + 2 * outward.jitterMillis()
         && !window.isLossHeavy();

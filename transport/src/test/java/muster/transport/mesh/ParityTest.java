@@ -40,6 +40,21 @@ class ParityTest {
     assertThat(outcome.lateShare()).isLessThan(0.008);
   }
 
+  @Test
+  void aUnitsBulkDoesNotLengthenTheParityOfItsSmallBatches() {
+    Cluster line = new Cluster(2, false);
+    Outcome outcome =
+        play(
+            line,
+            0.01,
+            () -> {
+              send(line, TrafficClass.CONTROL, 100, true);
+              send(line, TrafficClass.BULK, 5_000, false);
+            });
+
+    assertThat(outcome.extraBytesShare()).isLessThan(0.05);
+  }
+
   @ParameterizedTest
   @CsvSource({"7000", "20000"})
   void liveRecordsOnABusyPathSeldomWaitForAResend(int bytes) {
