@@ -39,12 +39,6 @@ final class Sender {
   private final CongestionWindow window;
   private final ParityPlan parity;
   private final UplinkRate.Path uplinkPath = new UplinkRate.Path();
-
-  /** For a race: an empty packet this long after live records, and parity for small control. */
-  private static final int TAIL_MICROS = Integer.getInteger("muster.tail", 0);
-
-  private static final boolean DUPLICATES = Boolean.getBoolean("muster.duplicates");
-  private long tailAtMicros = Long.MAX_VALUE;
   long deliveredBytes;
   private long lastNumber;
   private long statusAtMicros;
@@ -132,7 +126,6 @@ final class Sender {
         last = piece;
         endpoint.tally.add(again ? Tally.RESENT_BYTES : each.rank, piece.length);
         // A second loss would cost every proof at the other hub one more round trip.
-        guarded |= DUPLICATES && each == TrafficClass.CONTROL && piece.length < 500;
         guarded |= piece.message.guarded || (again && each != TrafficClass.BULK);
       }
     }
@@ -141,9 +134,6 @@ final class Sender {
       joinGroup(out, from, guarded, nowMicros);
     }
     int bytes = finish(out, turn, true);
-    if (TAIL_MICROS > 0 && last != null && last.message.trafficClass == TrafficClass.LIVE) {
-      tailAtMicros = nowMicros + TAIL_MICROS;
-    }
     flight.add(lastNumber, bytes, first, nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
@@ -163,12 +153,12 @@ final class Sender {
   }
 
   long dueAtMicros() {
-    return Math.min(Math.min(tailAtMicros, flight.dueAtMicros()), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+    return Math.min(flight.dueAtMicros(), Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
   }
 
   /** Sends an acknowledgment by itself, if one is due and no other packet has carried it. */
   void sendAck(long nowMicros) {
-    if (nowMicros >= Math.min(tailAtMicros, arrivals.dueAtMicros())) {
+    if (nowMicros >= arrivals.dueAtMicros()) {
       if (parity.hasBegun() && parity.ends(false, false, nowMicros)) {
         sendParity(nowMicros);
       }
@@ -368,7 +358,6 @@ final class Sender {
   }
 
   private int seal(ByteBuffer out) {
-    tailAtMicros = Long.MAX_VALUE;
     out.flip().putInt(0, setup.protection().circuitId()).putInt(Integer.BYTES, (int) ++lastNumber);
     setup.protection().seal(out, lastNumber);
     return out.limit();
