@@ -36,7 +36,7 @@ two in a row matter. Those come in two ways, and each has a cheap cure:
 - A bundle is lost on its way to a relay, and again after it. So that first hop has parity. It carries a
   small share of the bytes.
 
-The race is in [broadcast.md](broadcast.md).
+The race is in [broadcast.md](broadcast.md). The busiest paths have [since been given parity](mending-losses.md).
 
 ## What failed
 
