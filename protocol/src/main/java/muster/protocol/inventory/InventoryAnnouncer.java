@@ -171,7 +171,7 @@ public final class InventoryAnnouncer {
     int prompted = 0;
     int answered = 0;
     for (Peer peer : peers.all()) {
-      boolean asks = requests.asksNow(peer);
+      boolean asks = requests.asksNow(peer) && !inventorySchedule.fills(peer);
       boolean answers = requests.answersNow(peer);
       boolean prompts = asks && needsEcho(peer);
       if (peer.greeted() && (round || answers || prompts) && turn.millis() >= freeAtMillis(peer)) {

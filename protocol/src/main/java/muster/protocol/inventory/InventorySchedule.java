@@ -70,6 +70,11 @@ final class InventorySchedule {
     return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
+  /** Whether rounds already bring as many reports as the way to that peer has room for. */
+  boolean fills(Peer peer) {
+    return turn.millis() < activeUntilMillis && monitor.spacingMillis(peer) > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
+  }
+
   /** Whether a peer that had a report of its own at that time can do without this round. */
   boolean spares(long reportedAtMillis) {
     return turn.millis() - reportedAtMillis < intervalMillis;
