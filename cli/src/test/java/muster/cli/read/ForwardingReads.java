@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import muster.client.read.ApiException;
@@ -72,7 +73,12 @@ class ForwardingReads implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public byte @Nullable [] patch(Hash base, Hash wanted) {
+return honest.patch(base, wanted);
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     return honest.proof(hash);
   }
 

@@ -37,9 +37,7 @@ public interface Reads {
   byte[] proof(Hash hash) throws ApiException;
 
   /** A {@code ProofPatch} between two proofs that readings included; null if either is gone. */
-  default byte @Nullable [] patch(Hash base, Hash wanted) {
-    return null;
-  }
+  byte @Nullable [] patch(Hash base, Hash wanted);
 
   HubStatus status(boolean withUnits) throws ApiException, InterruptedException;
 

@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -48,7 +49,12 @@ class StartingHub implements Reads {
   }
 
   @Override
-  public byte[] proof(Hash hash) throws ApiException {
+public byte @Nullable [] patch(Hash base, Hash wanted) {
+return null;
+}
+
+@Override
+public byte[] proof(Hash hash) throws ApiException {
     throw starting();
   }
 
