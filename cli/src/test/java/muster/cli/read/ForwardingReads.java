@@ -1,6 +1,5 @@
 package muster.cli.read;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import muster.client.read.ApiException;
@@ -15,6 +14,7 @@ import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /** An honest hub's reads, for a test to bend one of. */
 class ForwardingReads implements Reads {
@@ -73,12 +73,12 @@ class ForwardingReads implements Reads {
   }
 
   @Override
-public byte @Nullable [] patch(Hash base, Hash wanted) {
-return honest.patch(base, wanted);
-}
+  public byte @Nullable [] patch(Hash base, Hash wanted) {
+    return honest.patch(base, wanted);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     return honest.proof(hash);
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.api;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
@@ -14,6 +13,7 @@ import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.protocol.replica.Branch;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses every read with 503, which shows that a request got past the server's own checks. */
 class StartingHub implements Reads {
@@ -49,12 +49,12 @@ class StartingHub implements Reads {
   }
 
   @Override
-public byte @Nullable [] patch(Hash base, Hash wanted) {
-return null;
-}
+  public byte @Nullable [] patch(Hash base, Hash wanted) {
+    return null;
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     throw starting();
   }
 

@@ -68,12 +68,12 @@ public final class LyingReads implements Reads {
   }
 
   @Override
-public byte @Nullable [] patch(Hash base, Hash wanted) {
-return real.patch(base, wanted);
-}
+  public byte @Nullable [] patch(Hash base, Hash wanted) {
+    return real.patch(base, wanted);
+  }
 
-@Override
-public byte[] proof(Hash hash) throws ApiException {
+  @Override
+  public byte[] proof(Hash hash) throws ApiException {
     return real.proof(hash);
   }
 

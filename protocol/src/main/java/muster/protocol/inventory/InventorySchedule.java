@@ -72,7 +72,9 @@ final class InventorySchedule {
 
   /** Whether rounds already bring as many reports as the way to that peer has room for. */
   boolean fills(Peer peer) {
-    return turn.millis() < activeUntilMillis && monitor.spacingMillis(peer) > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
+    return turn.millis() < activeUntilMillis
+        && monitor.spacingMillis(peer)
+            > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
   }
 
   /** Whether a peer that had a report of its own at that time can do without this round. */
