@@ -21,6 +21,6 @@ were `complete`. Each hub used 0.8 ms of CPU for each record, so about 0.8 of a 
 So hubs that are short of CPU fall behind and then save everything, as in any overload. That the real machines were this much slower is inferred from the median, and was not measured.
 The simulator leaves out TLS, HTTP and the checking of proofs, which are about 1 MB each.
 
-**Why it stays.** The only cure is to spend less CPU on each unit, and no such work was done. With four cores the same scenario [kept up](../past-measurements.md#more-hubs-and-more-units), on an earlier build.
+**Why it stays.** Proofs and inventories now [cost what changed](../sparse-frontiers.md), but the simulator still charges a proof by its bytes, and 60 cold machines have not been run again. With four cores the same scenario [kept up](../past-measurements.md#more-hubs-and-more-units), on an earlier build.
 
 **Test.** `ManyUnitsTest`, expected to fail. It is the fourth row.
