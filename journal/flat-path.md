@@ -141,6 +141,14 @@ inventories, donors and receipts saw after each step. The rewrite passed both at
 The rules did not change, and `LazyCheckModel` already lets a check come at any time, which covers every `CheckPlan`. It gained three flaws that mutable state invites: taking a late verdict for the newest head,
 showing a log as soon as it is cut back, and signing for a head that is kept but not synced. Each gives a counterexample.
 
+Seven rules were then broken in the real code, one at a time. Three breaks went unnoticed: not comparing a stored head's signature (the tests spoiled only its time),
+listing a run that was cut off before its sync, and dropping unchecked runs from the listing at a change of the roster. `UncheckedRunsTest` now fails for each.
+
+The fault simulator runs the real intake and store, so it has the new path. Seeds 41,001 to 41,150, 42,001 to 42,200 and 43,001 to 43,400 passed, on three successive builds. In the last 400, hubs stored 271 bad heads and cut a log back 220
+times, and 42 starts found a bad seal. Its load is too light for aimed rounds of fresh reads, which only `LivePathTest`, the timed simulator and real hubs have run.
+
+One assertion changed. `IntakeTest.onceAnEarlyRunProvesSpoiledTheOthersArePulledToo` counted two parked spans, and now expects exactly `[1, 3)`, since runs that meet are joined.
+
 ## What is left
 
 `muster scenario one-hub` at peak with 20 ms flights, at 7d403b96, took 53 and 58 µs and 6.8 kB a record in two profiled runs. **So 38 µs and 4 kB are missed.**

@@ -1,5 +1,6 @@
 package muster.hub.intake;
 
+import muster.proof.roster.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -150,6 +151,43 @@ class UncheckedRunsTest {
     pushAndSync(spoiled(2, 3));
 
     assertThat(listed()).isEqualTo(2);
+  }
+
+  @Test
+  void aStoredHeadThatDiffersOnlyInItsSignatureDoesNotStandForTheTrueOne() {
+    Head head = valid(1, 2).head();
+    Head noisy = new Head(UNIT, 2, head.root(), 0, Signature.of(new byte[Signature.BYTES]));
+
+    pushAndSync(new Run(1, null, records(1, 2), Seal.of(noisy)));
+
+    assertThat(List.of(noisy, head)).map(ledger::hasSyncedUnchecked).containsExactly(true, false);
+  }
+
+  @Test
+  void runsThatAreCutOffBeforeTheirSyncAreNeverListed() {
+    intake.push(valid(1, 2));
+    intake.push(forged(2, 9));
+    store.commitAll();
+    long forgedMark = store.mark();
+    checkRound();
+    intake.push(valid(2, 3));
+
+    ledger.synced(forgedMark);
+
+    assertThat(List.of(shown(), listed())).containsOnly(2L);
+  }
+
+  @Test
+  void uncheckedRunsStayListedAcrossAChangeOfTheRoster() {
+    pushAndSync(valid(1, 3));
+    assertThat(listed()).isEqualTo(3);
+    Roster next = ROSTER.applyAll(List.of(new RosterChange.SetMaxAge(60_000).toRecord(0)));
+    Head head = Head.sign(ROSTER.cluster(), PLAN.keyOf(ClusterPlan.AUTHORITY), next.entry(), 0);
+
+    pushAndSync(new Run(0, null, next.records(), Seal.of(head)));
+
+    assertThat(ledger.stored().roster().entry()).isEqualTo(next.entry());
+    assertThat(List.of(shown(), listed())).containsExactly(1L, 3L);
   }
 
   @Test
