@@ -151,7 +151,9 @@ One assertion changed. `IntakeTest.onceAnEarlyRunProvesSpoiledTheOthersArePulled
 
 ## What is left
 
-`muster scenario one-hub` at peak with 20 ms flights, at 7d403b96, took 53 and 58 µs and 6.8 kB a record in two profiled runs. **So 38 µs and 4 kB are missed.**
+One whole run of `peak.json` on 60 machines, at 9693b572, took 52 µs and 7.9 kB a record, with shorter flights than before and commits still 10 ms apart. **So 38 µs and 4 kB are missed.**
+
+`muster scenario one-hub` at peak with 20 ms flights, at 7d403b96, took 53 and 58 µs and 6.8 kB a record in two profiled runs.
 That hub signed for every bundle, and committed every 10 ms.
 
 | Of the 53 µs | µs | kB | |
@@ -167,8 +169,8 @@ That hub signed for every bundle, and committed every 10 ms.
 Node, packets and commits are 34 µs there, against the 30 that we had set as the test of the design. The walk from a bundle to the
 commit's buffer is only about 5 of them. The rest is paid for each packet, receipt and sync, which no layout of records changes.
 
-With 10,000 units at the same rate that hub took 60 and 75 µs and 9 to 10 kB, and paused for 75 to 95 ms of each second. About 300 MB is live, so the collector marks without rest.
-Some work still grows with all units: the copy of who has been heard, twice a second if anyone has, and the index's `Scope` for each new proof.
+With 10,000 units at the same rate that hub took 60 and 75 µs and 9 to 10 kB, and paused for 75 to 95 ms of each second. It lagged, and so signed few receipts or none. At half that rate 304 MB was live, of 352 MB of old space, and here concurrent marking alone took 4 µs.
+Some work still grows with all units: a start's checks, the copy of who has been heard, twice a second if anyone has, and the index's `Scope` for each new proof.
 
 ## Wrong guesses
 

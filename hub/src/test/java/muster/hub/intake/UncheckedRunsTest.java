@@ -1,6 +1,5 @@
 package muster.hub.intake;
 
-import muster.proof.roster.RosterChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import muster.proof.log.Op;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.intake.CheckPlan;
