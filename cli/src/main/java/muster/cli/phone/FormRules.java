@@ -32,7 +32,18 @@ final class FormRules {
   private static final Pattern QUESTION = Pattern.compile("\\$?\\{([^{}]+)}");
 
   /** What one record is to say. {@code files} has the names that the phone gave them. */
-  record Fact(String kind, String key, Op op, long timeMillis, String value, List<String> files) {}
+  record Fact(String kind, String key, Op op, long timeMillis, String value, List<String> files) {
+    Target target() {
+      return new Target(kind, key, op);
+    }
+
+    Fact noLaterThan(long millis) {
+      return new Fact(kind, key, op, Math.min(timeMillis, millis), value, files);
+    }
+  }
+
+  /** Records merge with those that have the same target. */
+  record Target(String kind, String key, Op op) {}
 
   /** {@code each}, {@code time} and {@code attach} are paths in the form. */
   private record Rule(
@@ -87,6 +98,12 @@ final class FormRules {
     return kindsByFile;
   }
 
+  /** When the form was finished, by the phone's clock, or now if it does not say. */
+  long finishedMillis(Element filled, long nowMillis) {
+    long finished = timeMillis(form.endTime(), filled, Long.MAX_VALUE);
+    return finished == Long.MAX_VALUE ? nowMillis : finished;
+  }
+
   List<Fact> facts(Element filled, long nowMillis) {
     Xml.tree(filled)
         .map(XForm::pathOf)
@@ -119,7 +136,7 @@ final class FormRules {
                   rule.kind,
                   key(rule, turn),
                   rule.op,
-                  timeMillis(rule, turn, nowMillis),
+                  timeMillis(rule.time, turn, nowMillis),
                   CanonicalJson.of(json),
                   files));
         }
@@ -211,8 +228,8 @@ final class FormRules {
   }
 
   /** A phone's clock may be years ahead, and its report would then outrank all later ones. */
-  private static long timeMillis(Rule rule, Element turn, long nowMillis) {
-    String time = rule.time == null ? "" : Xml.text(XForm.find(turn, rule.time));
+  private static long timeMillis(@Nullable String path, Element turn, long nowMillis) {
+    String time = path == null ? "" : Xml.text(XForm.find(turn, path));
     return time.isEmpty() ? nowMillis : Math.min(nowMillis, Times.ISO_UTC.millis(time));
   }
 

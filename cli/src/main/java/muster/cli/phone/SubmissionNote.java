@@ -3,27 +3,61 @@ package muster.cli.phone;
 import java.util.List;
 import java.util.Map;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 
 /**
- * What a unit wrote for a submission, so that a retry need write nothing and an edit can replace
- * it.
+ * What a unit wrote for one version of a submission, so that a retry need write nothing and an edit
+ * can replace it.
  *
- * @param name the id of the submission, or of the first one in its line of edits
  * @param xmlHash tells a retry from other answers under the same id
  * @param files the hash of each file that had come, by its name
  * @param replaced the records that these supersede
+ * @param records its own, and then any reports of others that it restated
  */
 record SubmissionNote(
-    String name,
+    String id,
+    Original original,
     String xmlHash,
     Map<String, String> files,
     List<Written> replaced,
     List<Written> records) {
-  record Written(String kind, String key, Op op, String name, String id) {
-    boolean isInSeriesOf(FormRules.Fact fact) {
-      return kind.equals(fact.kind()) && key.equals(fact.key()) && op == fact.op();
+  /**
+   * The first version, whose id and time all edits keep.
+   *
+   * @param clockAhead whether it was dated well after it arrived, so that its true time is unknown
+   */
+  record Original(String id, long timeMillis, boolean clockAhead) {}
+
+  /** Only a {@code set} has its value here. */
+  record Written(
+      String kind,
+      String key,
+      Op op,
+      String name,
+      long timeMillis,
+      String value,
+      String requestId,
+      String id) {
+    static Written of(FieldRecord record, RecordId id) {
+      return new Written(
+          record.kind(),
+          record.key(),
+          record.op(),
+          record.details().name(),
+          record.timeMillis(),
+          record.op() == Op.SET ? record.valueText() : "",
+          record.requestId(),
+          id.text());
+    }
+
+    FormRules.Target target() {
+      return new FormRules.Target(kind, key, op);
+    }
+
+    boolean isOf(Original original) {
+      return (name + "/").startsWith(original.id + "/");
     }
   }
 
@@ -33,6 +67,10 @@ record SubmissionNote(
         && otherFiles.entrySet().stream()
             .allMatch(
                 file -> files.getOrDefault(file.getKey(), file.getValue()).equals(file.getValue()));
+  }
+
+  List<Written> ownRecords() {
+    return records.stream().filter(record -> record.isOf(original)).toList();
   }
 
   /** The unit's log just after these records. */

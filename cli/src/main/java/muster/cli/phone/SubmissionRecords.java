@@ -2,12 +2,16 @@ package muster.cli.phone;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -22,9 +26,61 @@ final class SubmissionRecords {
    * @param requestId names the phone, and is numbered for each record. In a value, the phone would
    *     make equal reports differ.
    * @param files those that have come
-   * @param replaced the records of an earlier version of the submission
    */
   static List<FieldRecord> of(
+      List<FormRules.Fact> facts,
+      SubmissionNote note,
+      String requestId,
+      Map<String, Attachment> files,
+      SubmissionNotes notes)
+      throws IOException {
+    SubmissionNote.Original original = note.original();
+    Map<FormRules.Target, SubmissionNote.Written> others = new LinkedHashMap<>();
+    for (FormRules.Target target :
+        Stream.concat(
+                facts.stream().map(FormRules.Fact::target),
+                note.replaced().stream().map(SubmissionNote.Written::target))
+            .filter(each -> each.op() == Op.SET)
+            .distinct()
+            .toList()) {
+      SubmissionNote.Written other = notes.newestOther(target, original);
+      if (other != null) {
+        others.put(target, other);
+      }
+    }
+    List<FormRules.Fact> dated = new ArrayList<>();
+    for (FormRules.Fact each : facts) {
+      FormRules.Fact fact = each.noLaterThan(original.timeMillis());
+      SubmissionNote.Written other = others.get(fact.target());
+      if (other != null && (original.clockAhead() || other.timeMillis() <= fact.timeMillis())) {
+        others.remove(fact.target());
+      }
+      // If nobody knows which is newer, this one is last but older, which puts the key in doubt.
+      dated.add(
+          other != null && original.clockAhead() ? fact.noLaterThan(other.timeMillis() - 1) : fact);
+    }
+    List<FieldRecord> records = own(dated, original.id(), requestId, files, note.replaced());
+    others.values().forEach(other -> records.add(restated(other, requestId)));
+    return records;
+  }
+
+  /** A unit's last {@code set} is its value, so another phone's newer one must be said again. */
+  private static FieldRecord restated(SubmissionNote.Written report, String cause) {
+    String requestId =
+        report.requestId() + "/again-" + Long.toHexString(Hash.of(cause.getBytes(UTF_8)).w0());
+    return FieldRecord.of(
+            report.kind(),
+            report.key(),
+            Op.SET,
+            report.timeMillis(),
+            requestId,
+            List.of(),
+            report.value().getBytes(UTF_8),
+            new byte[0])
+        .with(Details.NONE.withName(report.name()));
+  }
+
+  private static List<FieldRecord> own(
       List<FormRules.Fact> facts,
       String name,
       String requestId,
@@ -42,7 +98,8 @@ final class SubmissionRecords {
     for (SubmissionNote.Written old : replaced) {
       int heir =
           IntStream.range(0, all.size())
-              .filter(i -> old.isInSeriesOf(all.get(i)) && old.name().equals(names.get(i)))
+              .filter(
+                  i -> old.target().equals(all.get(i).target()) && old.name().equals(names.get(i)))
               .findFirst()
               .orElse(-1);
       if (heir < 0 && old.op() == Op.ADD) {

@@ -1,17 +1,16 @@
 package muster.cli.phone;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.proof.codec.MalformedException.require;
 
 import io.netty.handler.codec.http.HttpRequest;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,23 +18,18 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.Lineage;
-import muster.client.outbox.Outbox.Span;
-import muster.client.read.ApiJson;
 import muster.client.read.Words;
 import muster.client.unit.Unit;
-import muster.hub.api.PrivateJson;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.w3c.dom.Element;
@@ -44,7 +38,8 @@ import org.w3c.dom.Element;
  * Writes each submission once, however often it comes, and says whether the phone may let it go.
  */
 final class Submissions {
-  private static final Pattern INSTANCE_ID = Pattern.compile("[!-~]{1,128}");
+  private static final Pattern INSTANCE_ID = Pattern.compile("[!-~&&[^/]]{1,128}");
+  private static final Duration CLOCK_SLACK = Duration.ofMinutes(10);
   private static final int CHUNK_BYTES = 64 << 10;
 
   /** Only so many submissions are in memory. The others wait on disk. */
@@ -57,19 +52,25 @@ final class Submissions {
   private record Queued(long from, long to, int missingFiles) {}
 
   private record Filled(
-      String phone, String id, String editOf, Hash xmlHash, List<FormRules.Fact> facts) {}
+      String phone,
+      String id,
+      String editOf,
+      SubmissionNote.Original asOriginal,
+      Hash xmlHash,
+      List<FormRules.Fact> facts) {}
 
   private final Unit unit;
   private final FormFolder forms;
-  private final Path notes;
+  private final SubmissionNotes notes;
   private final Path scratch;
+  private final Lock appending = new ReentrantLock();
   private final Semaphore inMemory = new Semaphore(AT_ONCE, true);
   private final List<ReentrantLock> locks = Stream.generate(ReentrantLock::new).limit(256).toList();
 
   Submissions(Unit unit, FormFolder forms, Path folder) throws IOException {
     this.unit = unit;
     this.forms = forms;
-    notes = folder.resolve("submissions");
+    notes = new SubmissionNotes(unit, folder.resolve("submissions"));
     // Nothing there was synced, and the phones still have all of it. Backups skip it.
     scratch = Files.createDirectories(folder.resolve(".incoming"));
     PathUtils.cleanDirectory(scratch);
@@ -122,10 +123,14 @@ final class Submissions {
     String id = Xml.text(Xml.at(data, "meta/instanceID"));
     require(
         INSTANCE_ID.matcher(id).matches(),
-        "it needs a meta/instanceID of up to 128 ASCII characters");
+        "it needs a meta/instanceID of up to 128 ASCII characters, with no /");
     String editOf = Xml.text(Xml.at(data, "meta/deprecatedID"));
-    return new Filled(
-        phone, id, editOf, Hash.of(xml), rules.facts(data, System.currentTimeMillis()));
+    long now = System.currentTimeMillis();
+    long finished = rules.finishedMillis(data, now);
+    var original =
+        new SubmissionNote.Original(
+            id, Math.min(finished, now), finished > now + CLOCK_SLACK.toMillis());
+    return new Filled(phone, id, editOf, original, Hash.of(xml), rules.facts(data, now));
   }
 
   /** Null if more POSTs are to come. A record holds its files' hashes, so it waits for the last. */
@@ -133,12 +138,15 @@ final class Submissions {
     Set<String> named =
         form.facts.stream().flatMap(fact -> fact.files().stream()).collect(Collectors.toSet());
     EarlyFiles early = new EarlyFiles(scratch.resolve("from-" + form.phone), form.xmlHash);
-    Lock lock = locks.get(Math.floorMod(form.id.hashCode(), locks.size()));
+    SubmissionNote.Original original = originalOf(form);
+    Lock lock = locks.get(Math.floorMod(original.id().hashCode(), locks.size()));
     lock.lock();
     try {
       Map<String, Path> files = early.with(post, named);
       Queued queued =
-          post.isIncomplete() ? null : writeOnce(form, files, named.size() - files.size());
+          post.isIncomplete()
+              ? null
+              : writeOnce(form, original, files, named.size() - files.size());
       if (queued == null || queued.missingFiles > 0) {
         early.keep(files);
       } else {
@@ -150,7 +158,9 @@ final class Submissions {
     }
   }
 
-  private Queued writeOnce(Filled form, Map<String, Path> paths, int missing) throws IOException {
+  private Queued writeOnce(
+      Filled form, SubmissionNote.Original given, Map<String, Path> paths, int missing)
+      throws IOException {
     Map<String, Attachment> files = new TreeMap<>();
     Map<String, String> hashes = new TreeMap<>();
     for (Map.Entry<String, Path> path : paths.entrySet()) {
@@ -158,7 +168,12 @@ final class Submissions {
       files.put(path.getKey(), file);
       hashes.put(path.getKey(), file.hash().hex());
     }
-    SubmissionNote known = note(form.id);
+    List<SubmissionNote> versions = notes.versions(given);
+    SubmissionNote known =
+        versions.reversed().stream()
+            .filter(note -> note.id().equals(form.id))
+            .findFirst()
+            .orElse(notes.first(form.id));
     if (known != null && !known.agreesWith(form.xmlHash.hex(), hashes)) {
       throw new PhoneRefusal(
           409, "Another submission has the id " + form.id + ". Fill in a new form.");
@@ -166,85 +181,71 @@ final class Submissions {
     if (known != null && !hashes.keySet().containsAll(known.files().keySet())) {
       return new Queued(known.end().size(), known.end().size(), missing);
     }
-    SubmissionNote note;
     if (known != null && known.files().equals(hashes)) {
       long end = known.end().size();
-      if (unit.place(known.end()) == Lineage.ON_LOG) {
-        return new Queued(end - known.records().size(), end, missing);
-      }
-      // The outbox can no longer show that they were written, and a repeat does no harm.
-      note = known;
-    } else {
-      // A submission that brings files which it lacked is an edit of itself.
-      SubmissionNote earlier = known != null ? known : original(form);
-      note =
-          new SubmissionNote(
-              earlier == null ? form.id : earlier.name(),
-              form.xmlHash.hex(),
-              hashes,
-              earlier == null ? List.of() : earlier.records(),
-              new ArrayList<>());
+      // If the outbox can no longer show that they were written, a repeat does no harm.
+      return unit.place(known.end()) == Lineage.ON_LOG
+          ? new Queued(end - known.records().size(), end, missing)
+          : append(form, known, versions, files, paths.values(), missing);
     }
+    // A submission that brings files which it lacked is an edit of itself.
+    if (known != null && !known.equals(versions.getLast())) {
+      throw new PhoneRefusal(409, "An edit has replaced this submission. Send that one.");
+    }
+    var note =
+        new SubmissionNote(
+            form.id,
+            versions.isEmpty() ? given : versions.getFirst().original(),
+            form.xmlHash.hex(),
+            hashes,
+            versions.isEmpty() ? List.of() : notes.standingFor(versions.getLast()),
+            new ArrayList<>());
+    return append(form, note, versions, files, paths.values(), missing);
+  }
+
+  private Queued append(
+      Filled form,
+      SubmissionNote note,
+      List<SubmissionNote> earlier,
+      Map<String, Attachment> files,
+      Collection<Path> paths,
+      int missing)
+      throws IOException {
     String requestId =
         "phone/" + form.phone + "/" + form.id + (missing == 0 ? "" : "/lacks-" + missing);
-    List<FieldRecord> records =
-        SubmissionRecords.of(form.facts, note.name(), requestId, files, note.replaced());
     // A unit that would refuse the records must not be left with their files at each retry.
     unit.requireNotRevoked();
-    RecordVersions.fitting(records.getFirst(), unit.roster());
-    for (Path path : paths.values()) {
+    RecordVersions.fitting(
+        SubmissionRecords.of(form.facts, note, requestId, files, notes).getFirst(), unit.roster());
+    for (Path path : paths) {
       unit.attachments().add(path);
     }
-    Span span =
-        unit.append(
-            records.iterator(), note.records().isEmpty() ? noting(form.id, records, note) : null);
-    return new Queued(span.to() - records.size(), span.to(), missing);
+    // The records depend on other phones' reports, so none may come between.
+    appending.lock();
+    try {
+      List<FieldRecord> records = SubmissionRecords.of(form.facts, note, requestId, files, notes);
+      long end =
+          unit.append(
+                  records.iterator(),
+                  note.records().isEmpty() ? notes.writer(note, earlier, records) : null)
+              .to();
+      return new Queued(end - records.size(), end, missing);
+    } finally {
+      appending.unlock();
+    }
   }
 
-  /** The note is on disk before the append is whole, so no crash leaves records with no note. */
-  private Consumer<RecordId> noting(String id, List<FieldRecord> records, SubmissionNote note) {
-    return recordId -> {
-      FieldRecord record = records.get(note.records().size());
-      note.records()
-          .add(
-              new SubmissionNote.Written(
-                  record.kind(),
-                  record.key(),
-                  record.op(),
-                  record.details().name(),
-                  recordId.toString()));
-      if (note.records().size() == records.size()) {
-        try {
-          PrivateJson.replace(noteFile(id), note);
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
-    };
-  }
-
-  private @Nullable SubmissionNote original(Filled form) throws IOException {
-    SubmissionNote original = form.editOf.isEmpty() ? null : note(form.editOf);
-    if (original == null && !form.editOf.isEmpty()) {
+  private SubmissionNote.Original originalOf(Filled form) throws IOException {
+    if (form.editOf.isEmpty()) {
+      return form.asOriginal;
+    }
+    SubmissionNote edited = notes.first(form.editOf);
+    if (edited == null) {
       throw new PhoneRefusal(
           409,
-          "This edits a submission that this unit does not have. Send it to the unit that took that one.");
+          "This edits a submission that this unit lacks. Send it to the unit that took that one.");
     }
-    return original;
-  }
-
-  /** Null also if a crash or a restore has taken its records from the log. */
-  private @Nullable SubmissionNote note(String id) throws IOException {
-    if (!Files.exists(noteFile(id))) {
-      return null;
-    }
-    SubmissionNote note = ApiJson.MAPPER.readValue(noteFile(id).toFile(), SubmissionNote.class);
-    return unit.place(note.end()).isLost() ? null : note;
-  }
-
-  private Path noteFile(String id) {
-    String hash = Hash.of(id.getBytes(UTF_8)).hex();
-    return notes.resolve(hash.substring(0, 2), hash + ".json");
+    return edited.original();
   }
 
   /** The type follows from the name, so that every unit writes the same record. */

@@ -231,16 +231,54 @@ class PhonesTest {
   }
 
   @Test
-  void anOlderReportThatArrivesLaterPutsItsKeyInDoubt() throws Exception {
+  void aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos() throws Exception {
     start(0);
     Phone phone = phone(0, "a");
-    String older =
-        fill(phone, "road", "unlisted=R1", "state=open")
-            .xml()
-            .replaceFirst("<finished>\\d{4}", "<finished>2024");
-    phone(0, "b").send(fill(phone, "road", "unlisted=R1", "state=closed").xml()).is(201, "Saved");
-    phone.send(older).is(201, "Saved");
-    assertThat(query("road", "R1").path("doubts").toString()).contains("hidden_report");
+    String open =
+        dated(2020, fill(phone, "road", "unlisted=R1", "state=open", "photo=1.jpg").xml());
+    String closed = dated(2021, fill(phone, "road", "unlisted=R1", "state=closed").xml());
+    Map<String, byte[]> files = Map.of("1.jpg", photo(1, 9000));
+    phone(0, "b").send(closed).is(201, "Saved");
+
+    phone.send(open).is(422, "without 1 file");
+    assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
+    for (String xml : List.of(open, dated(2022, edit(open)), edit(open).replace(">R1<", ">R2<"))) {
+      phone.send(xml, files).is(201, "Saved");
+      assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
+    }
+    phone.send(edit(closed).replace(">R1<", ">R3<")).is(201, "Saved");
+    assertThat(value("road", "R1").isMissingNode()).isTrue();
+
+    phone
+        .send(dated(2999, fill(phone, "road", "unlisted=R3", "state=open").xml()))
+        .is(201, "Saved");
+    assertThat(query("road", "R3").path("doubts").toString()).contains("hidden_report");
+  }
+
+  @Test
+  void anEditReplacesEarlierEditsAndKeepsItsPlaceBeforeACount() throws Exception {
+    start(0);
+    Phone phone = phone(0, "a");
+    String first = dated(2020, fill(phone, "delivery", "depot=d", "item=rice", "amount=100").xml());
+    phone.send(first).is(201, "Saved");
+    muster(
+            "count",
+            cluster.folder.unit(2),
+            "--hub",
+            cluster.folder.hub(0),
+            "--kind",
+            "supply",
+            "--key",
+            "d/water",
+            "--value",
+            100)
+        .exitedWith(0);
+
+    phone.send(edit(first).replace(">rice<", ">fuel<")).is(201, "Saved");
+    phone.send(dated(2999, edit(first)).replace(">rice<", ">water<")).is(201, "Saved");
+
+    assertThat(value("supply", "d/fuel").asInt(-1)).isZero();
+    assertThat(query("supply", "d/water").path("doubts").toString()).contains("crossed_count");
   }
 
   @Test
@@ -431,6 +469,10 @@ class PhonesTest {
 
   private static String idOf(String xml) {
     return Xml.text(Xml.at(Xml.parse(xml.getBytes(UTF_8)), "meta/instanceID"));
+  }
+
+  private static String dated(int year, String xml) {
+    return xml.replaceFirst("<finished>[^<]*", "<finished>" + year + "-01-05T08:00:00.000Z");
   }
 
   private static String edit(String xml) {
