@@ -178,7 +178,9 @@ public final class Hub implements AutoCloseable {
             parts.disk(),
             () -> store.status().diskBytes(),
             failure::complete));
-    List<Route> more = new ArrayList<>(new TransferRoutes(() -> view, loop::ingest).routes());
+    List<Route> more =
+        new ArrayList<>(
+            new TransferRoutes(() -> view, loop::ingest, attachments::neededRetiredHubs).routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new OverviewRoutes(reads::overview).routes());

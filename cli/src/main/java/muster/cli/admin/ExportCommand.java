@@ -100,8 +100,11 @@ public final class ExportCommand implements Callable<Integer> {
       target.commit();
     }
     ExportedAttachments beside = new ExportedAttachments(file);
+    namesAttachments |= since != null && new ExportedAttachments(since).hasFolder();
     ExportedAttachments.Moved moved =
-        namesAttachments ? Hubs.use(hub, beside::fetchFrom) : ExportedAttachments.Moved.NONE;
+        namesAttachments
+            ? Hubs.use(hub, client -> beside.fetchFrom(client, since))
+            : ExportedAttachments.Moved.NONE;
     output.result(
         namesAttachments ? done.with(moved) : done,
         "Wrote %s: the roster and %s, %s. It is not encrypted."
@@ -110,8 +113,11 @@ public final class ExportCommand implements Callable<Integer> {
             + (done.complete()
                 ? ""
                 : "\nThe hub's copy is provisional, so saved records may be missing.")
-            + beside.text(moved, BESIDE, "left out, of which no hub in reach has a share."));
-    return done.complete() && moved.failed() == 0 ? Exit.DONE : Exit.NOT_YET;
+            + beside.text(
+                moved,
+                BESIDE,
+                "LEFT OUT, of which no hub in reach has a share. An export --since this one tries again."));
+    return done.complete() && moved.failed() + moved.absent() == 0 ? Exit.DONE : Exit.NOT_YET;
   }
 
   private int exportUnit() throws IOException {

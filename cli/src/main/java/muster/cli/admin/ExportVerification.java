@@ -36,7 +36,12 @@ public final class ExportVerification {
     List<Entry> earlier = since == null ? List.of() : TransferFiles.frontierOf(since).entries();
     try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
       String sort = TransferFiles.isChange(reader) ? "change" : "export";
-      return report(TransferCheck.of(reader, cluster, earlier), sort, since, output);
+      return report(
+          TransferCheck.of(reader, cluster, earlier),
+          new ExportedAttachments(file).check().absent(),
+          sort,
+          since,
+          output);
     } catch (MalformedException e) {
       String reason = String.valueOf(e.getMessage());
       output.result(new NotValid(false, "invalid", reason), "INVALID: " + reason + ".");
@@ -49,8 +54,15 @@ public final class ExportVerification {
   }
 
   private static int report(
-      TransferCheck.Contents found, String sort, @Nullable Path since, Output output) {
+      TransferCheck.Contents found,
+      long lackedFiles,
+      String sort,
+      @Nullable Path since,
+      Output output) {
     List<String> gaps = new ArrayList<>();
+    if (lackedFiles > 0) {
+      gaps.add(Words.count(lackedFiles, "attachment") + " with no sound copy beside the file");
+    }
     if (found.unchecked() > 0) {
       gaps.add(
           Words.count(found.unchecked(), "record")

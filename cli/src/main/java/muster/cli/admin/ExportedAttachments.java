@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import muster.cli.NewFile;
 import muster.cli.Output;
 import muster.client.attach.AttachmentFolder;
@@ -14,6 +16,7 @@ import muster.client.read.HubClient;
 import muster.client.read.Words;
 import muster.io.disk.FolderDisk;
 import muster.io.transfer.TransferReader;
+import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.RunningHash;
 import muster.proof.log.Attachment;
@@ -23,7 +26,10 @@ import muster.protocol.share.Attached;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
-/** The attachments of an export's records, as plain files in a folder beside it, named by hash. */
+/**
+ * The attachments of an export's records, as plain files in a folder beside it, named by hash. Each
+ * instance makes one pass.
+ */
 final class ExportedAttachments {
   /**
    * What became of them.
@@ -40,8 +46,18 @@ final class ExportedAttachments {
     boolean of(Attached attached, Path copy) throws IOException;
   }
 
+  /** Lists those that this export could not get. */
+  private static final String MISSING = "missing";
+
+  /** Lists those that the export before it could not get, and that this one covers too. */
+  private static final String EARLIER = "earlier";
+
   private final Path export;
   private final Path folder;
+  private final List<Attached> missing = new ArrayList<>();
+  private long doneCount;
+  private long failedCount;
+  private @Nullable String failure;
 
   ExportedAttachments(Path export) {
     this.export = export;
@@ -52,8 +68,26 @@ final class ExportedAttachments {
     return run.records().stream().anyMatch(record -> !record.details().attachments().isEmpty());
   }
 
-  /** Copies that an earlier export made are checked, and stay. */
-  Moved fetchFrom(HubClient hub) throws IOException {
+  boolean hasFolder() {
+    return Files.isDirectory(folder);
+  }
+
+  /** Those that are done have the right hash. */
+  Moved check() throws IOException {
+    return each((attached, copy) -> isSound(copy, attached.file()));
+  }
+
+  /** It also fetches what the export that this one goes on from had to leave out. */
+  Moved fetchFrom(HubClient hub, @Nullable Path since) throws IOException {
+    writeList(
+        EARLIER, since == null ? List.of() : new ExportedAttachments(since).readList(MISSING));
+    Moved moved = fetchEach(hub);
+    writeList(MISSING, missing);
+    return moved;
+  }
+
+  /** Copies that are there already are checked, and stay. */
+  private Moved fetchEach(HubClient hub) throws IOException {
     return each((attached, copy) -> {
       if (isSound(copy, attached.file())) {
         return true;
@@ -133,32 +167,48 @@ final class ExportedAttachments {
   }
 
   private Moved each(Move move) throws IOException {
-    long done = 0;
-    long absent = 0;
-    long failed = 0;
-    String failure = null;
+    for (Attached attached : readList(EARLIER)) {
+      apply(move, attached);
+    }
     try (TransferReader reader = TransferFiles.open(export)) {
       for (Run run = reader.next(); run != null; run = reader.next()) {
         long position = run.start();
         for (FieldRecord record : run.records()) {
           for (Attachment file : record.details().attachments()) {
-            try {
-              if (move.of(
-                  new Attached(run.unit(), position, record.kind(), file),
-                  folder.resolve(file.hash().hex()))) {
-                done++;
-              } else {
-                absent++;
-              }
-            } catch (IOException e) {
-              failure = failed++ == 0 ? e.getMessage() : failure;
-            }
+            apply(move, new Attached(run.unit(), position, record.kind(), file));
           }
           position++;
         }
       }
     }
-    return new Moved(done, absent, failed, failure);
+    return new Moved(doneCount, missing.size() - failedCount, failedCount, failure);
+  }
+
+  private void apply(Move move, Attached attached) {
+    try {
+      if (move.of(attached, folder.resolve(attached.file().hash().hex()))) {
+        doneCount++;
+        return;
+      }
+    } catch (IOException e) {
+      failure = failedCount++ == 0 ? e.getMessage() : failure;
+    }
+    missing.add(attached);
+  }
+
+  private List<Attached> readList(String name) throws IOException {
+    Path list = folder.resolve(name);
+    return Files.exists(list)
+        ? Decoder.whole(Files.readAllBytes(list), in -> in.list(Integer.MAX_VALUE, Attached::read))
+        : List.of();
+  }
+
+  private void writeList(String name, List<Attached> list) throws IOException {
+    if (list.isEmpty()) {
+      Files.deleteIfExists(folder.resolve(name));
+    } else {
+      FolderDisk.at(folder).replace(name, new Encoder().list(list, Attached::write).toByteArray());
+    }
   }
 
   private NewFile create(Path copy) throws IOException {

@@ -75,7 +75,9 @@ public final class IngestCommand implements Callable<Integer> {
     if (!outcome.refused().isEmpty()) {
       throw refusal(outcome.refused());
     }
-    return namesAttachments ? giveAttachments() : Exit.DONE;
+    return namesAttachments || new ExportedAttachments(file).hasFolder()
+        ? giveAttachments()
+        : Exit.DONE;
   }
 
   private int giveAttachments() throws IOException {

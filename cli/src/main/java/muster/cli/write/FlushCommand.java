@@ -27,13 +27,20 @@ public final class FlushCommand implements Callable<Integer> {
       UnitStatus before = UnitStatus.stored(submitter.folder());
       long startNanos = System.nanoTime();
       submitter.handle();
-      Sent sent =
-          submitter.awaitWithAttachments(before.saved(), before.queued(), 0, delivery.patience());
-      if (sent.exitCode() != Exit.DONE) {
+      Sent sent = delivery.await(submitter, before.saved(), before.queued());
+      if (!sent.saved()) {
         return sent.print(output);
       }
       UnitHandle.Settled settled =
           submitter.settle(delivery.patience().minusNanos(System.nanoTime() - startNanos));
+      if (before.unsavedAttachments() > 0) {
+        sent =
+            submitter.awaitWithAttachments(
+                before.saved(),
+                Math.max(before.queued(), settled.status().saved()),
+                0,
+                delivery.patience().minusNanos(System.nanoTime() - startNanos));
+      }
       int code = sent.print(output);
       return settled.obstacle() == null ? code : warn(settled);
     }

@@ -11,9 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import muster.cli.read.RunningCluster;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.hub.HubOptions;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import org.junit.jupiter.api.Test;
@@ -89,6 +91,27 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
+  void aPhotoThatIsLateSurvivesTheLossOfTheOutboxAndReachesALaterExport() throws IOException {
+    Path photo = photo("bridge.jpg", 200_000);
+    attach("u0", "0s", photo).exitedWith(3);
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+    site.start("h0", "h1", "h2").total("h0");
+    muster("ingest", site.dir("h0"), Files.copy(root.resolve("stick"), root.resolve("alone")))
+        .exitedWith(3);
+    site.total("h1");
+    muster("export", site.dir("h0"), "-o", root.resolve("1")).exitedWith(3);
+    muster("verify", root.resolve("1"), "--trust", site.trust).exitedWith(3);
+    muster("export", site.dir("h0"), "-o", root.resolve("2"), "--since", root.resolve("1"))
+        .exitedWith(3);
+
+    Files.move(site.dir("u0").resolve("data"), root.resolve("aside"));
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+    muster("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"))
+        .exitedWith(0);
+    assertThat(root.resolve("3.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
+  }
+
+  @Test
   void andIsCarriedFromABranchOfTheSameUnit() throws IOException {
     site.copy("u0", "clone");
     Path photo = photo("bridge.jpg", 200_000);
@@ -124,13 +147,21 @@ class AttachmentsTest extends OnAFreshCluster {
     site.sign(
             "add", site.csv(List.of("h3", "h4", "h5")), "--retire=h0", "--retire=h1", "--retire=h2")
         .exitedWith(0);
+    // Room for records, and not for shares.
+    AtomicLong freeBytes = new AtomicLong((64 << 20) + 500_000);
     for (String hub : List.of("h3", "h4", "h5")) {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+      site.startOnDiskWhose("freeBytes", freeBytes::get, hub, HubOptions.DEFAULT);
     }
-    site.start("h3", "h4", "h5").submit("h0").exitedWith(0);
-    for (String hub : List.of("h0", "h1", "h2")) {
-      eventually(() -> HubClient.open(site.dir(hub)).status(), HubStatus::safeToStop);
-    }
+    site.submit("h0").exitedWith(0);
+    site.total("h3");
+    site.total("h4");
+    assertThat(site.submit("h3").json().path("handed_over").asBoolean(true)).isFalse();
+    assertThat(HubClient.open(site.dir("h0")).status().safeToStop()).isFalse();
+
+    freeBytes.set(1L << 40);
+    eventually(() -> site.submit("h3").json(), now -> now.path("handed_over").asBoolean());
+    eventually(() -> HubClient.open(site.dir("h0")).status(), HubStatus::safeToStop);
     site.stop("h0", "h1", "h2", "h3");
     assertFetched(site.dir("h5"), photo);
   }

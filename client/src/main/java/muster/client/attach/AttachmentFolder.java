@@ -34,6 +34,7 @@ public final class AttachmentFolder {
   public static final String NAME = "attachments";
 
   private static final String NOTE = ".note";
+  private static final String QUEUED = ".queued";
   private static final String NEW = ".new";
   private static final Duration UNCLAIMED_LIFE = Duration.ofDays(1);
 
@@ -113,8 +114,18 @@ public final class AttachmentFolder {
     FolderDisk.at(folder).replace(noteOf(attached), out.toByteArray());
   }
 
+  /** From now on hubs may have the record, whatever becomes of the outbox. */
+  void markQueued(Attached attached) throws IOException {
+    FolderDisk.at(folder).open(noteOf(attached) + QUEUED).close();
+  }
+
+  boolean wasQueued(Attached attached) {
+    return Files.exists(folder.resolve(noteOf(attached) + QUEUED));
+  }
+
   void deleteNote(Attached attached) throws IOException {
     Files.deleteIfExists(folder.resolve(noteOf(attached)));
+    Files.deleteIfExists(folder.resolve(noteOf(attached) + QUEUED));
   }
 
   /** Deletes the files that no record has named for a day. */
@@ -124,6 +135,7 @@ public final class AttachmentFolder {
     long oldMillis = System.currentTimeMillis() - UNCLAIMED_LIFE.toMillis();
     for (String name : names()) {
       if (!name.endsWith(NOTE)
+          && !name.endsWith(QUEUED)
           && !named.contains(name)
           && folder.resolve(name).toFile().lastModified() < oldMillis) {
         Files.deleteIfExists(folder.resolve(name));

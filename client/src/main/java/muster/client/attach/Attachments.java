@@ -9,9 +9,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -41,6 +43,7 @@ public final class Attachments {
   /** A file that has been added, and that no record has named since, has an empty list. */
   private final Map<Hash, List<Attached>> byHash = new HashMap<>();
 
+  private final Set<Attached> unmarked = new HashSet<>();
   private Runnable whenNoted = () -> {};
   private long addedFiles;
   private boolean closed;
@@ -54,7 +57,7 @@ public final class Attachments {
     this.folder = new AttachmentFolder(unitFolder);
     this.unit = unit;
     for (Attached each : folder.unsaved()) {
-      if (log != null && each.unit() == unit && lacks(log, each)) {
+      if (log != null && each.unit() == unit && !folder.wasQueued(each) && lacks(log, each)) {
         folder.deleteNote(each);
       } else {
         remember(each);
@@ -131,6 +134,30 @@ public final class Attachments {
     }
   }
 
+  /** Gives up those of records past the end of the saved log, which an older outbox has lost. */
+  public synchronized void forgetFrom(long savedEnd) throws IOException {
+    for (Attached each : unsaved) {
+      if (!isReady(each, savedEnd)) {
+        forget(each);
+      }
+    }
+  }
+
+  /** Notes that so many records are queued, and may reach hubs. */
+  public synchronized void markQueued(long queuedRecords) {
+    unmarked.removeIf(each -> {
+      try {
+        if (isReady(each, queuedRecords)) {
+          folder.markQueued(each);
+          return true;
+        }
+      } catch (IOException _) {
+        // It is tried again in a moment.
+      }
+      return false;
+    });
+  }
+
   /** Notes durably that a record is about to name a file. It is false if the file is not here. */
   synchronized boolean note(Attached attached) throws IOException {
     if (!folder.claim(attached.file())) {
@@ -145,6 +172,7 @@ public final class Attachments {
   /** The record was not written after all. Its file stays, for another try. */
   synchronized void forget(Attached attached) throws IOException {
     unsaved.remove(attached);
+    unmarked.remove(attached);
     byHash.getOrDefault(attached.file().hash(), new ArrayList<>()).remove(attached);
     folder.deleteNote(attached);
   }
@@ -203,6 +231,7 @@ public final class Attachments {
 
   private void remember(Attached attached) {
     if (unsaved.add(attached)) {
+      unmarked.add(attached);
       byHash.computeIfAbsent(attached.file().hash(), _ -> new ArrayList<>()).add(attached);
     }
   }

@@ -66,6 +66,7 @@ public final class UploadRunner {
         if (input != null && !stopped) {
           input.run();
         }
+        attachments.markQueued(unit.progress().queued());
         uploader.advance(unit.link(), clock.get().millis());
         attachments.setTrouble(uploader.trouble());
       }

@@ -275,6 +275,12 @@ public final class Unit implements Closeable {
       long leftNanos = timeoutNanos - (System.nanoTime() - startNanos);
       Duration turn = Duration.ofNanos(Math.min(leftNanos, SETTLE_TURN.toNanos()));
       if (driver.await(node -> node.unsettled() == null, turn)) {
+        writing.lock();
+        try {
+          attachments.forgetFrom(entry().size());
+        } finally {
+          writing.unlock();
+        }
         return null;
       }
       if (driver.ask(this::isRevoked)) {
@@ -358,6 +364,7 @@ public final class Unit implements Closeable {
     driver.stop();
     try (lock) {
       outbox.close();
+      attachments.markQueued(outbox.queued().size());
     }
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import muster.client.read.ApiException;
 import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.attach.AttachmentHost;
@@ -125,6 +127,16 @@ public final class AttachmentLoop implements AutoCloseable {
         && view.enrolled()
         && !view.roster().quorum().contains(view.hub())
         && !handedOver;
+  }
+
+  /** The retired hubs that have yet to hand over their shares. It waits for their answers. */
+  public List<Integer> neededRetiredHubs() throws IOException {
+    Roster roster = view().roster();
+    boolean mayBeAny =
+        view().enrolled() && roster.quorum().epoch() > 0 && roster.allows(ReleaseLevel.V0_4);
+    return mayBeAny
+        ? Objects.requireNonNull(this.<List<Integer>>ask(AttachmentNode::neededRetiredHubs))
+        : List.of();
   }
 
   /** Waits for the node's answer, on any other thread. */

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.Ingested;
 import muster.client.read.Names;
+import muster.client.read.RosterCopies;
 import muster.hub.api.Disclosure;
 import muster.hub.api.Reply;
 import muster.hub.api.Request;
@@ -29,12 +30,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The API behind {@code export}, {@code ingest} and {@code roster}. */
 public final class TransferRoutes {
+  /** Names the retired hubs that still have something to hand over, besides records. */
+  public interface NeededHubs {
+    List<Integer> get() throws IOException;
+  }
+
+  private final NeededHubs neededHubs;
   private final Supplier<@Nullable HubView> views;
   private final Function<Run, CompletableFuture<Effect.Ingested>> intake;
 
   /** {@code intake} completes once a run is durable, or has been refused. */
   public TransferRoutes(
-      Supplier<@Nullable HubView> views, Function<Run, CompletableFuture<Effect.Ingested>> intake) {
+      Supplier<@Nullable HubView> views,
+      Function<Run, CompletableFuture<Effect.Ingested>> intake,
+      NeededHubs neededHubs) {
+    this.neededHubs = neededHubs;
     this.views = views;
     this.intake = intake;
   }
@@ -62,13 +72,20 @@ public final class TransferRoutes {
     return Reply.binary(out.toByteArray());
   }
 
-  private Reply copies(Request request) throws ApiException {
+  private Reply copies(Request request) throws IOException {
     Hash root = request.hash("root");
     if (root == null) {
       throw ApiException.badRequest("Give the root of the roster with the change in it.");
     }
     Entry change = new Entry(UnitId.ROSTER, request.requiredNumber("size", Long.MAX_VALUE), root);
-    return Reply.json(new RosterTally(view(), change).copies());
+    RosterCopies copies = new RosterTally(view(), change).copies();
+    List<Integer> needed = copies.handedOver() ? neededHubs.get() : List.of();
+    Names names = new Names(view().roster());
+    return Reply.json(
+        needed.isEmpty()
+            ? copies
+            : new RosterCopies(
+                copies.copies(), copies.needed(), false, needed.stream().map(names::hub).toList()));
   }
 
   private Reply export(@Nullable Frontier since) throws ApiException {

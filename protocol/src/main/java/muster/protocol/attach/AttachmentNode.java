@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -59,6 +61,7 @@ public final class AttachmentNode {
   private final Dispersals dispersals;
   private final UploadDesk desk;
   private final ShareSweep sweep;
+  private final Set<Integer> handingOver = new TreeSet<>();
   private long tickAtMillis = Long.MIN_VALUE;
 
   public AttachmentNode(Setup setup, Roster roster) {
@@ -109,6 +112,9 @@ public final class AttachmentNode {
   public void fromHub(int hub, AttachmentMessage message) {
     switch (message) {
       case Response response -> context.answered(hub, response);
+      case AttachmentMessage.AskHandOver _
+          when hasHandedOver() && (hasNoShare() || !context.serves(context.self)) ->
+          context.answer(hub, message, _ -> {});
       case KeepShare offer -> taker.offered(hub, offer);
       case CompareShares request -> sweep.compare(hub, request);
       // A retired hub may still be linked, to give and not to take.
@@ -186,7 +192,47 @@ public final class AttachmentNode {
    * Whether, since the last change of hubs, it has seen every file saved of which it has a share.
    */
   public boolean hasHandedOver() {
-    return sweep.foundAllSaved();
+    return hasNoShare() || sweep.foundAllSaved();
+  }
+
+  /** Asks the retired hubs in reach, and gives those that must keep running for their shares. */
+  public void neededRetiredHubs(Consumer<? super List<Integer>> then) {
+    Set<Integer> awaited = new TreeSet<>(context.hubsInReach());
+    awaited.removeIf(context::serves);
+    if (awaited.isEmpty()) {
+      then.accept(stillNeeded());
+    }
+    for (int hub : List.copyOf(awaited)) {
+      context.ask(
+          hub,
+          AttachmentMessage.AskHandOver::new,
+          ShareContext.PROMPT_MILLIS,
+          _ -> true,
+          done -> {
+            if (done == null) {
+              handingOver.add(hub);
+              context.host.callRetiredHubs();
+            } else {
+              handingOver.remove(hub);
+            }
+            awaited.remove(hub);
+            if (awaited.isEmpty()) {
+              then.accept(stillNeeded());
+            }
+          });
+    }
+  }
+
+  /** Up to {@code f} may have died before they were done. */
+  private List<Integer> stillNeeded() {
+    List<Integer> inReach = handingOver.stream().filter(context::reaches).toList();
+    return handingOver.size() - inReach.size() > context.roster.quorum().crashes()
+        ? List.copyOf(handingOver)
+        : inReach;
+  }
+
+  private boolean hasNoShare() {
+    return context.disk.shares(ShareName.LEAST, 1).isEmpty();
   }
 
   /** Hubs that were retired together rebuild from each other what they hand over. */

@@ -52,6 +52,7 @@ public sealed interface AttachmentMessage extends Message {
         m.last.write(out);
         out.hash(m.digest);
       }
+      case AskHandOver _ -> {}
       case Response m -> out.optional(m.body, Bytes::write);
     }
   }
@@ -71,6 +72,7 @@ public sealed interface AttachmentMessage extends Message {
       case SendCells _ -> 74;
       case CompareShares _ -> 75;
       case Response _ -> 76;
+      case AskHandOver _ -> 77;
     };
   }
 
@@ -96,6 +98,7 @@ public sealed interface AttachmentMessage extends Message {
               ShareName.read(in));
       case 75 -> new CompareShares(in.i64(), ShareName.read(in), ShareName.read(in), Hash.read(in));
       case 76 -> new Response(in.i64(), in.optional(from -> Bytes.read(from, Wire.MAX_RUN_BYTES)));
+      case 77 -> new AskHandOver(in.i64());
       default -> throw new MalformedException("unknown message type " + tag);
     };
   }
@@ -141,6 +144,9 @@ public sealed interface AttachmentMessage extends Message {
    */
   record CompareShares(long id, ShareName after, ShareName last, Hash digest)
       implements AttachmentMessage {}
+
+  /** A retired hub declines this while any of its shares is still needed. */
+  record AskHandOver(long id) implements AttachmentMessage {}
 
   /** What a hub was asked for, or null if it declines. */
   record Response(long id, @Nullable Bytes body) implements AttachmentMessage {}

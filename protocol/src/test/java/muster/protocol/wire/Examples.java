@@ -86,6 +86,7 @@ final class Examples {
         new AttachmentMessage.SendColumn(1, 3, 4, name),
         new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
         new AttachmentMessage.CompareShares(1, name, attached.name(3), hash(4)),
+        new AttachmentMessage.AskHandOver(1),
         new AttachmentMessage.Response(1, BYTES));
   }
 
