@@ -1,0 +1,20 @@
+# A phone's older report, or its edit, reopens a closed road
+
+Status: fixed
+
+**Found by** a review that sent submissions with `curl`, before any release had the gateway.
+
+**How it showed.** One phone reported a road open, and another later reported it closed. If the first report arrived last, or its photo did, the road was `open`,
+and a query of the kind gave no doubt. If it was edited, no query gave one, and `decide` said go. Edits also gave wrong sums: a delivery that was mended after a count
+was added to it, and two edits of one original both counted.
+
+**Cause.** All phones write as one unit, and a unit's value is its last `set`. Collect dates an edit anew. An edit replaced only the version that it named.
+
+**Fix.** The gateway notes the newest 32 submissions that set each key. When it writes an older report, or an edit leaves a key, it restates the newest other report
+in the same append. An edit keeps its original's time, and replaces the last version. A form from a clock that is far ahead is dated just before the report that
+it displaces, which raises `hidden_report`.
+
+**Left.** Order rests on the phones' clocks: a slow one loses with no doubt, and a fast one may win.
+The gateway does not know what apps set at the same unit. [The manual](../../docs/phones.md#when-a-form-is-sent) says so.
+
+**Tests.** `PhonesTest.aClosureOutlastsOlderReportsTheirEditsAndTheirLatePhotos` and `anEditReplacesEarlierEditsAndKeepsItsPlaceBeforeACount`.
