@@ -20,6 +20,14 @@ class IdleUplinkTest {
   }
 
   @Test
+  void norDoPeersFullDownlinksWhileItSendsAQuarterAsMuch() {
+    leastRateWhileSending(2e6, 0);
+    leastRateWhileSending(5e5, 0);
+
+    assertThat(leastRateWhileSending(5e5, 150)).isGreaterThan(2e6);
+  }
+
+  @Test
   void aLongQueueDoes() {
     leastRateWhileSending(2e6, 0);
 
