@@ -91,7 +91,7 @@ final class Handovers {
     if (handover.sent.hasArrived()) {
       handover.arrivedAtMicros = Math.min(handover.arrivedAtMicros, nowMicros);
     }
-    boolean stopped = !handover.relay.isAnswering(nowMicros);
+    boolean stopped = handover.relay.hasStalled(nowMicros);
     long waitedMicros =
         nowMicros - handover.arrivedAtMicros - MARGIN_MICROS - handover.relay.forwardingMicros();
     if (!stopped && waitedMicros < 0) {

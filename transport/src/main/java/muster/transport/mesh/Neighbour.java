@@ -29,6 +29,12 @@ final class Neighbour {
 
   private static final double WAIT_MEMORY_MICROS = 500_000;
 
+  /** A silence is unusual if it lasts this long, and so many times the usual one on top. */
+  private static final long STALL_MICROS = 80_000;
+
+  private static final int USUAL_SILENCES_IN_A_STALL = 3;
+  private static final double SILENCE_MEMORY_MICROS = 3_000_000;
+
   final int hub;
   final Circuit circuit;
 
@@ -39,6 +45,7 @@ final class Neighbour {
   private long shunnedUntilMicros = Long.MIN_VALUE / 2;
   private long shunMicros;
   private double waitMillis;
+private double usualSilenceMicros = PAUSE_MICROS;
   private long reviewedAtMicros;
   private long word;
   private HubLoad load = HubLoad.unpack(0);
@@ -68,6 +75,8 @@ final class Neighbour {
     reviewedAtMicros = nowMicros;
     waitMillis +=
         (presentMillis - waitMillis) * elapsedMicros / (elapsedMicros + WAIT_MEMORY_MICROS);
+    double silentMicros = (double) (nowMicros - circuit.heardAtMicros());
+    usualSilenceMicros += (silentMicros - usualSilenceMicros) * elapsedMicros / (elapsedMicros + SILENCE_MEMORY_MICROS);
     return new PathState(
         circuit.clock(),
         load().feeding(),
@@ -95,6 +104,13 @@ final class Neighbour {
         && isAnswering(nowMicros)
         && circuit.timeouts() == 0
         && !circuit.isBlocked();
+  }
+
+  /** Whether it has stopped answering, or has missed an acknowledgment and is unusually silent. */
+  boolean hasStalled(long nowMicros) {
+    return !isAnswering(nowMicros)
+        || (circuit.timeouts() > 0
+            && nowMicros - circuit.heardAtMicros() > STALL_MICROS + USUAL_SILENCES_IN_A_STALL * usualSilenceMicros);
   }
 
   /** One probe timeout is a lost packet or two. A second is a hub or a link that has stopped. */

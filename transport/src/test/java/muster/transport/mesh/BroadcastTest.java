@@ -70,6 +70,22 @@ class BroadcastTest {
   }
 
   @Test
+  void aRelayThatFallsSilentIsReplacedBeforeItHasTimedOutTwice() {
+    cluster.hubs.forEach(hub -> hub.upBytesPerSecond = hub.id < origin.id ? 6e6 : 600e3);
+ write(12_000);
+    cluster.run(500, 50, this::chatter);
+    cluster.hubs.forEach(hub -> hub.arrivals.clear());
+    sentAtMicros.clear();
+    cluster.hub(0).frozen = true;
+    cluster.hub(1).frozen = true;
+    write(1_000);
+    cluster.run(1_000);
+
+assertThat(lateShare(200_000)).isPositive();
+    assertThat(lateShare(350_000)).isZero();
+  }
+
+  @Test
   void aMessageCrossesAFullLinkBetweenTwoRegionsOnce() {
     cluster.regionHubs = 6;
     cluster.bottleneckBytesPerSecond = 600e3;
