@@ -81,16 +81,19 @@ public final class OneHubCommand implements Callable<Integer> {
   @Option(
       names = "--bundle-ms",
       paramLabel = "MS",
-      defaultValue = "50",
+      defaultValue = "23",
       description = "How often each stand-in sends records (default: ${DEFAULT-VALUE}).")
   private int bundleMillis;
 
   @Option(
       names = "--report-ms",
       paramLabel = "MS",
-      defaultValue = "54",
+      defaultValue = "215",
       description = "How often each sends an inventory (default: ${DEFAULT-VALUE}).")
   private int reportMillis;
+
+  @Option(names = "--signing-pct", paramLabel = "P", defaultValue = "58", description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
+  private int signingPercent;
 
   @Mixin private BudgetOptions budget;
   @Mixin private Output output;
@@ -104,7 +107,8 @@ public final class OneHubCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     CommandFailure.requireWithin("--seconds", seconds, 2, 3_600);
-    CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
+    CommandFailure.requireWithin("--signing-pct", signingPercent, 0, 100);
+CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
     CommandFailure.requireWithin("--bundle-ms", bundleMillis, 1, 1_000);
     CommandFailure.requireWithin("--report-ms", reportMillis, 1, 1_000);
     String text;
@@ -158,7 +162,7 @@ public final class OneHubCommand implements Callable<Integer> {
                 plan.scenario(),
                 plan.cluster(),
                 real,
-                new StandIns.Periods(bundleMillis, reportMillis))) {
+                new StandIns.Habits(bundleMillis, reportMillis, signingPercent))) {
       standIns.start();
       CompletableFuture<RunClock> started = new CompletableFuture<>();
       FutureTask<OneHubMeter> metering =

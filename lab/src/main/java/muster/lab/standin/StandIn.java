@@ -132,7 +132,11 @@ final class StandIn implements AutoCloseable {
     }
   }
 
-  private void handle(Event event) {
+  void excuse() {
+send(new PeerMessage.Signing(false));
+}
+
+private void handle(Event event) {
     if (event instanceof Event.PeerUp(int hub) && hub == all.realHub) {
       told = null;
       send(new Greeting(null, false));

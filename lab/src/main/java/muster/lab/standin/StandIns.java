@@ -27,13 +27,14 @@ import muster.protocol.wire.PeerMessage;
 public final class StandIns implements AutoCloseable {
   private static final Duration LINK_LIMIT = Duration.ofMinutes(2);
   private static final int PING_MILLIS = 30;
+private static final int EXCUSE_MILLIS = 1_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Held, since a logger that nobody refers to forgets its level. */
   private static final Logger LINK_LOG = Logger.getLogger("muster.hub.net");
 
-  /** How often each stand-in sends. */
-  public record Periods(int bundleMillis, int reportMillis) {}
+  /** How often each stand-in sends, and how many in a hundred want the real hub to sign. */
+  public record Habits(int bundleMillis, int reportMillis, int signingPercent) {}
 
   final Roster roster;
   final int realHub;
@@ -44,18 +45,18 @@ public final class StandIns implements AutoCloseable {
 
   private final Script script;
   private final ClusterPlan cluster;
-  private final Periods periods;
+  private final Habits habits;
   private final List<StandIn> members = new ArrayList<>();
   private int sentBundles;
 
   /** Makes the bundles, which takes a few seconds, and about a kilobyte for each record. */
-  public StandIns(Scenario scenario, ClusterPlan cluster, int realHub, Periods periods) {
+  public StandIns(Scenario scenario, ClusterPlan cluster, int realHub, Habits habits) {
     this.roster = Roster.of(cluster.signedRoster().records());
     this.script = Script.of(scenario, Timeline.of(scenario), ClusterFacts.of(roster));
     this.cluster = cluster;
     this.realHub = realHub;
-    this.periods = periods;
-    this.plan = new BundlePlan(script, cluster, roster, realHub, periods.bundleMillis());
+    this.habits = habits;
+    this.plan = new BundlePlan(script, cluster, roster, realHub, habits.bundleMillis());
     this.listing = new CommonListing(roster);
   }
 
@@ -74,8 +75,11 @@ public final class StandIns implements AutoCloseable {
     }
     for (StandIn member : members) {
       threads.onLoop(member::dial);
+      if (100 * members.indexOf(member) >= habits.signingPercent() * members.size()) {
+        repeat(member::excuse, 0, EXCUSE_MILLIS);
+      }
       repeat(member::pingOthers, random.nextInt(PING_MILLIS), PING_MILLIS);
-      repeat(member::report, random.nextInt(periods.reportMillis()), periods.reportMillis());
+      repeat(member::report, random.nextInt(habits.reportMillis()), habits.reportMillis());
     }
     Instant deadline = Instant.now().plus(LINK_LIMIT);
     while (members.stream().anyMatch(member -> member.links() < members.size() - 1)) {
