@@ -1,7 +1,9 @@
 package muster.proof.claim;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
@@ -26,11 +28,18 @@ public final class Manifest {
 
   public Manifest(List<Head> heads, List<Entry> bare) {
     this.heads = List.copyOf(heads);
-    this.entries = Stream.concat(heads.stream().map(Head::entry), bare.stream()).toList();
-    this.tree =
-        HashTree.of(
-            Stream.concat(heads.stream().map(Manifest::leaf), bare.stream().map(Manifest::leaf))
-                .toList());
+    List<Entry> listed = new ArrayList<>(heads.size() + bare.size());
+    List<Hash> leaves = new ArrayList<>(heads.size() + bare.size());
+    for (Head head : heads) {
+      listed.add(head.entry());
+      leaves.add(leaf(head));
+    }
+    for (Entry entry : bare) {
+      listed.add(entry);
+      leaves.add(leaf(entry));
+    }
+    this.entries = Collections.unmodifiableList(listed);
+    this.tree = HashTree.of(leaves);
     this.root = bind(entries.size(), tree.root());
   }
 

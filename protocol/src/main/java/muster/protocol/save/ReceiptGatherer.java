@@ -44,12 +44,45 @@ public final class ReceiptGatherer {
     /** By index, who waits for that entry; null once nobody does. */
     final List<@Nullable UnitSession> sessions;
 
-    final Map<Integer, Signed> receipts = new TreeMap<>();
+    /** Each hub's newest. */
+    final Map<Integer, Signed> receipts = new LinkedHashMap<>();
+
+    /** By index, how many of those leave that entry out. */
+    private final int[] exceptions;
+
+    /** Whether a receipt has covered every entry, so that all are listed. */
+    boolean listed;
 
     Open(Manifest manifest, List<UnitSession> sessions, long atMillis) {
       this.manifest = manifest;
       this.sessions = new ArrayList<>(sessions);
       this.atMillis = atMillis;
+      this.exceptions = new int[sessions.size()];
+    }
+
+    void put(Signed signed) {
+      remove(signed.receipt().hub());
+      receipts.put(signed.receipt().hub(), signed);
+      count(signed.receipt(), 1);
+    }
+
+    void remove(int hub) {
+      Signed removed = receipts.remove(hub);
+      if (removed != null) {
+        count(removed.receipt(), -1);
+      }
+    }
+
+    /** A liar may repeat an index, or name one that is no entry's. */
+    private void count(Receipt receipt, int step) {
+      if (!receipt.except().isEmpty()) {
+        receipt.except().stream().distinct().filter(index -> index < exceptions.length)
+            .forEach(index -> exceptions[index] += step);
+      }
+    }
+
+    int copies(int index) {
+      return receipts.size() - exceptions[index];
     }
 
     boolean isAwaited(int index) {
@@ -123,8 +156,11 @@ public final class ReceiptGatherer {
         && !receipt.verifies(roster.cluster(), hub.key(), bundle.manifest.root())) {
       return false;
     }
-    bundle.receipts.put(receipt.hub(), new Signed(receipt, standing));
-    listCovered(bundle.manifest.entries(), receipt);
+    bundle.put(new Signed(receipt, standing));
+    if (!bundle.listed) {
+      listCovered(bundle.manifest.entries(), receipt);
+      bundle.listed = receipt.except().isEmpty();
+    }
     if (bundle.receipts.size() >= fewestNeeded(roster) && settle(bundle, roster)) {
       open.remove(message.counter());
     }
@@ -142,7 +178,7 @@ public final class ReceiptGatherer {
   /** Checks this hub's receipts from now on. A unit that lies costs no more than those checks. */
   void doubt(int hub) {
     if (ledger.roster().hub(hub) != null && doubted.add(hub)) {
-      open.values().forEach(bundle -> bundle.receipts.remove(hub));
+      open.values().forEach(bundle -> bundle.remove(hub));
     }
   }
 
@@ -163,15 +199,20 @@ public final class ReceiptGatherer {
   /** Answers each unit whose entry is saved, and says whether none is left. */
   private boolean settle(Open bundle, Roster roster) {
     boolean done = true;
+    int fewest = fewestNeeded(roster);
+    List<Signed> all = List.copyOf(bundle.receipts.values());
     List<Signed> lastTallied = List.of();
     boolean saved = false;
     for (int index = 0; index < bundle.sessions.size(); index++) {
       UnitSession session = bundle.sessions.get(index);
-      Entry entry = bundle.manifest.entries().get(index);
       if (session == null || !bundle.isAwaited(index)) {
         continue;
       }
-      List<Signed> covering = bundle.covering(index);
+      if (bundle.copies(index) < fewest) {
+        done = false;
+        continue;
+      }
+      List<Signed> covering = bundle.copies(index) == all.size() ? all : bundle.covering(index);
       // Nearly always the same receipts cover every entry, and one tally does for all.
       if (!covering.equals(lastTallied)) {
         lastTallied = covering;
@@ -180,7 +221,7 @@ public final class ReceiptGatherer {
       if (saved) {
         bundle.sessions.set(index, null);
         send(session, bundle, index, covering);
-        finish(session, entry);
+        finish(session, bundle.manifest.entries().get(index));
       }
       done &= saved;
     }

@@ -27,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs for each bundle once its entries are durable and listed here, and never before. */
 public final class ReceiptSigner {
-  /** After this long, a receipt goes out for the entries that are held, without the others. */
-  private static final long PARTIAL_AFTER_MILLIS = 40;
+  /**
+   * After an eighth of a round trip, within these bounds, a receipt goes out for the entries that
+   * are held, without the others.
+   */
+  private static final long MIN_PARTIAL_MILLIS = 10;
+
+  private static final long MAX_PARTIAL_MILLIS = 40;
 
   /** Each further one costs a signature here and a check there, so they are few. */
   private static final long PARTIAL_AGAIN_MILLIS = 150;
@@ -69,7 +74,7 @@ public final class ReceiptSigner {
       this.entries = listed.entries();
       this.atMillis = atMillis;
       this.mark = mark;
-      this.partialAtMillis = atMillis + PARTIAL_AFTER_MILLIS;
+      this.partialAtMillis = atMillis;
     }
 
     void charge(long micros) {
@@ -101,6 +106,9 @@ public final class ReceiptSigner {
   private long retriedAtMillis;
   private boolean grown;
 
+  /** When the first partial receipt that is being held back may go. */
+  private long partialAtMillis = Long.MAX_VALUE;
+
   public ReceiptSigner(
       Ledger ledger,
       Intake intake,
@@ -131,7 +139,8 @@ public final class ReceiptSigner {
         && syncing.size() < MAX_WAITING
         && isWanted(bundle)) {
       Request request = new Request(bundle, payer, turn.millis(), intake.mark());
-      request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
+      request.partialAtMillis += Math.clamp(monitor.roundTripMillis() / 8, MIN_PARTIAL_MILLIS, MAX_PARTIAL_MILLIS);
+request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
       syncing.add(request);
       syncingEntries += entries;
       drain();
@@ -165,13 +174,15 @@ public final class ReceiptSigner {
   }
 
   public long dueAtMillis() {
-    return lacking.isEmpty() || !grown ? Long.MAX_VALUE : retriedAtMillis + retryMillis();
+    long soonestMillis = lacking.isEmpty() ? Long.MAX_VALUE : retriedAtMillis + retryMillis();
+    return grown ? soonestMillis : Math.max(soonestMillis, partialAtMillis);
   }
 
   /** Looks again at bundles that were not wholly held. */
   public void retry() {
     retriedAtMillis = turn.millis();
     grown = false;
+partialAtMillis = Long.MAX_VALUE;
     lacking.removeIf(request -> isAbandoned(request) || sign(request));
   }
 
@@ -206,7 +217,7 @@ public final class ReceiptSigner {
       queue(request, unlisted);
     } else if (!sign(request)) {
       queue(request, lacking);
-      grown = true;
+grown |= request.missing == null;
     }
   }
 
@@ -232,7 +243,9 @@ public final class ReceiptSigner {
     int held = request.entries.size() - except.size();
     boolean early = !except.isEmpty() && turn.millis() < request.partialAtMillis;
     if (held <= request.signedFor || early) {
-      grown |= held > request.signedFor;
+      if (held > request.signedFor) {
+        partialAtMillis = Math.min(partialAtMillis, request.partialAtMillis);
+      }
       return false;
     }
     if (before != null) {
