@@ -17,6 +17,9 @@ public final class IntakeControl {
   /** Records wait no longer than this for the hub's own uplink. */
   private static final long UPLINK_WAIT_MILLIS = 200;
 
+/** Live records wait behind a backlog, and so does the cut that a queue elsewhere calls for. */
+private static final long BACKLOG_WAIT_MILLIS = 50;
+
   /** Added to two round trips, for the news of a queue to be measured and told. */
   private static final long ROUND_MILLIS = 100;
 
@@ -42,6 +45,9 @@ public final class IntakeControl {
   /** In a round, beside live records. */
   private static final double LONE_GROWTH = 0.35;
 
+  /** The same once it outweighs them, and so could by itself fill links that had room. */
+  private static final double HEAVY_GROWTH = 0.15;
+
   /** The same as that of the cluster's rate, from which this hub's is taken away. */
   private static final long RATE_MEMORY_MILLIS = 700;
 
@@ -61,6 +67,10 @@ public final class IntakeControl {
   private long reviewedAtMillis;
   private double clusterBytesPerSecond;
   private double uplinkRoomBytes = UNLIMITED_BYTES_PER_SECOND;
+
+/** The part of that which backlogs leave free. */
+private double liveRoomBytes;
+
 
   public IntakeControl(long nowMillis) {
     this.live = new IntakeRate(LIVE, UNLIMITED_BYTES_PER_SECOND, nowMillis);
@@ -87,7 +97,7 @@ public final class IntakeControl {
   }
 
   public boolean allowsBacklog(long nowMillis) {
-    return hasUplinkRoom() && backlog.allows(nowMillis);
+    return uplinkRoomBytes > liveRoomBytes && backlog.allows(nowMillis);
   }
 
   public void took(int bytes, boolean isBacklog, long nowMillis) {
@@ -118,7 +128,8 @@ public final class IntakeControl {
     uplinkRoomBytes =
         links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - links.own().sendWaitMillis()) / 1000
             - unsentBytes;
-    this.clusterBytesPerSecond = clusterBytesPerSecond;
+    liveRoomBytes = links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - BACKLOG_WAIT_MILLIS) / 1000;
+this.clusterBytesPerSecond = clusterBytesPerSecond;
     long roundMillis = ROUND_MILLIS + 2 * roundTripMillis;
     int hubs = links.peers().size() + 1;
     double even = clusterBytesPerSecond / hubs;
@@ -155,7 +166,8 @@ public final class IntakeControl {
         && othersBytesPerSecond(nowMillis) > CROWDED_SHARE * usualBytesPerSecond) {
       return CROWDED_GROWTH_PER_SECOND * roundMillis / 1000;
     }
-    return isQuiet(nowMillis) ? 1 : LONE_GROWTH;
+    boolean heavy = backlog.bytesPerSecond() > othersBytesPerSecond(nowMillis);
+    return isQuiet(nowMillis) ? 1 : heavy ? HEAVY_GROWTH : LONE_GROWTH;
   }
 
   private boolean isQuiet(long nowMillis) {

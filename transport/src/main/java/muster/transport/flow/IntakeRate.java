@@ -74,7 +74,11 @@ public final class IntakeRate {
     return allowed;
   }
 
-  /** From now on a round adds no more than this share. */
+  double bytesPerSecond() {
+return steadyBytesPerSecond;
+}
+
+/** From now on a round adds no more than this share. */
   void limitGrowth(double share) {
     mostGrowth = share;
   }

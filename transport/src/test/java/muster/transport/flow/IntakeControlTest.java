@@ -41,6 +41,14 @@ class IntakeControlTest {
     assertThat(control.allowsBacklog(nowMillis)).isFalse();
   }
 
+  @Test
+  void aShortWaitForTheUplinkHoldsBackOnlyBacklogs() {
+    review(100, 0);
+
+    assertThat(control.allowsLive(0, 100, nowMillis)).isTrue();
+    assertThat(control.allowsBacklog(nowMillis)).isFalse();
+  }
+
   private long backlogBytesInLastSecond(int seconds, int queueMillis) {
     long bytes = 0;
     for (int step = 0; step < 40 * seconds; step++) {
