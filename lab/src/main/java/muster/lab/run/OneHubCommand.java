@@ -92,7 +92,11 @@ public final class OneHubCommand implements Callable<Integer> {
       description = "How often each sends an inventory (default: ${DEFAULT-VALUE}).")
   private int reportMillis;
 
-  @Option(names = "--signing-pct", paramLabel = "P", defaultValue = "58", description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
+  @Option(
+      names = "--signing-pct",
+      paramLabel = "P",
+      defaultValue = "58",
+      description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
   private int signingPercent;
 
   @Mixin private BudgetOptions budget;
@@ -108,7 +112,7 @@ public final class OneHubCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     CommandFailure.requireWithin("--seconds", seconds, 2, 3_600);
     CommandFailure.requireWithin("--signing-pct", signingPercent, 0, 100);
-CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
+    CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
     CommandFailure.requireWithin("--bundle-ms", bundleMillis, 1, 1_000);
     CommandFailure.requireWithin("--report-ms", reportMillis, 1, 1_000);
     String text;

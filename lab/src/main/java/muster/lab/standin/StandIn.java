@@ -133,10 +133,10 @@ final class StandIn implements AutoCloseable {
   }
 
   void excuse() {
-send(new PeerMessage.Signing(false));
-}
+    send(new PeerMessage.Signing(false));
+  }
 
-private void handle(Event event) {
+  private void handle(Event event) {
     if (event instanceof Event.PeerUp(int hub) && hub == all.realHub) {
       told = null;
       send(new Greeting(null, false));

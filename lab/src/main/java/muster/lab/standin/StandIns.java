@@ -27,7 +27,7 @@ import muster.protocol.wire.PeerMessage;
 public final class StandIns implements AutoCloseable {
   private static final Duration LINK_LIMIT = Duration.ofMinutes(2);
   private static final int PING_MILLIS = 30;
-private static final int EXCUSE_MILLIS = 1_000;
+  private static final int EXCUSE_MILLIS = 1_000;
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Held, since a logger that nobody refers to forgets its level. */

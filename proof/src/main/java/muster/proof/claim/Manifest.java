@@ -3,7 +3,6 @@ package muster.proof.claim;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeMap;
 import muster.proof.claim.Manifest;
 import muster.proof.claim.Receipt;
 import muster.proof.claim.ReceiptTally;
@@ -76,7 +75,9 @@ public final class ReceiptGatherer {
     /** A liar may repeat an index, or name one that is no entry's. */
     private void count(Receipt receipt, int step) {
       if (!receipt.except().isEmpty()) {
-        receipt.except().stream().distinct().filter(index -> index < exceptions.length)
+        receipt.except().stream()
+            .distinct()
+            .filter(index -> index < exceptions.length)
             .forEach(index -> exceptions[index] += step);
       }
     }

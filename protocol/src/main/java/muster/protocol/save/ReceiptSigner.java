@@ -139,8 +139,9 @@ public final class ReceiptSigner {
         && syncing.size() < MAX_WAITING
         && isWanted(bundle)) {
       Request request = new Request(bundle, payer, turn.millis(), intake.mark());
-      request.partialAtMillis += Math.clamp(monitor.roundTripMillis() / 8, MIN_PARTIAL_MILLIS, MAX_PARTIAL_MILLIS);
-request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
+      request.partialAtMillis +=
+          Math.clamp(monitor.roundTripMillis() / 8, MIN_PARTIAL_MILLIS, MAX_PARTIAL_MILLIS);
+      request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
       syncing.add(request);
       syncingEntries += entries;
       drain();
@@ -182,7 +183,7 @@ request.charge(Costs.SIGNATURE + Costs.LOOKUP * entries);
   public void retry() {
     retriedAtMillis = turn.millis();
     grown = false;
-partialAtMillis = Long.MAX_VALUE;
+    partialAtMillis = Long.MAX_VALUE;
     lacking.removeIf(request -> isAbandoned(request) || sign(request));
   }
 
@@ -217,7 +218,7 @@ partialAtMillis = Long.MAX_VALUE;
       queue(request, unlisted);
     } else if (!sign(request)) {
       queue(request, lacking);
-grown |= request.missing == null;
+      grown |= request.missing == null;
     }
   }
 

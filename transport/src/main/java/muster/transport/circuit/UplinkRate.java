@@ -40,8 +40,8 @@ final class UplinkRate {
   /** Below this share of what its link has carried, a node blames no short delay on the link. */
   private static final double IDLE_SHARE = 0.4;
 
-/** Such a delay is mostly in the downlinks of all its peers, which another hub has filled. */
-private static final int IDLE_QUEUE_MILLIS = 190;
+  /** Such a delay is mostly in the downlinks of all its peers, which another hub has filled. */
+  private static final int IDLE_QUEUE_MILLIS = 190;
 
   /** A cut in a stall, or to what was merely being sent, shows only a least size. */
   private static final double GROWTH_AFTER_A_DOUBTFUL_CUT = 0.25;
@@ -223,7 +223,8 @@ private static final int IDLE_QUEUE_MILLIS = 190;
     if (queueMillis > QUEUE_MILLIS) {
       boolean growing = lastMillis > QUEUE_MILLIS && queueMillis > lastMillis + HINT_MILLIS;
       boolean idle =
-          Math.max(sentBytes / seconds, lastSentPerSecond) < IDLE_SHARE * provenBytesPerSecond && queueMillis <= IDLE_QUEUE_MILLIS;
+          Math.max(sentBytes / seconds, lastSentPerSecond) < IDLE_SHARE * provenBytesPerSecond
+              && queueMillis <= IDLE_QUEUE_MILLIS;
       if (before != null
           || use > FULLY_USED
           || (!idle && (growing || !mayBePause(sentBytes / seconds, nowMicros)))) {

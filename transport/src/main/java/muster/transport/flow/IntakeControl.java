@@ -17,8 +17,8 @@ public final class IntakeControl {
   /** Records wait no longer than this for the hub's own uplink. */
   private static final long UPLINK_WAIT_MILLIS = 200;
 
-/** Live records wait behind a backlog, and so does the cut that a queue elsewhere calls for. */
-private static final long BACKLOG_WAIT_MILLIS = 50;
+  /** Live records wait behind a backlog, and so does the cut that a queue elsewhere calls for. */
+  private static final long BACKLOG_WAIT_MILLIS = 50;
 
   /** Added to two round trips, for the news of a queue to be measured and told. */
   private static final long ROUND_MILLIS = 100;
@@ -68,9 +68,8 @@ private static final long BACKLOG_WAIT_MILLIS = 50;
   private double clusterBytesPerSecond;
   private double uplinkRoomBytes = UNLIMITED_BYTES_PER_SECOND;
 
-/** The part of that which backlogs leave free. */
-private double liveRoomBytes;
-
+  /** The part of that which backlogs leave free. */
+  private double liveRoomBytes;
 
   public IntakeControl(long nowMillis) {
     this.live = new IntakeRate(LIVE, UNLIMITED_BYTES_PER_SECOND, nowMillis);
@@ -128,8 +127,9 @@ private double liveRoomBytes;
     uplinkRoomBytes =
         links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - links.own().sendWaitMillis()) / 1000
             - unsentBytes;
-    liveRoomBytes = links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - BACKLOG_WAIT_MILLIS) / 1000;
-this.clusterBytesPerSecond = clusterBytesPerSecond;
+    liveRoomBytes =
+        links.uplinkBytesPerSecond() * (UPLINK_WAIT_MILLIS - BACKLOG_WAIT_MILLIS) / 1000;
+    this.clusterBytesPerSecond = clusterBytesPerSecond;
     long roundMillis = ROUND_MILLIS + 2 * roundTripMillis;
     int hubs = links.peers().size() + 1;
     double even = clusterBytesPerSecond / hubs;

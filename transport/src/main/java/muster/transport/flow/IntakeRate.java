@@ -75,10 +75,10 @@ public final class IntakeRate {
   }
 
   double bytesPerSecond() {
-return steadyBytesPerSecond;
-}
+    return steadyBytesPerSecond;
+  }
 
-/** From now on a round adds no more than this share. */
+  /** From now on a round adds no more than this share. */
   void limitGrowth(double share) {
     mostGrowth = share;
   }

@@ -45,7 +45,7 @@ final class Neighbour {
   private long shunnedUntilMicros = Long.MIN_VALUE / 2;
   private long shunMicros;
   private double waitMillis;
-private double usualSilenceMicros = PAUSE_MICROS;
+  private double usualSilenceMicros = PAUSE_MICROS;
   private long reviewedAtMicros;
   private long word;
   private HubLoad load = HubLoad.unpack(0);
@@ -76,7 +76,10 @@ private double usualSilenceMicros = PAUSE_MICROS;
     waitMillis +=
         (presentMillis - waitMillis) * elapsedMicros / (elapsedMicros + WAIT_MEMORY_MICROS);
     double silentMicros = (double) (nowMicros - circuit.heardAtMicros());
-    usualSilenceMicros += (silentMicros - usualSilenceMicros) * elapsedMicros / (elapsedMicros + SILENCE_MEMORY_MICROS);
+    usualSilenceMicros +=
+        (silentMicros - usualSilenceMicros)
+            * elapsedMicros
+            / (elapsedMicros + SILENCE_MEMORY_MICROS);
     return new PathState(
         circuit.clock(),
         load().feeding(),
@@ -110,7 +113,8 @@ private double usualSilenceMicros = PAUSE_MICROS;
   boolean hasStalled(long nowMicros) {
     return !isAnswering(nowMicros)
         || (circuit.timeouts() > 0
-            && nowMicros - circuit.heardAtMicros() > STALL_MICROS + USUAL_SILENCES_IN_A_STALL * usualSilenceMicros);
+            && nowMicros - circuit.heardAtMicros()
+                > STALL_MICROS + USUAL_SILENCES_IN_A_STALL * usualSilenceMicros);
   }
 
   /** One probe timeout is a lost packet or two. A second is a hub or a link that has stopped. */

@@ -72,7 +72,7 @@ class BroadcastTest {
   @Test
   void aRelayThatFallsSilentIsReplacedBeforeItHasTimedOutTwice() {
     cluster.hubs.forEach(hub -> hub.upBytesPerSecond = hub.id < origin.id ? 6e6 : 600e3);
- write(12_000);
+    write(12_000);
     cluster.run(500, 50, this::chatter);
     cluster.hubs.forEach(hub -> hub.arrivals.clear());
     sentAtMicros.clear();
@@ -81,7 +81,7 @@ class BroadcastTest {
     write(1_000);
     cluster.run(1_000);
 
-assertThat(lateShare(200_000)).isPositive();
+    assertThat(lateShare(200_000)).isPositive();
     assertThat(lateShare(350_000)).isZero();
   }
 
