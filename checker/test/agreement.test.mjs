@@ -144,6 +144,8 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   const short = readFileSync(`${folder}/short`);
   assert.equal(check(short, id).signed_by.length, 2);
   short.forEach((_, i) => assert.equal(check(flipped(short, i), id).valid, false, `byte ${i} of the short proof`));
+  const piped = await run('sh', '-c', 'cat "$0" | "$@" /dev/stdin', save(short), MUSTER, 'verify', '--trust', trust);
+  assert.equal(piped.code, 0, piped.out + piped.errors);
   const pinned = save(readFileSync(trust));
   await muster('verify', save(complete), '--trust', pinned, '--pin');
   await assertBothSay('complete', short, pinned);

@@ -3,7 +3,6 @@ package muster.cli.read;
 import java.io.BufferedInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,30 +26,36 @@ public final class ProofFiles {
 
   /** Throws {@link MalformedException} if the file is no proof file. */
   public static ProofFile read(Path file) throws IOException {
+    try (var in = open(file)) {
+      return read(file, in);
+    }
+  }
+
+  static BufferedInputStream open(Path file) throws IOException {
     if (Files.isDirectory(file)) {
       throw CommandFailure.badInput(
           file + " is a folder.", "Name a file that `muster prove` wrote.");
     }
     MalformedException.require(
         Files.size(file) <= ProofFile.MAX_BYTES, "a proof file may be at most 1 GiB");
-    try (var in = new BufferedInputStream(new FileInputStream(file.toFile()))) {
-      if (TransferReader.recognises(in)) {
-        throw CommandFailure.badInput(
-            file + " is an export or a change, and no proof.",
-            "`muster verify` checks those from a file, and not from a pipe.");
-      }
-      return ProofFile.read(in);
-    }
+    return new BufferedInputStream(new FileInputStream(file.toFile()));
   }
 
-  /** A pipe cannot be looked into. */
-  static boolean isShort(Path file) throws IOException {
-    if (!Files.isRegularFile(file) || !Files.isReadable(file)) {
-      return false;
+  static ProofFile read(Path file, BufferedInputStream in) throws IOException {
+    if (TransferReader.recognises(in)) {
+      throw CommandFailure.badInput(
+          file + " is an export or a change, and no proof.",
+          "`muster verify` checks those from a file, and not from a pipe.");
     }
-    try (InputStream in = Files.newInputStream(file)) {
-      return ShortProof.startsWith(in.readNBytes(ShortProof.MAGIC_BYTES));
-    }
+    return ProofFile.read(in);
+  }
+
+  /** It leaves the stream where it was. */
+  static boolean isShort(BufferedInputStream in) throws IOException {
+    in.mark(ShortProof.MAGIC_BYTES);
+    byte[] start = in.readNBytes(ShortProof.MAGIC_BYTES);
+    in.reset();
+    return ShortProof.startsWith(start);
   }
 
   public static Frontier frontierOf(Path file) throws IOException {

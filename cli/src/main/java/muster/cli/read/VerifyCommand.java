@@ -1,7 +1,6 @@
 package muster.cli.read;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -110,8 +109,7 @@ public final class VerifyCommand implements Callable<Integer> {
     Instant now = Instant.now();
     VerifyReport report = new VerifyReport(now);
     try {
-      int exitCode =
-          ProofFiles.isShort(path) ? verifyShort(trust, report) : verify(trust, report, now);
+      int exitCode = verify(trust, report, now);
       print(report, true);
       return exitCode;
     } catch (MalformedException e) {
@@ -144,8 +142,24 @@ public final class VerifyCommand implements Callable<Integer> {
   }
 
   private int verify(Trust trust, VerifyReport report, Instant now) throws IOException {
+    ProofFile file;
+    try (var in = ProofFiles.open(path)) {
+      if (ProofFiles.isShort(in)) {
+        return verifyShort(
+            ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1)), trust, report);
+      }
+      file = ProofFiles.read(path, in);
+    } catch (NoSuchFileException e) {
+      throw e;
+    } catch (IOException e) {
+      throw CommandFailure.badInput("Cannot read " + path + ": " + e + ".", "Nothing was checked.");
+    }
+    return verifyFull(file, trust, report, now);
+  }
+
+  private int verifyFull(ProofFile file, Trust trust, VerifyReport report, Instant now)
+      throws IOException {
     Checker checker = new Checker(trust.cluster(), Stream::parallel);
-    ProofFile file = readFile();
     Verdict.Valid offline = trust.require(checker.check(file));
     report.claims(offline);
     report.roster(offline, trust);
@@ -187,30 +201,17 @@ public final class VerifyCommand implements Callable<Integer> {
     return valid.label() == Label.PROVISIONAL || !report.checkedAll() ? Exit.NOT_YET : Exit.DONE;
   }
 
-  private int verifyShort(Trust trust, VerifyReport report) throws IOException {
+  private int verifyShort(ShortProof proof, Trust trust, VerifyReport report) {
     if (pin || hub != null) {
       throw CommandFailure.badInput(
           path + " is a short proof, and --pin and --audit need a full one.",
           "Query again without --short.");
     }
-    try (InputStream in = Files.newInputStream(path)) {
-      ShortProof proof = ShortProof.fromBytes(in.readNBytes(ShortProof.MAX_BYTES + 1));
-      report.claims(ShortVerdict.of(proof, trust), trust);
-      if (maxAge != null) {
-        requireRecent(proof.claim().asOfMillis(), maxAge);
-      }
+    report.claims(ShortVerdict.of(proof, trust), trust);
+    if (maxAge != null) {
+      requireRecent(proof.claim().asOfMillis(), maxAge);
     }
     return report.checkedAll() ? Exit.DONE : Exit.NOT_YET;
-  }
-
-  private ProofFile readFile() throws IOException {
-    try {
-      return ProofFiles.read(path);
-    } catch (NoSuchFileException e) {
-      throw e;
-    } catch (IOException e) {
-      throw CommandFailure.badInput("Cannot read " + path + ": " + e + ".", "Nothing was checked.");
-    }
   }
 
   /**
