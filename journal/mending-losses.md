@@ -41,7 +41,8 @@ records has 60 packets in a round trip, and so a loss outstanding 45% of the tim
 A light origin's signers are held up a tenth of the time, and it has many to spare.
 
 So a path gets parity only while it sends 14 packets in half a round trip. A group then runs across flights, and ends with the first that completes 14.
-An uplink that has been found to be under 32 Mbit/s sends none, nor does a path with a queue of 25 ms.
+A path with a queue of 25 ms gets none, nor does an uplink that has yet to carry 32 Mbit/s. At first only one that had been found full went without, and a backlog on
+links of 10 Mbit/s then took 5.88 wire bytes for 5.57. The race below is from before both rules for uplinks.
 
 Sixty hubs at 20,000 a second, bundles every 20 ms, units spread evenly, seconds 5 to 12:
 
@@ -53,7 +54,7 @@ Sixty hubs at 20,000 a second, bundles every 20 ms, units spread evenly, seconds
 | One for 14, and an empty packet 3 ms after each flight, to show a lost last one | 193/269 | 197/270 | 1.347 | 17,600 |
 
 The empty packet may be worth 10 ms, but takes 12% more packets. The simulator hardly feels that, and real machines, whose tail is waiting for a core, do.
-It is in the commit "Try an empty packet after each flight, and duplicates of control". The race of those duplicates did not finish. They should gain
+It is in `8630bbb7`, with duplicates of small control messages. The race of those did not finish. They should gain
 nothing, since a save needs only 21 of about 32 receipts, and a proof 41 of 60 reports.
 
 The same parity was first tried while most hubs got `u0`'s records through relays. One for 8 then gained 5 to 8 ms for 0.06 to 0.07 wire bytes,

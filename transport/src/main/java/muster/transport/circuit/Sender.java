@@ -225,7 +225,7 @@ final class Sender {
     int livePackets =
         turn == TrafficClass.LIVE
                 && outward.usualMillis() < LIVE_QUEUE_MILLIS
-                && !endpoint.uplink.isBelowFirstGuess()
+                && endpoint.uplink.hasCarriedFirstGuess()
             ? 1 + (queue(turn).bytes() + flight.bytes() / 2) / path.packetBytes()
             : 0;
     return (guarded || turn != TrafficClass.BULK)

@@ -137,6 +137,11 @@ final class UplinkRate {
     return bytesPerSecond() < firstBytesPerSecond;
   }
 
+  /** Whether the link has shown, since the last cut, that it is at least that wide. */
+  boolean hasCarriedFirstGuess() {
+    return provenBytesPerSecond >= firstBytesPerSecond;
+  }
+
   /** One that has yet to learn anything. */
   UplinkRate afresh(long nowMicros) {
     return new UplinkRate(firstBytesPerSecond, lengthened, nowMicros);

@@ -58,7 +58,7 @@ class ParityTest {
   @ParameterizedTest
   @CsvSource({"7000", "20000"})
   void liveRecordsOnABusyPathSeldomWaitForAResend(int bytes) {
-    Cluster pair = new Cluster(2);
+    Cluster pair = widePair();
     Outcome outcome = play(pair, 0.01, () -> pair.hub(0).broadcast(stamped(pair, bytes)));
 
     assertThat(outcome.lateShare()).isLessThan(0.02);
@@ -67,7 +67,7 @@ class ParityTest {
 
   @Test
   void liveRecordsOnAQuietPathGetNoParity() {
-    Cluster pair = new Cluster(2);
+    Cluster pair = widePair();
     Outcome outcome = play(pair, 0.01, () -> pair.hub(0).broadcast(stamped(pair, 2_000)));
 
     assertThat(outcome.extraBytesShare()).isLessThan(0.03);
@@ -75,7 +75,7 @@ class ParityTest {
 
   @Test
   void liveRecordsOnACleanPathGetNoParity() {
-    Cluster pair = new Cluster(2);
+    Cluster pair = widePair();
     Outcome outcome = play(pair, 0, () -> pair.hub(0).broadcast(stamped(pair, 20_000)));
 
     assertThat(outcome.extraBytesShare()).isZero();
@@ -85,7 +85,6 @@ class ParityTest {
   void liveRecordsOnAThinUplinkGetNoParity() {
     Cluster pair = new Cluster(2);
     pair.hub(0).upBytesPerSecond = 250e3;
-    pair.hub(0).broadcast(stamped(pair, 300_000));
     int[] turns = {0};
     Outcome outcome =
         play(
@@ -98,6 +97,13 @@ class ParityTest {
             });
 
     assertThat(outcome.extraBytesShare()).isLessThan(0.03);
+  }
+
+  /** Its uplink has carried 64 Mbit/s. */
+  private static Cluster widePair() {
+    Cluster pair = new Cluster(2);
+    pair.run(4_000, 5, () -> send(pair, TrafficClass.BULK, 40_000, false));
+    return pair;
   }
 
   private static Outcome play(Cluster cluster, double loss, Runnable load) {
