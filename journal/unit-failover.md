@@ -101,7 +101,7 @@ omitted, and 1.4 s when it withheld. It took 2.3 s when the hub's uplink fell fr
 - **A quote leaves out the wait that most hubs share.** Others' p99 during a backlog's release went from 531 to 442 ms.
 - A first guess of 20 Mbit/s for a unit's uplink, and not 4, gained nothing.
 
-Units are spread over their homes only by quotes. We did not measure the busiest hub's share.
+Units are [spread over their homes](spreading-units.md) only by quotes.
 
 ## Whose word a unit waits on
 
@@ -118,7 +118,7 @@ Units are spread over their homes only by quotes. We did not measure the busiest
 Lower limits would not do. An honest hub in an overload does all five, and units that left it would only add handshakes. From one hub the two cannot be told apart, so
 the unit now asks the others. `Patience` keeps, for each **other** hub, how long a wait must have lasted before that hub is worth going to:
 
-- Unknown, it is 750 ms, or more if the unit's quickest saves are long.
+- Unknown, it is 750 ms or six round trips, or somewhat more if the unit's quickest saves are long. With three round trips, the small thin-links scenario had an acknowledgment p99 of 2,482 ms against 2,380, over 21 seeds.
 - Once it has been asked, it is twice its quote, plus the patience that it asks of a newcomer. A liar can thus only keep units from itself.
 - Once it has been tried in vain, it is twice the longest wait so far. So the first round of hubs is quick, and a partition doubles the wait at each later move.
 - After three offers or five tries, the rest are taken to be no better. All is forgotten after 15 s, or longer if the trouble lasts.

@@ -31,6 +31,37 @@ class PlacementTest {
     assertThat(MovingRule.moves(500, idleQuote)).isFalse();
   }
 
+  @Test
+  void eachNewcomerRaisesTheQuoteForTheNextUntilItIsForgotten() {
+    Placement hub = new Placement(0);
+    hub.tick(100e3, 0);
+    assertThat(hub.excessMillis(LINKS, 200e3, 0)).isZero();
+
+    hub.quotedNewcomer(400e3, 0);
+
+    assertThat(hub.excessMillis(LINKS, 200e3, 0)).isPositive();
+    assertThat(hub.excessMillis(LINKS, 0, 0)).isZero();
+    assertThat(hub.excessMillis(LINKS, 200e3, 5_000)).isZero();
+  }
+
+  @Test
+  void onlyARepeatedPauseSendsUnitsAway() {
+    Placement hub = new Placement(0);
+    long usual = hub.saveMillis(LINKS, ROUND_TRIP_MILLIS, 0, 0);
+
+    assertThat(quoteAfter(hub, 500, 3_000)).isEqualTo(usual);
+    assertThat(MovingRule.moves(quoteAfter(hub, 3_500, 6_000), usual)).isTrue();
+    assertThat(quoteAfter(hub, 6_100, 20_000)).isEqualTo(usual);
+  }
+
+  /** The hub runs without a pause from one time to the other. */
+  private static long quoteAfter(Placement hub, long fromMillis, long toMillis) {
+    for (long millis = fromMillis; millis <= toMillis; millis += 100) {
+      hub.tick(0, millis);
+    }
+    return hub.saveMillis(LINKS, ROUND_TRIP_MILLIS, 0, toMillis);
+  }
+
   /** In each tenth of a second, one unit of each hub compares the quotes. */
   private static int unitsThatStay(int unitsOfTheOther) {
     Placement first = new Placement(0);

@@ -39,6 +39,21 @@ class UnitShareTest {
   }
 
   @Test
+  void aBacklogThatFitsOneBatchIsStillABacklog() {
+    returnWith(3);
+
+    assertThat(share.isBacklog(nextBatch(), nowMillis)).isTrue();
+  }
+
+  @Test
+  void whatAQuietUnitBringsFromAFailedHubIsLive() {
+    made = 3;
+    share.began(made, 1, nowMillis);
+
+    assertThat(share.isBacklog(nextBatch(), nowMillis)).isFalse();
+  }
+
+  @Test
   void aBusyUnitCatchesUpWithoutSendingItAllAtOnce() {
     returnWith(5_000);
 
