@@ -61,7 +61,7 @@ public final class IntakeControl {
   private final RateMeter ownLive;
   private final RateMeter ownBacklog;
 
-  /** What the cluster took before this hub's present backlog. */
+  /** What the other hubs took before this hub's present backlog. */
   private double usualBytesPerSecond;
 
   private long reviewedAtMillis;
@@ -174,9 +174,9 @@ public final class IntakeControl {
     return othersBytesPerSecond(nowMillis) < QUIET_BYTES_PER_SECOND;
   }
 
-  /** The two meters differ by a little, which a fast backlog must not take for other records. */
+  /** Of the other hubs. The meters differ by a little, which a fast backlog must not take for theirs. */
   private double othersBytesPerSecond(long nowMillis) {
-    return Math.max(0, clusterBytesPerSecond - 1.1 * ownBacklog.perSecond(nowMillis));
+    return Math.max(0, clusterBytesPerSecond - 1.1 * (ownBacklog.perSecond(nowMillis) + ownLive.perSecond(nowMillis)));
   }
 
   private void followUsualRate(long nowMillis) {
