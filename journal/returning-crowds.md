@@ -62,3 +62,5 @@ which is now one comparison while all disks have plenty. We did not time either 
 - A silent unit's heartbeat costs every hub a signature check on its loop each 30 s. For 10,000 that is about 1.5% of a core, by arithmetic.
 - The roster goes to units as control traffic, ahead of live records. With 15,000 units it is 680 kB. If thousands lacked most of it at once, others would wait.
 - The timed simulator charges nothing for a handshake. In a profile of a real hub, about a third of the handshake thread's time was the JDK's X25519.
+- The gate's small thin-links scenario misses its bound of 2,140 ms on the acknowledgment's p99: 2,154 on its nine seeds, and about 2,450 over 25. Much of that tail is the first four seconds.
+  Hubs with 100 kB/s uplinks begin by guessing 620, overflow, and quote as if they were wide. More patience in units, and returning to the last hub used, gained nothing over 25 seeds.

@@ -8,7 +8,9 @@ import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Half of the units come back at once, each with a backlog that fits one batch. Time is virtual. */
+/**
+ * Half of the units come back at once, each with a backlog that fits one batch. Time is virtual.
+ */
 class ReturningCrowdTest {
   @Test
   void unitsThatStayedDoNotWaitForThoseThatReturn(@TempDir Path out) throws IOException {

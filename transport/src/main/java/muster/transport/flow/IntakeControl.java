@@ -174,9 +174,15 @@ public final class IntakeControl {
     return othersBytesPerSecond(nowMillis) < QUIET_BYTES_PER_SECOND;
   }
 
-  /** Of the other hubs. The meters differ by a little, which a fast backlog must not take for theirs. */
+  /**
+   * Of the other hubs. The meters differ by a little, which a fast backlog must not take for
+   * theirs.
+   */
   private double othersBytesPerSecond(long nowMillis) {
-    return Math.max(0, clusterBytesPerSecond - 1.1 * (ownBacklog.perSecond(nowMillis) + ownLive.perSecond(nowMillis)));
+    return Math.max(
+        0,
+        clusterBytesPerSecond
+            - 1.1 * (ownBacklog.perSecond(nowMillis) + ownLive.perSecond(nowMillis)));
   }
 
   private void followUsualRate(long nowMillis) {
