@@ -74,6 +74,17 @@ class SharesTest {
   }
 
   @Test
+  void aFileWhoseSharesHaveRottedIsSentAgain() {
+    Attached photo = cluster.attach(50_000);
+    cluster.saveAll();
+    cluster.run(1);
+    cluster.hubs.forEach(hub -> hub.disk.shares.values().forEach(share -> share[5_000] ^= 1));
+    cluster.unsaved.add(photo);
+    cluster.saveAll();
+    assertReadable(photo);
+  }
+
+  @Test
   void aSavedFileIsNotSentAgain() {
     Attached photo = cluster.attach(50_000);
     cluster.saveAll();

@@ -163,7 +163,7 @@ public final class AttachmentNode {
                   });
               fetchCoding(sources, then);
             })
-        .start(file);
+        .start(file, false);
   }
 
   /** Rebuilds one stripe of what was found, or gives null. */

@@ -1,6 +1,7 @@
 package muster.protocol.attach;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -20,6 +21,7 @@ final class OwnShares {
   static final int MAX_OF_A_FILE = 64;
 
   private static final long SPREADING_MILLIS = 15_000;
+  private static final int ALWAYS_READ_STRIPES = 32;
   private static final int PREFIX_BYTES = Long.BYTES + Hash.BYTES;
 
   /** A share's header. */
@@ -80,6 +82,23 @@ final class OwnShares {
     return header != null
         && header.coding.fits(context.roster)
         && header.column == context.keepers(name).columnOf(context.self);
+  }
+
+  /**
+   * The same, after checking every column. A long share that has just been checked is not read
+   * again.
+   */
+  boolean keepsSound(ShareName name) {
+    Header header = keeps(name) ? header(name) : null;
+    if (header == null) {
+      return false;
+    }
+    int stripes = header.coding.stripes();
+    if (stripes > ALWAYS_READ_STRIPES && isSpreading(name)) {
+      return true;
+    }
+    keptAtMillis.put(name, context.millis);
+    return IntStream.range(0, stripes).allMatch(stripe -> column(header, stripe) != null);
   }
 
   byte @Nullable [] column(Header header, int stripe) {

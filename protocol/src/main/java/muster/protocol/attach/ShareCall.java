@@ -41,7 +41,10 @@ final class ShareCall {
 
   static void answer(
       ShareContext context, OwnShares own, SigningKey key, int hub, SignShares request) {
-    List<ShareName> kept = own.namesOf(request.hash()).stream().filter(own::keeps).toList();
+    List<ShareName> kept =
+        own.namesOf(request.hash()).stream()
+            .filter(request.reread() ? own::keepsSound : own::keeps)
+            .toList();
     context.answer(
         hub,
         request,
@@ -54,12 +57,12 @@ final class ShareCall {
                 }));
   }
 
-  void start(Hash file) {
+  void start(Hash file, boolean reread) {
     for (int hub : context.hubsInReach()) {
       awaited++;
       context.ask(
           hub,
-          id -> new SignShares(id, file, nonce),
+          id -> new SignShares(id, file, nonce, reread),
           ShareContext.PROMPT_MILLIS,
           in ->
               in.list(

@@ -34,7 +34,7 @@ final class ShareTaker {
   void offered(int hub, KeepShare offer) {
     Coding coding = offer.coding();
     ShareName name = coding.name();
-    if (own.keeps(name)) {
+    if (own.keepsSound(name)) {
       context.answer(hub, offer, _ -> {});
       return;
     }

@@ -228,7 +228,7 @@ final class UploadDesk {
                   refuse("too few hubs have signed for their shares");
                 }
               })
-          .start(attached.file().hash());
+          .start(attached.file().hash(), true);
     }
 
     boolean isOfThis(ShareName name) {

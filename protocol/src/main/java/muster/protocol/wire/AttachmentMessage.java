@@ -42,7 +42,7 @@ public sealed interface AttachmentMessage extends Message {
       case UploadRefused m -> out.text(m.reason);
       case CheckCoding m -> m.coding.write(out);
       case KeepShare m -> m.coding.write(out);
-      case SignShares m -> out.hash(m.hash).i64(m.nonce);
+      case SignShares m -> out.hash(m.hash).i64(m.nonce).bool(m.reread);
       case SendCoding m -> m.name.write(out);
       case SendColumn m -> m.name.write(out.varint(m.stripe).varint(m.column));
       case SendCells m ->
@@ -86,7 +86,7 @@ public sealed interface AttachmentMessage extends Message {
       case 68 -> new UploadRefused(in.i64(), in.text(MAX_PROMPT_BYTES));
       case 69 -> new CheckCoding(in.i64(), Coding.read(in));
       case 70 -> new KeepShare(in.i64(), Coding.read(in));
-      case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64());
+      case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64(), in.bool());
       case 72 -> new SendCoding(in.i64(), ShareName.read(in));
       case 73 ->
           new SendColumn(in.i64(), in.count(Wire.MAX_ITEMS), in.count(shards), ShareName.read(in));
@@ -124,8 +124,12 @@ public sealed interface AttachmentMessage extends Message {
   /** Asks a hub to fetch its share from the sender, and to answer once that is synced. */
   record KeepShare(long id, Coding coding) implements AttachmentMessage {}
 
-  /** Asks for the name of each share that a hub has of a file, with its receipt. */
-  record SignShares(long id, Hash hash, long nonce) implements AttachmentMessage {}
+  /**
+   * Asks for the name of each share that a hub has of a file, with its receipt.
+   *
+   * @param reread whether to check the shares first, since a copy will be deleted on this word
+   */
+  record SignShares(long id, Hash hash, long nonce, boolean reread) implements AttachmentMessage {}
 
   record SendCoding(long id, ShareName name) implements AttachmentMessage {}
 

@@ -81,7 +81,7 @@ final class Examples {
         new AttachmentMessage.UploadRefused(1, "no"),
         new AttachmentMessage.CheckCoding(1, coding),
         new AttachmentMessage.KeepShare(1, coding),
-        new AttachmentMessage.SignShares(1, hash(3), 2),
+        new AttachmentMessage.SignShares(1, hash(3), 2, true),
         new AttachmentMessage.SendCoding(1, name),
         new AttachmentMessage.SendColumn(1, 3, 4, name),
         new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
