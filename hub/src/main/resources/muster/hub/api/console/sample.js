@@ -14,15 +14,17 @@ const label = (tone, text) => say(byId("sample-verdict"), tone, text);
 
 function row(stripe) {
   const { tone, word } = VERDICTS[stripe.verdict];
+  const what = "seq" in stripe ? `an attachment of record ${count(stripe.seq)}` : `records ${count(stripe.from)} to ${count(stripe.to - 1)}`;
   return element("li", "",
     element("span", tone, word),
-    ` ${stripe.unit}, records ${count(stripe.from)} to ${count(stripe.to - 1)}. `,
+    ` ${stripe.unit}, ${what}. `,
     element("span", "quiet", `Hubs: ${stripe.passed_hubs} passed, ${stripe.needed_hubs} needed.`));
 }
 
 function show(found) {
-  byId("stripes").replaceChildren(...found.stripes.map(row));
-  if (found.verdict === "at_risk" && found.stripes.every((stripe) => stripe.verdict === "available")) {
+  const all = [...found.stripes, ...found.attachments];
+  byId("stripes").replaceChildren(...all.map(row));
+  if (found.verdict === "at_risk" && all.every((stripe) => stripe.verdict === "available")) {
     label("wait", "At risk: this hub hears too few hubs with all their data to know whether it has missed a unit's records.");
     return;
   }
