@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import muster.io.disk.DiskFile;
 import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.log.FieldRecord;
@@ -143,6 +144,24 @@ class SamplingTest {
     assertExact(laggard, hoarded);
     rig.run(30_000);
     assertThat(hubs.subList(3, 9)).allMatch(hub -> hub.suspects().keySet().equals(Set.of(0, 1, 2)));
+  }
+
+  @Test
+  void whatOnlyKnownWithholdersAreGivenReachesEveryOtherHubWithinTwoSeconds() {
+    rig.preload(0, 20_000, hubs);
+    hubs.subList(0, 2).forEach(hub -> hub.start(Conduct.WITHHOLDS));
+    List<RigHub> honest = hubs.subList(2, 8);
+    start(honest);
+    rig.sampleDelayMillis = 50;
+    rig.runUntil(() -> honest.stream().allMatch(hub -> hub.suspects().size() == 2));
+
+    List<MadeLog> logs =
+        IntStream.range(1, 6).mapToObj(unit -> MadeLog.of(rig.plan, unit, 5_000)).toList();
+    logs.forEach(log -> hubs.subList(0, 2).forEach(hub -> hub.ingest(log.run())));
+
+    assertThat(
+            rig.runUntil(() -> honest.stream().allMatch(hub -> logs.stream().allMatch(hub::holds))))
+        .isLessThan(2_000);
   }
 
   @Test

@@ -46,6 +46,7 @@ final class SyncSummary {
                       held.sizes(),
                       newest == null || !peer.reachable() ? null : newest.sizes(),
                       turn.millis()),
+              peer.failsPulls(turn.millis()),
               peer.hasFoundItsWays(turn.millis()) ? peer.relayedTo(turn.millis()) : null,
               peer.suspicion(turn.millis())));
     }

@@ -60,6 +60,7 @@ public final class Peer {
   private double leastRoundTripMillis = Double.MAX_VALUE;
   private double queueMillis;
 
+  private long lapses;
   private long refusals;
   private long refusedAtMillis = NEVER;
 
@@ -134,6 +135,17 @@ public final class Peer {
   public void noteGiving(boolean gave, long nowMillis) {
     refusals = gave ? 0 : refusals + 1;
     refusedAtMillis = nowMillis;
+    lapses = 0;
+  }
+
+  /** It has let a pull run out of time. */
+  public void noteLapse() {
+    lapses++;
+  }
+
+  /** Whether pulls from it bring nothing, be that its fault or its link's. */
+  public boolean failsPulls(long nowMillis) {
+    return lapses >= REFUSALS_TO_WITHHOLD || seemsToWithhold(nowMillis);
   }
 
   /** Whether it has lately kept records back time after time. That proves nothing against it. */

@@ -386,7 +386,10 @@ public final class Puller {
       switch (patience.judge(asked)) {
         case AWAITED -> {}
         case CRAWLING -> crawledAtMillis = turn.millis();
-        case OVERDUE -> giveUp(asked);
+        case OVERDUE -> {
+          giveUp(asked);
+          asked.source().peer.noteLapse();
+        }
         case BROKEN_OFF -> {
           giveUp(asked);
           window.brokenOff(asked.bytes());

@@ -29,7 +29,7 @@ final class GapInquiries {
             waitingByUnit.remove(gap.unit());
             waiting.forEach(each -> each.accept(finding));
           };
-      new Inquiry(tools, gap, false, tellAll).advance();
+      new Inquiry(tools, gap, Inquiry.Aim.VERDICT, tellAll).advance();
     }
   }
 }

@@ -145,7 +145,8 @@ final class GapMonitor {
 
   private void rebuild(Target gap) {
     rebuilding++;
-    new Inquiry(tools, gap, true, finding -> rebuildEnded(gap, finding)).advance();
+    new Inquiry(tools, gap, Inquiry.Aim.VERDICT_AND_RECORDS, finding -> rebuildEnded(gap, finding))
+        .advance();
   }
 
   private void rebuildEnded(Target gap, Finding finding) {
@@ -209,7 +210,7 @@ final class GapMonitor {
     new Inquiry(
             tools,
             gap,
-            false,
+            Inquiry.Aim.VERDICT,
             finding -> {
               checking = false;
               checkAtMillis = sampleContext.millis() + CHECK_MILLIS;

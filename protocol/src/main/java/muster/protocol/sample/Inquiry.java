@@ -30,12 +30,21 @@ final class Inquiry {
   /** The parts that every inquiry uses. */
   record Tools(SampleContext sampleContext, Host host, PendingRequests calls, StoppingRule odds) {}
 
+  /** What an inquiry is for. */
+  enum Aim {
+    VERDICT,
+    /** The stripe is rebuilt even if sampling shows that it is available. */
+    VERDICT_AND_RECORDS,
+    /** The stripe is rebuilt from hubs that list it, with no sampling. */
+    RECORDS
+  }
+
   private record Lead(int hub, long codeUpTo) {}
 
   private final Tools tools;
   private final SampleContext sampleContext;
   private final Target target;
-  private final boolean fetch;
+  private final Aim aim;
   private final Consumer<Finding> then;
   private final Deque<Lead> leads = new ArrayDeque<>();
   private final Deque<Certificate> tried = new ArrayDeque<>();
@@ -52,20 +61,15 @@ final class Inquiry {
   private boolean examining;
   private boolean over;
 
-  /**
-   * Prepares an inquiry.
-   *
-   * @param fetch whether to rebuild the stripe even if sampling shows that it is available
-   */
-  Inquiry(Tools tools, Target target, boolean fetch, Consumer<Finding> then) {
+  Inquiry(Tools tools, Target target, Aim aim, Consumer<Finding> then) {
     this.tools = tools;
     this.sampleContext = tools.sampleContext();
     this.target = target;
-    this.fetch = fetch;
+    this.aim = aim;
     this.then = then;
     this.lapsesBefore = tools.calls().lapses();
     this.reachedEnough = sampleContext.reachesQuorum();
-    this.needsRebuild = fetch || isUnheld();
+    this.needsRebuild = aim != Aim.VERDICT || isUnheld();
     if (!reachesEnough(sampleContext.layout()) && !needsRebuild) {
       // No coding could pass, so all that is left to find out is where the stripe begins and ends.
       leads.add(new Lead(sampleContext.self(), 0));
@@ -169,7 +173,8 @@ final class Inquiry {
   /** Samples say nothing about a coding that no honest hub need have checked. */
   private void sample(Certificate certificate) {
     tally = Tally.NONE;
-    if (certificate.isCertified(sampleContext.roster())
+    if (aim != Aim.RECORDS
+        && certificate.isCertified(sampleContext.roster())
         && (needsRebuild || reachesEnough(certificate.layout(sampleContext.roster())))) {
       new Sampling(
               sampleContext,
@@ -185,7 +190,7 @@ final class Inquiry {
 
   private void sampled(Certificate certificate, Sampling.Outcome outcome) {
     tally = outcome.tally();
-    if (outcome.met() && !fetch) {
+    if (outcome.met() && aim == Aim.VERDICT) {
       conclude(Verdict.AVAILABLE, false);
       return;
     }

@@ -153,6 +153,17 @@ final class SampleContext {
     return peer != null && peer.suspicion() != null;
   }
 
+  boolean failsPulls(int hub) {
+    SyncStatus.Peer peer = direct.get(hub);
+    return peer != null && (peer.failsPulls() || peer.suspicion() != null);
+  }
+
+  /** Whether some neighbours list a record, and pulls bring nothing from any of them. */
+  boolean isWithheld(long unit, long position) {
+    List<Integer> holders = holders(unit, position);
+    return !holders.isEmpty() && holders.stream().allMatch(this::failsPulls);
+  }
+
   long roundTripMillis(int hub) {
     SyncStatus.Peer peer = direct.get(hub);
     return peer != null ? Math.max(0, peer.roundTripMillis()) : 0;

@@ -51,6 +51,7 @@ public final class SampleNode {
   private final Inquiry.Tools tools;
   private final GapInquiries gapInquiries;
   private final GapMonitor gapMonitor;
+  private final WithheldLogs withheldLogs;
   private long choresAtMillis;
   private SampleStatus status = SampleStatus.NONE;
 
@@ -70,6 +71,7 @@ public final class SampleNode {
     tools = new Inquiry.Tools(sampleContext, host, calls, setup.odds());
     gapInquiries = new GapInquiries(tools);
     gapMonitor = new GapMonitor(tools, columnStore);
+    withheldLogs = new WithheldLogs(tools);
     choresAtMillis = now.millis();
   }
 
@@ -184,6 +186,7 @@ public final class SampleNode {
     auditor.tick(elapsedMillis);
     List<CodedLog> logs = columnMaintainer.logs();
     gapMonitor.tick(Gaps.find(sampleContext, host, logs));
+    withheldLogs.tick();
     long stripes = 0;
     long coded = 0;
     for (CodedLog log : logs) {
@@ -200,7 +203,7 @@ public final class SampleNode {
             coded,
             gapMonitor.findings(),
             auditor.unresponsive(),
-            gapMonitor.rebuiltStripes(),
+            gapMonitor.rebuiltStripes() + withheldLogs.rebuiltStripes(),
             cpuBudget.totalMillis(),
             cpuBudget.urgentMillis(),
             calls.bytes());

@@ -86,7 +86,7 @@ public final class Survey {
     if (gaps.contains(target) && findings.stream().noneMatch(old -> old.unit() == target.unit())) {
       gapInquiries.join(target, goOn);
     } else {
-      new Inquiry(tools, target, false, goOn).advance();
+      new Inquiry(tools, target, Inquiry.Aim.VERDICT, goOn).advance();
     }
   }
 

@@ -61,6 +61,7 @@ public record SyncStatus(
    * @param writable false if its last report said that its disk refuses writes
    * @param counts whether its last inventory counts in the present epoch, with no log damaged
    * @param keepsUp whether it is in reach, and lists all that this hub held a few seconds ago
+   * @param failsPulls whether it has lately refused or ignored one pull after another
    * @param relayedTo the hubs that it lately reached through this one; null while it is too early
    *     to say
    * @param suspicion what it has done wrong, if anything
@@ -75,6 +76,7 @@ public record SyncStatus(
       boolean writable,
       boolean counts,
       boolean keepsUp,
+      boolean failsPulls,
       @Nullable Set<Integer> relayedTo,
       @Nullable String suspicion) {
 

@@ -1,0 +1,50 @@
+# What an eclipse costs the other hubs
+
+## The problem
+
+In an eclipse on 60 machines, 18 hubs were dark, six lied, and one heard only from liars. Proofs at all the others took 5 to 22 s at the median
+for 100 s, and a quarter of the samples said `at_risk`.
+
+## What happens
+
+We played the whole scenario in the timed simulator. The dark hubs and the liars cost little: medians were 230 to 430 ms until second 52. Then the
+eclipse began, and no proof was made until it ended, 82 s later.
+
+The eclipsed hub passes its units' records to the four withholders, who list them and give them to nobody. So five hubs list what the other 37
+cannot get, and a proof needs 41.
+
+The simulator has no sampling, which explains why real hubs did better. They rebuilt those records from the withholders' cells, by a path meant for
+a rare loss: 1.5 s of grace, up to 4 s of jitter, two rebuilds at a time, and a sampling before each. And a survey looks first at what the hub has lacked
+for 1.5 s, which only four hubs in reach held. Hence `at_risk`.
+
+## What no design can avoid
+
+To the 37, the 18 dark hubs and those five are 23 that may have signed for the records, and 21 save one. To call a copy without them complete could be wrong.
+The liars could as well fall silent, which leaves too few witnesses by itself: the scenario is past its fault budget. So with fewer than `R` sound hubs, proofs
+depend on what the liars choose to give. A hub that hears only liars is at their mercy with any number.
+
+With exactly `R` sound hubs, 13 of 20, and the same eclipse, the simulated median stayed at 180 to 250 ms. What waited were the reads that had to cover a record
+of the eclipsed hub's units, which could not be saved.
+
+## What was removed
+
+Withholders that answer samples can be drained. `WithheldLogs` gives each log that only they list to two of the other hubs, by its ordinal. Those rebuild it
+twice a second with no sampling, and the rest pull from them. Hubs that ignore pulls count as withholders here too. Before, a hub turned to them only when no pull at
+all had succeeded for 5 s.
+
+`eclipse-small.json` on ten real processes, with the history checker, one run each on a busy machine. Four hubs are sound, and `R` is 6.
+
+| | Median proof in each second of the eclipse | Samples `at_risk` |
+|---|---|---|
+| Before | 4.4 to 8.0 s | 69 of 148 |
+| Draining, unless pulls crawl | 4.2 to 7.1 s | 76 of 150 |
+| Draining (kept) | 0.9 to 1.6 s | 17 of 149 |
+
+The second row was our mistake. Pulls that a withholder keeps refusing look like a crawl.
+
+## What is left
+
+The eclipsed hub still proves late or never. Nor does it drain quickly, since a hub whose pulls fail everywhere must suspect its own link. The scenario of 60 hubs has not been
+run again on real machines. There, 70 samples a second share the withholders' sampling budget with the rebuilds. Draining a hub that only ignores pulls has no test.
+
+**Test.** `SamplingTest.whatOnlyKnownWithholdersAreGivenReachesEveryOtherHubWithinTwoSeconds`.
