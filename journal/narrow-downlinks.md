@@ -1,0 +1,52 @@
+# Catching up behind a long or a thin link
+
+Figures are from the timed simulator, one run each, as multiples of the time that the link needs for the missing payload. One seed moves by 0.1 with any change of
+timing, so small steps below mean little.
+
+## A satellite link
+
+A hub behind 45 Mbit/s and 600 ms fell behind in a surge, and then used under a sixth of its link. `satellite-surge.json` shows the same: 2% of the link for seconds on end.
+For the steps we used a hub that returns 55,000 records behind, at 40 Mbit/s and 340 ms. One record in 200 is a photo, and those have most of the bytes.
+
+| Seen | Change, each on top of those above | Time |
+|---|---|---|
+| | None | 2.00 |
+| The mean record was weighted by bytes. After one photo, each pull asked for two small records and took a photo's share of the window | `RecordSize`: bytes over records, across eight windows | 1.61 |
+| Logs at the end of a full answer were taken for declined | They are not | 1.74 |
+| Each slow answer halved the window, from 6 MB to 150 kB, though only one donor was slow | Not below two seconds of what is arriving | 1.57 |
+| A donor with one busy path blamed its own uplink | Wait for a second path. Dropped: it gained nothing, and broke `PacingTest` | 1.57 |
+| An answer that lacked one packet held its whole size in the window for another round trip, and slow donors hoarded pulls | What has arrived leaves the window. A donor gets no more than it will soon send | 1.37 |
+| | The slower start that thin links need (below), and the last pulls of a slow donor go to an idle one | 1.43 |
+
+On short paths, counting unfinished answers seemed to cost live records their tail, so only a hub that is 200 ms from its peers does it. Growing faster after rounds that were
+mostly free of a queue gave 1.63 and 1.37 on two seeds, and was dropped.
+
+Distance alone was the wrong test. Behind a flapping link of 500 kbit/s, a hub took its first round trips for distance, grew its window on half-arrived answers, and had asked
+for 400 kB before its second answer came. The link overflowed, and the answer that all the others waited behind took 22 s. `DamagedLinksTest` caught that. Unfinished
+answers now count only while 400 kB/s or more arrive. The figures of this file are from before that rule.
+
+The whole of `satellite-catch-up.json` went from 2.15 to 1.52, which misses the target of 1.35. Wire bytes alone are 1.09, and starting and linking take 0.11 more. The rest is the ramp, and the gaps between photos: inventories list no bytes, so what a pull brings
+varies by more than the link's queue holds. Letting donors pace bulk by delay, while the hub asks for twice as much, might close that. It was not built.
+
+With 10,000 logs that each lack five records (`satellite-many-logs.json`), 20.4 s became 16.6. Only 7 s of that is the link. The rest is round trips: of starting, linking and
+the ramp. That run also found [a bug that broke links](bugs/many-heads-break-links.md).
+
+## A very thin link
+
+We had blamed [the first pulls](bugs/first-pulls-flood-thin-link.md) and [the senders' least windows](bugs/j32-many-senders-overflow-a-downlink.md). Counting what arrived
+showed a third cause: reports, and the acknowledgments of the hub's own. No sender can know that it is one of nineteen, so the hub now tells them
+how far apart to keep their reports (`ThinDownlink`). It takes its link for full also when most packets follow a lost one, since paths that begin on a full link take its queue for distance.
+
+| A hub of 20 lacks 1 MB | 512 kbit/s | 256 | 128 |
+|---|---|---|---|
+| Before | 1.9 to 2.0 | 2.2 to 2.5 | 3.7, or not in 300 s |
+| Windows below one packet, for all records | | 3.9 | |
+| That, and senders space reports by their window | | 4.1 | Not in 300 s |
+| That window, and the hub asks for the spacing | 2.9 | 2.7 | 2.8 |
+| The spacing alone, and few reports on a new link until its first echo | 1.5 | 1.5 | 1.8 |
+| The spacing, and small windows for long streams of bulk only | | 1.8 to 2.1 | |
+| Kept: the spacing alone | | 1.7 | |
+
+Small windows stop resends, but a packet that is dropped ahead of the link costs the link nothing, and a sender that has slowed down leaves it idle. So none was
+kept. The wait for a first echo was dropped, as it upset `LossTest`. With eight hubs and 64 kbit/s, a catch-up that did not end in 300 s takes 2.2 to 2.9.
+With twenty, it still brings only a third to two thirds of the megabyte in 300 s. That would take fewer links for each hub.
