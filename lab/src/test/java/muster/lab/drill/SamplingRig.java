@@ -285,7 +285,7 @@ final class SamplingRig {
     private LinkState linkState() {
       Map<Integer, PathState> paths = new TreeMap<>();
       answerBytes.forEach((hub, bytes) ->
-          paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, bytes, 0)));
+          paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, bytes)));
       LinkState usual = LinkState.UNMEASURED;
       Map<Integer, HubLoad> answering = new TreeMap<>();
       paths.keySet().forEach(hub -> answering.put(hub, usual.own()));

@@ -97,7 +97,7 @@ class ForgedClockTest {
   private void deliver(Message message) {
     Map<Integer, PathState> paths = new HashMap<>();
     for (int hub = 1; hub <= LIAR; hub++) {
-      paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, 0, 0));
+      paths.put(hub, new PathState(circuit.clock(), Feeding.PUSHED, 0, 0, 0));
     }
     LinkState usual = LinkState.UNMEASURED;
     victim.handle(

@@ -296,7 +296,6 @@ public final class HubNode implements Node {
         listener.takeEarly(peer, share);
       }
       case PeerMessage.Room said -> room.heard(peer, said);
-      case PeerMessage.Spacing(long millis) -> peer.askSpacing(millis, turn.millis());
       case RouteQuery query -> routes.answer(peer, query);
       case RouteOffer offer -> routes.offered(peer, offer);
       case Routed routed -> routed(peer, routed, share);

@@ -51,7 +51,6 @@ public final class LinkMonitor {
   private final RateMeter records;
   private final RateMeter bytes;
   private final FeedingChoice feeding;
-  private final ThinDownlink thinDownlink;
   private LinkState links = LinkState.UNMEASURED;
   private Mesh.@Nullable Advice advised;
   private long roundTripMillis;
@@ -69,7 +68,6 @@ public final class LinkMonitor {
     this.records = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
     this.bytes = new RateMeter(RATE_MEMORY_MILLIS, turn.millis());
     this.feeding = new FeedingChoice(turn.millis());
-    this.thinDownlink = new ThinDownlink(peers, turn);
     this.tickedAtMillis = turn.millis();
   }
 
@@ -137,16 +135,6 @@ public final class LinkMonitor {
     }
   }
 
-  /** Says whether pulls in bulk are open, and how fast answers are arriving. */
-  public void pulling(boolean inBulk, double bytesPerSecond) {
-    thinDownlink.review(inBulk, links.own().linkMillis(), bytesPerSecond + clusterBytesPerSecond());
-  }
-
-  /** Whether a catch-up has found the downlink so thin that reports must make room. */
-  public boolean isDownlinkThin() {
-    return thinDownlink.spacingMillis() > 0;
-  }
-
   public LinkState links() {
     return links;
   }
@@ -172,9 +160,7 @@ public final class LinkMonitor {
             : Math.max(
                 Batching.GAP_FOR_QUEUE * peer.queueMillis(),
                 Math.max(ROUTED_SPACING_MILLIS, peer.roundTripMillis() / 2));
-    long askedMillis =
-        Math.max(thinDownlink.spacingMillis(), peer.askedSpacingMillis(turn.millis()));
-    return Math.clamp(Math.max(millis, askedMillis), 0, MAX_SPACING_MILLIS);
+    return Math.clamp(millis, 0, MAX_SPACING_MILLIS);
   }
 
   /** As {@link PathState#waitMillis}, and 0 if the peer is not linked. */

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
-import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.flow.RateMeter;
@@ -18,9 +17,6 @@ final class PullSource {
 
   private static final long MAX_ANSWER_MILLIS = 5_000;
   private static final long FLOW_MEMORY_MILLIS = 1_000;
-  private static final int FIRST_PULLS = 3;
-  private static final long BOOKED_MILLIS = 200;
-  private static final int BOOKED_BYTES = 64 << 10;
   private static final long DECLINE_MILLIS = 1_000;
   private static final int DECLINES_FOR_A_FAILURE = 8;
 
@@ -33,9 +29,6 @@ final class PullSource {
   final Map<Long, Entry> parting = new HashMap<>();
 
   int pulls;
-
-  /** A guess at what those will bring. */
-  long askedBytes;
 
   /** Its place in this round of asking. */
   double rank;
@@ -57,7 +50,6 @@ final class PullSource {
   private final RateMeter flow;
   private boolean silent;
   private long answerBytes;
-  private long unfinishedBytes;
   private long flowedAtMillis = Long.MIN_VALUE / 2;
   private final BitSet declined = new BitSet();
   private long declinedAtMillis = Long.MIN_VALUE / 2;
@@ -79,24 +71,6 @@ final class PullSource {
       flowedAtMillis = nowMillis;
     }
     answerBytes = totalBytes;
-    unfinishedBytes = path == null ? 0 : path.unfinishedBytes();
-  }
-
-  /** How much of what it was asked for has come, in answers that are not yet whole. */
-  long arrivedBytes() {
-    return Math.min(askedBytes, unfinishedBytes);
-  }
-
-  /** Until something has come from it, a few pulls may already be more than the link can take. */
-  int mostPulls() {
-    return answerBytes == 0 && answeredId == 0 ? FIRST_PULLS : Wire.MAX_PULLS;
-  }
-
-  /** Whether another pull would only wait there, and keep the window from quicker donors. */
-  boolean isBooked(long nowMillis) {
-    double soonBytes =
-        bytesPerSecond(nowMillis) * (BOOKED_MILLIS + 2 * peer.roundTripMillis()) / 1000;
-    return pulls > 1 && askedBytes - arrivedBytes() > Math.max(BOOKED_BYTES, soonBytes);
   }
 
   /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */
@@ -109,7 +83,6 @@ final class PullSource {
     answerMillis = Math.min(MAX_ANSWER_MILLIS, tookMillis);
     answeredId = Math.max(answeredId, pullId);
     answeredAtMillis = nowMillis;
-    unfinishedBytes = Math.max(0, unfinishedBytes - bytes);
     answerBytesPerSecond =
         1000.0 * bytes / Math.max(1, Math.max(tookMillis, peer.roundTripMillis()));
   }

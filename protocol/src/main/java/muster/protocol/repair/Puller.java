@@ -42,9 +42,9 @@ import muster.transport.flow.PullWindow;
 public final class Puller {
 
   private static final int MAX_LIVE_BYTES = 32 << 10;
+  private static final int MIN_ANSWER_BYTES = 16 << 10;
   private static final int MAX_GIVEN_UP = 256;
 
-  private static final long FAR_MILLIS = 200;
   private static final int FEW_PULLS = 16;
   private static final long REPLAN_MILLIS = 10;
   private static final long CRAWL_MEMORY_MILLIS = 5_000;
@@ -65,7 +65,6 @@ public final class Puller {
   private final RandomGenerator random;
   private final Turn turn;
   private final ForkQuota forks;
-  private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
   private final PullPatience patience;
@@ -103,7 +102,7 @@ public final class Puller {
     this.random = new SplittableRandom(random.nextLong());
     this.turn = turn;
     this.forks = new ForkQuota(ledger, witnesses, this.random);
-    this.needs = new Needs(replica, ledger, intake, forks, recordSize);
+    this.needs = new Needs(replica, ledger, intake, forks);
     this.window = new PullWindow();
     this.patience = new PullPatience(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
@@ -145,12 +144,8 @@ public final class Puller {
     for (PullSource source : sources.values()) {
       source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
-    patience.tick(monitor.links().own().pullQueueMillis() > PullWindow.QUEUE_MILLIS);
-    monitor.pulling(isPullingInBulk(), patience.bytesPerSecond());
-    if (monitor.isDownlinkThin()) {
-      window.fitThinLink(patience.bytesPerSecond());
-    }
-    crawledAtMillis = isThinFlow() || monitor.isDownlinkThin() ? turn.millis() : crawledAtMillis;
+    patience.tick();
+    crawledAtMillis = isThinFlow() ? turn.millis() : crawledAtMillis;
     if (monitor.takesPushes() && !tookPushes) {
       window.giveWay();
     } else if (tookPushes && !monitor.takesPushes()) {
@@ -173,7 +168,6 @@ public final class Puller {
     list.remove(pulled.id());
     long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
     receivedBytes += bytes;
-    patience.answered();
     if (!late) {
       close(asked);
     }
@@ -183,7 +177,7 @@ public final class Puller {
     if (intake.mendsOnly()
         || intake.pullsWhileFull()
         || asked.pull().wants().stream().allMatch(want -> intake.hasRoomFor(want.unit()))) {
-      take(asked, pulled.runs(), bytes);
+      take(asked, pulled.runs());
     }
     if (asked.pull().lane() == Lane.BULK
         && (open.size() < FEW_PULLS || turn.millis() - plannedAtMillis >= REPLAN_MILLIS)) {
@@ -208,24 +202,21 @@ public final class Puller {
           asked.bytes(), tookMillis, monitor.links().own().pullQueueMillis(), turn.millis());
     }
     if (bytes > 0) {
-      window.waited(
-          tookMillis - 4 * asked.source().peer.roundTripMillis(), patience.bytesPerSecond());
+      window.waited(tookMillis - 4 * asked.source().peer.roundTripMillis());
     }
   }
 
-  private void take(OpenPull asked, List<Run> runs, long bytes) {
+  private void take(OpenPull asked, List<Run> runs) {
     PullSource source = asked.source();
     long before = intake.addedRecords();
     long bytesBefore = intake.addedBytes();
     boolean bulk = asked.pull().lane() == Lane.BULK;
-    // A donor stops where its answer is full, and has declined nothing beyond that.
-    boolean mayBeFull = bytes >= Donations.MIN_ANSWER_BYTES;
     boolean helpful = false;
     int index = 0;
     for (Want want : asked.pull().wants()) {
       if (index < runs.size() && runs.get(index).unit() == want.unit()) {
         helpful |= take(source, want, runs.get(index++));
-      } else if (bulk && (index < runs.size() || !mayBeFull)) {
+      } else if (bulk) {
         source.declinedLogs(turn.millis()).set(UnitId.ordinal(want.unit()));
       }
     }
@@ -249,7 +240,7 @@ public final class Puller {
         || (!probe && run.start() != want.from())) {
       return false;
     }
-    recordSize.add(run.records().size(), run.byteSize(), window.bytes());
+    needs.observe(run);
     if (!intake.writable() && !intake.hasRoomFor(run.unit()) && !intake.fitsWhileFull(run)) {
       intake.mend(run);
       return true;
@@ -286,11 +277,6 @@ public final class Puller {
   }
 
   private void plan() {
-    // A thin link's own queue passes for distance, and a window that grew would overflow it.
-    boolean longAndWide = isFar() && patience.bytesPerSecond() >= THIN_BYTES_PER_SECOND;
-    window.arriving(
-        longAndWide ? sources.values().stream().mapToLong(PullSource::arrivedBytes).sum() : 0,
-        monitor.links().own().pullQueueMillis());
     boolean mends = intake.mendsOnly() && !replica.damage().isEmpty();
     if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
@@ -318,11 +304,6 @@ public final class Puller {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
-  }
-
-  /** Near its peers, a hub loses little by waiting for whole answers, and spares live records. */
-  private boolean isFar() {
-    return monitor.roundTripMillis() >= FAR_MILLIS;
   }
 
   /** Whether the disk is too full or too far behind for more of any unit's log. */
@@ -354,9 +335,7 @@ public final class Puller {
     } else {
       offeredByRested.or(lacking);
     }
-    boolean busy =
-        source.pulls >= source.mostPulls() || (isFar() && source.isBooked(turn.millis()));
-    if (resting ? !source.isLastResort(turn.millis()) : busy) {
+    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= Wire.MAX_PULLS) {
       return;
     }
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
@@ -395,13 +374,9 @@ public final class Puller {
     // The size is a guess from the usual record, so the answer gets room to be larger.
     Pull pull =
         new Pull(
-            ++lastId,
-            lane,
-            Math.clamp(2L * bytes, Donations.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
-            wants);
+            ++lastId, lane, Math.clamp(2L * bytes, MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES), wants);
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis(), patience.heardMillis()));
     source.pulls++;
-    source.askedBytes += bytes;
     window.asked(bytes);
     peers.send(source.peer, pull);
   }
@@ -413,10 +388,7 @@ public final class Puller {
         case CRAWLING -> crawledAtMillis = turn.millis();
         case OVERDUE -> {
           giveUp(asked);
-          patience.gaveUp(asked);
-          if (!monitor.isDownlinkThin()) {
-            asked.source().peer.noteLapse();
-          }
+          asked.source().peer.noteLapse();
         }
         case BROKEN_OFF -> {
           giveUp(asked);
@@ -446,16 +418,11 @@ public final class Puller {
     double perSecond = patience.bytesPerSecond();
     return perSecond > PullPatience.LEAST_BYTES_PER_SECOND
         && perSecond < THIN_BYTES_PER_SECOND
-        && isPullingInBulk();
-  }
-
-  private boolean isPullingInBulk() {
-    return open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
+        && open.values().stream().anyMatch(asked -> asked.pull().lane() == Lane.BULK);
   }
 
   private void close(OpenPull asked) {
     asked.source().pulls--;
-    asked.source().askedBytes -= asked.bytes();
     asked.pull().wants().forEach(needs::release);
   }
 }

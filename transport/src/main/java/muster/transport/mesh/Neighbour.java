@@ -85,8 +85,7 @@ final class Neighbour {
         load().feeding(),
         circuit.roundTripMicros() / 1000,
         (int) waitMillis,
-        circuit.answerBytes(),
-        circuit.unfinishedBulkBytes());
+        circuit.answerBytes());
   }
 
   /** How long it says that a chunk would wait there. */
