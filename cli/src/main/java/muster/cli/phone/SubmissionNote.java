@@ -40,6 +40,8 @@ record SubmissionNote(
       String value,
       String requestId,
       String id) {
+    static final String DISPUTE = "/dispute";
+
     static Written of(FieldRecord record, RecordId id) {
       return new Written(
           record.kind(),
@@ -54,6 +56,11 @@ record SubmissionNote(
 
     FormRules.Target target() {
       return new FormRules.Target(kind, key, op);
+    }
+
+    /** Whether this is a copy of a report, dated so as to put its key in doubt. */
+    boolean isDispute() {
+      return name.endsWith(DISPUTE);
     }
 
     boolean isOf(Original original) {

@@ -60,6 +60,21 @@ record SubmissionNotes(Unit unit, Path folder) {
     return null;
   }
 
+  /** The disputes of a key that other submissions raised and have not edited away. */
+  List<SubmissionNote.Written> otherDisputes(FormRules.Target key, SubmissionNote.Original own)
+      throws IOException {
+    List<SubmissionNote.Written> disputes = new ArrayList<>();
+    for (Reporter reporter : reporters(key)) {
+      List<SubmissionNote> versions = versions(reporter.original);
+      if (!reporter.original.equals(own) && !versions.isEmpty()) {
+        versions.getLast().ownRecords().stream()
+            .filter(record -> record.isDispute() && record.target().equals(key))
+            .forEach(disputes::add);
+      }
+    }
+    return disputes;
+  }
+
   /** What an edit of this version must supersede: its records, and restatements of them. */
   List<SubmissionNote.Written> standingFor(SubmissionNote note) throws IOException {
     Set<SubmissionNote.Written> all = new LinkedHashSet<>(note.ownRecords());
@@ -97,7 +112,7 @@ record SubmissionNotes(Unit unit, Path folder) {
 
   private void write(SubmissionNote note, List<SubmissionNote> earlier) throws IOException {
     for (SubmissionNote.Written record : note.ownRecords()) {
-      if (record.op() == Op.SET) {
+      if (record.op() == Op.SET && !record.isDispute()) {
         PrivateJson.replace(
             fileOf(record.target()),
             Stream.concat(

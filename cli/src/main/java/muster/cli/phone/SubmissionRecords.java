@@ -59,25 +59,95 @@ final class SubmissionRecords {
       dated.add(
           other != null && original.clockAhead() ? fact.noLaterThan(other.timeMillis() - 1) : fact);
     }
-    List<FieldRecord> records = own(dated, original.id(), requestId, files, note.replaced());
+    List<FieldRecord> records = disputes(dated, others, note, requestId, notes);
+    records.addAll(own(dated, original.id(), requestId, files, note.replaced()));
     others.values().forEach(other -> records.add(restated(other, requestId)));
     return records;
+  }
+
+  /**
+   * A report that is dated before another may yet be newer: it is an edit, or its clock is slow. If
+   * they disagree, a copy of it is dated just after the other. That is then the unit's newest
+   * record but not its last, which puts the key in doubt until a later report.
+   *
+   * @param newer the reports that will be restated after these facts
+   */
+  private static List<FieldRecord> disputes(
+      List<FormRules.Fact> facts,
+      Map<FormRules.Target, SubmissionNote.Written> newer,
+      SubmissionNote note,
+      String requestId,
+      SubmissionNotes notes)
+      throws IOException {
+    Map<FormRules.Target, FormRules.Fact> lasts = new LinkedHashMap<>();
+    facts.stream()
+        .filter(fact -> fact.op() == Op.SET)
+        .forEach(fact -> lasts.put(fact.target(), fact));
+    List<FieldRecord> records = new ArrayList<>();
+    Map<FormRules.Target, Long> standingTimes = new LinkedHashMap<>();
+    newer.forEach((target, other) -> standingTimes.put(target, other.timeMillis()));
+    for (FormRules.Fact fact : lasts.values()) {
+      SubmissionNote.Written other = newer.get(fact.target());
+      if (other == null) {
+        standingTimes.put(fact.target(), fact.timeMillis());
+      } else if (!other.value().equals(fact.value()) && !wasOvertaken(fact, other, note)) {
+        long time = other.timeMillis() + 1;
+        String suffix = "/" + records.size() + "-" + time + SubmissionNote.Written.DISPUTE;
+        records.add(
+            set(
+                fact.target(),
+                time,
+                requestId + suffix,
+                note.original().id() + suffix,
+                fact.value()));
+      }
+    }
+    if (!note.replaced().isEmpty()) {
+      // Superseding a record settles all before it, so disputes that are still open are said again.
+      for (Map.Entry<FormRules.Target, Long> standing : standingTimes.entrySet()) {
+        notes.otherDisputes(standing.getKey(), note.original()).stream()
+            .filter(dispute -> dispute.timeMillis() > standing.getValue())
+            .distinct()
+            .forEach(dispute -> records.add(restated(dispute, requestId)));
+      }
+    }
+    return records;
+  }
+
+  /** Whether the last version said the same, and the other report both came and is dated later. */
+  private static boolean wasOvertaken(
+      FormRules.Fact fact, SubmissionNote.Written other, SubmissionNote note) {
+    List<SubmissionNote.Written> before =
+        note.replaced().stream().filter(old -> old.target().equals(fact.target())).toList();
+    // The last version's records are listed before those of earlier ones.
+    Map<String, String> lastValues = new HashMap<>();
+    before.stream()
+        .filter(old -> !old.isDispute())
+        .forEach(old -> lastValues.putIfAbsent(old.name(), old.value()));
+    return !lastValues.isEmpty()
+        && lastValues.values().stream().allMatch(fact.value()::equals)
+        && before.stream().allMatch(old -> old.timeMillis() <= other.timeMillis());
   }
 
   /** A unit's last {@code set} is its value, so another phone's newer one must be said again. */
   private static FieldRecord restated(SubmissionNote.Written report, String cause) {
     String requestId =
         report.requestId() + "/again-" + Long.toHexString(Hash.of(cause.getBytes(UTF_8)).w0());
+    return set(report.target(), report.timeMillis(), requestId, report.name(), report.value());
+  }
+
+  private static FieldRecord set(
+      FormRules.Target target, long timeMillis, String requestId, String name, String value) {
     return FieldRecord.of(
-            report.kind(),
-            report.key(),
+            target.kind(),
+            target.key(),
             Op.SET,
-            report.timeMillis(),
+            timeMillis,
             requestId,
             List.of(),
-            report.value().getBytes(UTF_8),
+            value.getBytes(UTF_8),
             new byte[0])
-        .with(Details.NONE.withName(report.name()));
+        .with(Details.NONE.withName(name));
   }
 
   private static List<FieldRecord> own(

@@ -241,11 +241,13 @@ class PhonesTest {
     phone(0, "b").send(closed).is(201, "Saved");
 
     phone.send(open).is(422, "without 1 file");
-    assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
-    for (String xml : List.of(open, dated(2022, edit(open)), edit(open).replace(">R1<", ">R2<"))) {
+    assertInDoubt("R1", "closed");
+    for (String xml : List.of(open, dated(2022, edit(open)))) {
       phone.send(xml, files).is(201, "Saved");
-      assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
+      assertInDoubt("R1", "closed");
     }
+    phone.send(edit(open).replace(">R1<", ">R2<"), files).is(201, "Saved");
+    assertThat(value("road", "R1").path("state").asText()).isEqualTo("closed");
     phone.send(edit(closed).replace(">R1<", ">R3<")).is(201, "Saved");
     assertThat(value("road", "R1").isMissingNode()).isTrue();
 
@@ -253,6 +255,33 @@ class PhonesTest {
         .send(dated(2999, fill(phone, "road", "unlisted=R3", "state=open").xml()))
         .is(201, "Saved");
     assertThat(query("road", "R3").path("doubts").toString()).contains("hidden_report");
+  }
+
+  @Test
+  void anEditOrASlowClockThatDisagreesIsADoubtUntilALaterReport() throws Exception {
+    start(0);
+    Phone a = phone(0, "a");
+    Phone b = phone(0, "b");
+    String older = dated(2020, fill(a, "road", "unlisted=R1", "state=open").xml());
+    String newer = dated(2021, fill(b, "road", "unlisted=R1", "state=open").xml());
+    String later = dated(2022, fill(b, "road", "unlisted=R1", "state=open").xml());
+    String slow = dated(2019, fill(a, "road", "unlisted=R1", "state=closed").xml());
+    String closure = edit(older).replace(">open<", ">closed<");
+    b.send(newer).is(201, "Saved");
+    a.send(older).is(201, "Saved");
+    assertThat(value("road", "R1").path("state").asText()).isEqualTo("open");
+
+    a.send(closure).is(201, "Saved");
+    assertInDoubt("R1", "open");
+    b.send(edit(newer)).is(201, "Saved");
+    assertInDoubt("R1", "open");
+
+    b.send(later).is(201, "Saved");
+    a.send(edit(closure)).is(201, "Saved");
+    assertThat(value("road", "R1").path("state").asText()).isEqualTo("open");
+
+    a.send(slow).is(201, "Saved");
+    assertInDoubt("R1", "open");
   }
 
   @Test
@@ -445,6 +474,12 @@ class PhonesTest {
     JsonNode answer = query(kind, key);
     assertThat(answer.path("doubts")).isEmpty();
     return answer.at("/results/0/value");
+  }
+
+  private void assertInDoubt(String road, String state) {
+    JsonNode answer = query("road", road);
+    assertThat(answer.at("/results/0/value/state").asText()).isEqualTo(state);
+    assertThat(answer.path("doubts").toString()).contains("hidden_report");
   }
 
   private int written(int unit) {
