@@ -67,9 +67,14 @@ relay held arrives within 300 ms, not 450. In the crowd, report-to-proof away fr
 `sole-holder` and `longer-path` failed after this change, but over 27 seeds their medians had already been at or over their bounds.
 
 - **A backlog overfilled every downlink.** It kept 200 ms queued at its own uplink, so a cut took effect late. With 50 ms the worst of 21 seeds fell from about 2,000 ms to 696.
-  Growing by 15% a round, not 35%, once it outweighs the live records, took the gate's p99 from 657 to about 400, and its catch-up stayed at 2.8 s.
+  Growing by 15% (now 12%) a round, not 35%, once it outweighs the live records, took the gate's p99 from 657 to about 400, and its catch-up stayed at 2.8 s.
 - **Other hubs then took that delay for their own uplinks',** and one cut a link of 1.25 MB/s to the 117 kB/s that it was sending. A hub that sends under 40% of what its link has carried now
   excuses up to 190 ms. That did nothing for `sole-holder` once the backlog was mended. It took `longer-path` from 1,081 to 988 ms, which is still close to its bound.
+
+- **A backlog's own bursts then held it back.** Its bundles were sized by an uplink that was only guessed, so each of 120 kB made a queue of 190 ms, and cut the rate. Five of nine seeds took 30 s, not 17.
+  A bundle is now at most 120 ms of the release. Wire bytes went from 5.96 to 5.42. The median rose from 167 to 202 ms, since the links are in use.
+- **A longer path made hubs turn to relays,** whose ways were just as long. The budget for copies now stands for 2 s while most hubs see a delay: the acknowledgment's p99 went from 1,130 to 846 ms.
+  A delay that is level, and the same both ways, counts as a longer path after one round, not two.
 
 We did not take each peer's reported downlink queue off the delay. When all uplinks are full, every hub sees a queue on all paths in, so none would slow down.
 

@@ -89,6 +89,7 @@ final class Receiver {
     int queueMillis = inward.sample(delayMillis, roundTrip, nowMicros);
     if (sender.setup.betweenHubs()) {
       endpoint.downlink.sample(slot, queueMillis, nowMicros);
+      endpoint.uplink.inward(endpoint.downlink.millis(nowMicros));
     }
     if ((flags & Packet.STATUS) != 0) {
       long told = in.getLong();

@@ -103,6 +103,7 @@ final class UplinkRate {
 
   private int levelRounds;
   private int queueMillis;
+  private int inwardMillis;
   private long round;
   private int heardPaths;
   private long roundSinceMicros;
@@ -154,6 +155,11 @@ final class UplinkRate {
   /** The rate, but for any cut that is only to drain a queue. */
   double linkBytesPerSecond() {
     return linkBytesPerSecond;
+  }
+
+  /** The queue that the paths towards this node share. */
+  void inward(int millis) {
+    inwardMillis = millis;
   }
 
   void sent(int bytes) {
@@ -283,6 +289,11 @@ final class UplinkRate {
     }
   }
 
+  /** Two queues would hardly stand still at one length. */
+  private boolean isLevelBothWays(int fallMillis) {
+    return Math.max(Math.abs(fallMillis), Math.abs(queueMillis - inwardMillis)) <= HINT_MILLIS;
+  }
+
   /** A round's samples are from its start, so they show what the round before it did. */
   private void drain(double deliveredPerSecond, int fallMillis, double seconds) {
     double leastFallMillis = 1000 * seconds * drain / 4;
@@ -297,7 +308,7 @@ final class UplinkRate {
       levelRounds = 0;
     } else if (fallMillis > leastFallMillis) {
       levelRounds = 0;
-    } else if (++levelRounds < LEVEL_ROUNDS_FOR_A_LONGER_PATH) {
+    } else if (++levelRounds < LEVEL_ROUNDS_FOR_A_LONGER_PATH && !isLevelBothWays(fallMillis)) {
       linkBytesPerSecond = Math.min(linkBytesPerSecond, deliveredPerSecond / (1 - drain));
       drain = Math.max(drain, 3 * MIN_DRAIN);
     } else {

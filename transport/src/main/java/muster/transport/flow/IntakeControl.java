@@ -46,7 +46,7 @@ public final class IntakeControl {
   private static final double LONE_GROWTH = 0.35;
 
   /** The same once it outweighs them, and so could by itself fill links that had room. */
-  private static final double HEAVY_GROWTH = 0.15;
+  private static final double HEAVY_GROWTH = 0.12;
 
   /** The same as that of the cluster's rate, from which this hub's is taken away. */
   private static final long RATE_MEMORY_MILLIS = 700;
@@ -97,6 +97,10 @@ public final class IntakeControl {
 
   public boolean allowsBacklog(long nowMillis) {
     return uplinkRoomBytes > liveRoomBytes && backlog.allows(nowMillis);
+  }
+
+  public double backlogBytesPerSecond() {
+    return backlog.bytesPerSecond();
   }
 
   public void took(int bytes, boolean isBacklog, long nowMillis) {

@@ -91,7 +91,7 @@ final class Broadcaster {
       long strainMillis,
       List<Neighbour> answering,
       long nowMicros) {
-    budget.follow(links, streamBytesPerSecond, strainMillis);
+    budget.follow(links, streamBytesPerSecond, strainMillis, nowMicros / 1000);
     chunkBytes =
         Math.clamp((long) (CHUNK_SECONDS * streamBytesPerSecond), MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
     long[] roundTrips =

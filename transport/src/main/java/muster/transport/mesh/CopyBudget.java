@@ -1,5 +1,6 @@
 package muster.transport.mesh;
 
+import muster.transport.flow.HubLoad;
 import muster.transport.flow.LinkState;
 import muster.transport.flow.RateMeter;
 import muster.transport.flow.TokenBucket;
@@ -31,15 +32,25 @@ final class CopyBudget {
   /** For each tick. A hub that gets some bundles first-hand and some not gets them out of order. */
   private static final double GAIN = 0.05;
 
+  /**
+   * A delay that most hubs see at once is in the relays' way too. The budget stays as it was for as
+   * long as the pacer may need to tell a longer path from a full uplink.
+   */
+  private static final int GENERAL_DELAY_MILLIS = 50;
+
+  private static final long HOLD_MILLIS = 2_000;
+
   private final TokenBucket bursts;
   private final RateMeter own;
   private double usualBytesPerSecond;
   private double savingBytesPerSecond;
+  private long promptAtMillis;
   private int savers = Integer.MAX_VALUE;
 
   CopyBudget(double uplinkBytesPerSecond, long nowMillis) {
     this.usualBytesPerSecond = OWN_SHARE * uplinkBytesPerSecond;
     this.bursts = new TokenBucket(usualBytesPerSecond, BURST_MILLIS, nowMillis);
+    this.promptAtMillis = nowMillis;
     this.own = new RateMeter(Mesh.USE_MEMORY_MILLIS, nowMillis);
   }
 
@@ -48,7 +59,12 @@ final class CopyBudget {
     savers = hubs + (int) (SPARE_SAVERS * hubs);
   }
 
-  void follow(LinkState links, double streamBytesPerSecond, long strainMillis) {
+  void follow(LinkState links, double streamBytesPerSecond, long strainMillis, long nowMillis) {
+    if (links.median(HubLoad::downlinkMillis) <= GENERAL_DELAY_MILLIS) {
+      promptAtMillis = nowMillis;
+    } else if (nowMillis - promptAtMillis < HOLD_MILLIS) {
+      return;
+    }
     double uplink = links.uplinkBytesPerSecond();
     // Beside far wider hubs, a thin one does better to keep its link clear.
     double usable = uplink * Math.sqrt(Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond()));
