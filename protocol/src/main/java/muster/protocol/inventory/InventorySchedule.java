@@ -18,11 +18,15 @@ final class InventorySchedule {
   private static final int USUAL_WAIT_MILLIS = 15;
 
   /**
-   * Once peers can ask for reports, rounds get this many times less of the budget, up to a limit.
+   * Once peers can ask for reports, rounds get this many times less CPU, up to a limit. They keep
+   * their share of a thin uplink.
    */
   private static final int SLOWER_ROUNDS = 4;
 
   private static final long MAX_SLOWED_MILLIS = 250;
+
+  /** Links this long tend to be thin, and asking would save a small part of a read's wait. */
+  private static final long FAR_MILLIS = 200;
 
   private final LinkMonitor monitor;
   private final Turn turn;
@@ -70,11 +74,12 @@ final class InventorySchedule {
     return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
-  /** Whether rounds already bring as many reports as the way to that peer has room for. */
+  /** Whether rounds already bring as many reports as are worth their bytes on that way. */
   boolean fills(Peer peer) {
-    return turn.millis() < activeUntilMillis
-        && monitor.spacingMillis(peer)
-            > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
+    boolean far = peer.roundTripMillis() > Math.max(intervalMillis, FAR_MILLIS);
+    boolean full =
+        monitor.spacingMillis(peer) > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
+    return turn.millis() < activeUntilMillis && (far || full);
   }
 
   /** Whether a peer that had a report of its own at that time can do without this round. */
@@ -87,7 +92,7 @@ final class InventorySchedule {
     madeAtMillis = turn.millis();
     Batching batching = monitor.batching();
     long leastMillis = Math.min(IDLE_MILLIS, batching.inventoryMillis(roundBytes));
-    long costMillis = (long) batching.reportingMillis(batching.peers(), roundBytes);
+    long costMillis = (long) batching.reportingMillis(batching.peers(), 0);
     long slowedMillis = peersCanAsk ? Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis) : 0;
     intervalMillis = Math.max(leastMillis, slowedMillis);
   }
