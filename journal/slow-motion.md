@@ -78,6 +78,15 @@ cores in all six runs, so each says `TOO LOADED`, and what those changes cost at
 
 Only the end of each report was kept, so the verdicts were lost. Keep its first lines too.
 
+It was repeated with 41d5450c, and no run had a violation. **Those changes made the tail worse,** for 2% more CPU on cores that were 91% busy. The cause was not traced.
+The units' gathering rule, which turned a little lag into a long wait, was the suspect, and has been replaced since.
+
+| Pair | 0.3 | 41d5450c |
+|---|---|---|
+| 1 | 2,573/never; 74 µs; the host took 27%: flagged | 301/822; 87 µs |
+| 2 | 276/491; 87 µs | 317/1,405; 88 µs |
+| 3 | 281/661; 86 µs | 305/1,335; 88 µs; datagrams dropped: flagged |
+
 ## Wrong guesses
 
 - That 60 µs a record meant a factor near 2.5. Cold hubs use 1.9 cores each from the first second, at a tenth of the rate. A cluster that falls behind then stays behind.
