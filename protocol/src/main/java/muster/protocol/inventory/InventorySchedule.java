@@ -25,9 +25,6 @@ final class InventorySchedule {
 
   private static final long MAX_SLOWED_MILLIS = 250;
 
-  /** Links this long tend to be thin, and asking would save a small part of a read's wait. */
-  private static final long FAR_MILLIS = 200;
-
   private final LinkMonitor monitor;
   private final Turn turn;
   private long madeAtMillis;
@@ -74,12 +71,11 @@ final class InventorySchedule {
     return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
   }
 
-  /** Whether rounds already bring as many reports as are worth their bytes on that way. */
+  /** Whether rounds already bring as many reports as the way to that peer has room for. */
   boolean fills(Peer peer) {
-    boolean far = peer.roundTripMillis() > Math.max(intervalMillis, FAR_MILLIS);
-    boolean full =
-        monitor.spacingMillis(peer) > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
-    return turn.millis() < activeUntilMillis && (far || full);
+    return turn.millis() < activeUntilMillis
+        && monitor.spacingMillis(peer)
+            > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
   }
 
   /** Whether a peer that had a report of its own at that time can do without this round. */

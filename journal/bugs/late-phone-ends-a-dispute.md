@@ -1,0 +1,13 @@
+# A third phone's late report ends a dispute that it never saw
+
+Status: open
+
+**Found by** reading [the fix for a closure that lost](phone-closure-loses-with-no-doubt.md). It has not been run.
+
+**How it would show.** A phone edits its report of three hours ago to "closed", and the road is in doubt. Another phone then comes back into range with an "open" from half an hour ago.
+That is last and dated last, so the road is open with no doubt, and `decide` says go.
+
+**Cause.** All phones write as their unit, so the merge cannot contest their reports, and the gateway picks by their clocks. An edit keeps its original's time.
+
+**A fix to try.** End a dispute only by a report that is dated after the disputed one arrived. Better, let the merge keep the last report of each phone, as it does of each unit. That would
+replace the gateway's restating, and show the doubt in a query of the whole kind too.
