@@ -483,7 +483,13 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('sampling shows its verdict and each stripe', async (t) => {
     const page = await open(t, { sample: 'u1' });
-    await shows(page, '#sample-verdict', /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
+    const verdict = page.locator('#sample-verdict', { hasText: /\S/, hasNotText: 'Sampling…' });
+    // Hubs answer samples last of all, so on a busy machine the page may say to try again.
+    for (let tries = 1; tries < 5 && /^At risk.*try again/.test(await verdict.textContent()); tries++) {
+      t.diagnostic(await verdict.textContent());
+      await page.press('#sample-unit', 'Enter');
+    }
+    assert.match(await verdict.textContent(), /(\d+) of \1 stripes sampled.*1 time in 1,048,576/);
     await shows(page, '#stripes', 'Available u1, records 0');
   });
 

@@ -128,10 +128,6 @@ public final class Admission {
     return control.allowsBacklog(turn.millis());
   }
 
-  double releaseBytesPerSecond() {
-    return control.backlogBytesPerSecond();
-  }
-
   void released(int bytes) {
     control.released(bytes, turn.millis());
   }

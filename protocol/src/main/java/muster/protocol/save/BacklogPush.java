@@ -45,9 +45,6 @@ public final class BacklogPush {
   /** A bundle takes the uplink about this long. */
   private static final long BUNDLE_MILLIS = 30;
 
-  /** It is no more than this much of the release, since a burst would pass for a full link. */
-  private static final long RELEASE_MILLIS = 120;
-
   private static final long HEARD_MILLIS = 4_000;
 
   /** A peer that links after the first pushes would have to pull them. */
@@ -273,12 +270,11 @@ public final class BacklogPush {
         .ifPresent(ordinal -> {
           long from = Math.max(logs.getOrDefault(ordinal, 0L), listedByEnough(ordinal));
           Want want = new Want(held.unitAt(ordinal), from, held.sizeAt(ordinal), null, List.of());
-          double fitting =
-              Math.min(
-                      monitor.links().uplinkBytesPerSecond() * BUNDLE_MILLIS,
-                      admission.releaseBytesPerSecond() * RELEASE_MILLIS)
-                  / 1000;
-          int bytes = Math.clamp((long) fitting, MIN_BUNDLE_BYTES, MAX_BUNDLE_BYTES);
+          int bytes =
+              Math.clamp(
+                  (long) (monitor.links().uplinkBytesPerSecond() * BUNDLE_MILLIS / 1000),
+                  MIN_BUNDLE_BYTES,
+                  MAX_BUNDLE_BYTES);
           fetching = want;
           turn.emit(new Effect.Fetch(new Pull(0, Lane.BULK, bytes, List.of(want))));
         });

@@ -99,10 +99,6 @@ public final class IntakeControl {
     return uplinkRoomBytes > liveRoomBytes && backlog.allows(nowMillis);
   }
 
-  public double backlogBytesPerSecond() {
-    return backlog.bytesPerSecond();
-  }
-
   public void took(int bytes, boolean isBacklog, long nowMillis) {
     (isBacklog ? backlog : live).took(bytes, nowMillis);
     (isBacklog ? ownBacklog : ownLive).add(bytes, nowMillis);
