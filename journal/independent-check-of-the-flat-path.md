@@ -20,7 +20,7 @@ feature met an old procedure of the manual. The machine had a load of 50 to 300 
 ## What was run
 
 Commit 9693b572 added attachments, 95912b6b was the gateway just before it landed as c3b992ad,
-73eeda08 added parity for live records, and d45b0673 has the first fixes.
+73eeda08 added parity for live records, d45b0673 has the first fixes, 38bbc8d6 the second, and 779e2d37 takes one timing rule out.
 
 | Commit | Run | Counts | Result |
 |---|---|---|---|
@@ -36,7 +36,12 @@ Commit 9693b572 added attachments, 95912b6b was the gateway just before it lande
 | 95912b6b, 73eeda08 | Short proofs with a doubt, after a revocation and a forced change, at a retired hub, and against a later pin | 5 cases | Held |
 | 9693b572 | Files of 0 bytes to 100 MiB on 7 hubs: a unit killed mid-upload and restored from its backup, 2 hubs wiped and 1 paused, and then only the 2 repaired hubs left | 5 files, 16 requests with narrow tokens | Held |
 | 95912b6b, 73eeda08 | `carry` of an unsent photo, a restore with no hub left, a rotten copy in a backup, and one at a unit | 4 cases | Held |
-| d45b0673 | Random stories at one gateway | 120 stories, 842 posts, 240 keys | All right, with no needless doubt |
+| d45b0673 | Random stories at one gateway | 120 stories, 842 posts, 240 keys | All right, with no doubt. The model took the newest original for the truth, so it could not see the next find |
+| d45b0673 | Checker, seed 805, with 5,000 records a second offered | 451,238 records, 50,678 reads | Held |
+| d45b0673 | 8 real hubs (`f` 2, `b` 0) at 4,000 records a second, which is enough for hubs to choose signers. One is paused, one killed and two destroyed | 182,348 records, 1,051 proofs | Held |
+| 38bbc8d6 | The same 120 stories | 240 keys | All right, and 22 of 120 roads in doubt |
+| 38bbc8d6 | `sim`, with seeds from 830000 on | 200 seeds | None failed |
+| 779e2d37 | Checker, seed 806, 9 hubs | 57,282 records, 15,331 reads, 16 faults | Held |
 
 ## Finds
 
@@ -48,14 +53,19 @@ Commit 9693b572 added attachments, 95912b6b was the gateway just before it lande
 | A hub signed for a rotten share, so a file that was attached again was "saved" and did not survive `f` losses | Fixed |
 | An old "open" replaced another phone's closure if it came late, was edited, or got its photo later. Two of these gave a go | Fixed |
 | A delivery that was edited after a count, or twice from one original, counted twice with no doubt | Fixed |
-| [The fix for late reports hides a closure](bugs/restated-report-hides-closure.md) that is an edit, or has a slow clock | Open |
+| [The fix for late reports hides a closure](bugs/phone-closure-loses-with-no-doubt.md) that is an edit, or has a slow clock | Fixed, as a doubt |
+| [A third phone's late report ends that doubt](bugs/late-phone-ends-a-dispute.md), and gives a wrong go. It was found by reading the fix, and this check confirmed it | Open |
 
-Each fixed find was run again on d45b0673. Two lesser ones were also reported. A valid short proof was `INVALID` through a pipe.
+Each fixed find was run again on 38bbc8d6. Two lesser ones were not. A valid short proof was `INVALID` through a pipe, which 6fbaf75a mends.
 A dispatcher of 0.3 gets a no-go on a key whose `set` has an attachment.
 
 ## Changed tests
 
-Every line that was removed from a test since 41d5450c was read, up to d45b0673. No bound was loosened, and no seed was changed.
+Every line that was removed from a test since 41d5450c was read, up to 779e2d37. No numeric bound was loosened, and no seed was changed.
+
+One test is weaker. [The console's sampling test](changed-tests-console.md) now tries five times, so it would pass if sound hubs were called at risk four times in five.
+That its failures came from load is inferred, and was not shown.
+
 These changes were in no list of changed tests:
 
 | Test | Change | Judgement |
@@ -63,8 +73,9 @@ These changes were in no list of changed tests:
 | `ShelfModelTest.aWrongSumIsInDoubt` | It excuses a wrong sum if a mend looks like an insertion | The story used to avoid such amounts, and now draws them. The case is in [the limits](../docs/limits.md) |
 | `LedgerModelTest`, which is new | It excuses the same, sorts, and three mends at once | In both tests one such import excuses the rest of its story, and nothing bounds the share of excused seeds. So another fault could hide there |
 | `BatchingTest.aBusyClusterGathersLargerBundles` | Three bounds on the wait at peak replace it | The rule changed |
+| `PhonesTest`, a late older report | It expects the same value, and now a doubt too | The rule changed |
 
 ## Not tried
 
-Real hubs at peak, or more than 9 of them. Hubs choose their signers only above 3,000 records a second, and leave nobody out in so small a cluster, so no
-real run tested that. Nor were a hub that lies about shares or short proofs, 10,000 units, a real phone, or a client that asks for proof patches under faults tried on purpose.
+Real hubs at peak or more than 9 of them, 10,000 units, a hub that lies about shares or short proofs, and a real phone. No run aimed at proof patches.
+Hubs of 0.3 ran beside new ones only on 9693b572.
