@@ -41,6 +41,25 @@ From second 20 a record took 52 µs: the loop 15.1, packets 12.6, head checks 5.
 - The busiest unit had 38% of the slowest acknowledgments.
 - The worst 10 s are the kill. The dead hub's units had a p99 of 1,152 ms.
 
+## The same against 0.3, on one machine
+
+144066ef has the changes that the build above lacks. It took turns with 0.3 under the frozen command of [slow motion](slow-motion.md), on a quiet host. No run had a violation.
+All three of its runs were flagged `TOO LOADED`, since the units and readers now use 3.3 of their four cores, where they used 2.6.
+
+| Run, in order | Report-to-proof from second 20 | From second 0 | Acknowledgment from second 20 | µs; kB a record |
+|---|---|---|---|---|
+| 0.3 | 278/540 | 276/590 | 262/484 | 87.6; 14.0 |
+| 144066ef | 234/926 | 242/941 | 230/775 | 85.4; 9.3 |
+| 0.3 | 258/388 | 256/476 | 250/391 | 86.2; 13.8 |
+| 144066ef | 225/324 | 215/540 | 223/314 | 84.8; 9.3 |
+| 0.3 | 265/486 | 247/456 | 253/451 | 85.8; 14.1 |
+| 144066ef | 216/332 | 213/407 | 213/316 | 83.2; 9.2 |
+
+The median is 33 to 49 ms better in each pair. The tail from second 20 is better in two pairs and far worse in one, and over the whole run it is worse in two. Wire bytes are 1.35, against 1.31.
+
+**CPU hardly fell.** Head checks went from 11 µs to 6.7, and the loop from 21 to 20. Commits rose from 4 to 5.8, the emulator from 11 to 12.5, and packets stayed at 17.
+The shorter timers and parity have spent nearly all that the flat path saved. Commits every 5 ms and batches every 7 ms are the first to race again on full cores.
+
 ## The crowd
 
 No violation, and all 2.5 million records were saved in the end. But **it collapses at its peak.** Only 88% of reads were `complete`, and 19,175 of 554,341 failed.
