@@ -8,16 +8,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
-/** The merge rules, applied afresh to the ledger for each answer. It keeps no running totals. */
+/** The merge rules, applied afresh to the ledger. No answer is made from an earlier one. */
 final class NaiveMerge {
   private record Share(BigInteger sum, long count) {
+    static final Share NONE = new Share(BigInteger.ZERO, 0);
+
     Share plus(Share other) {
       return new Share(sum.add(other.sum), count + other.count);
     }
@@ -31,6 +33,7 @@ final class NaiveMerge {
   /** The records of each key that was asked for: a list for each stretch, in order of unit. */
   private final Map<Series, List<List<Fact>>> runs = new HashMap<>();
 
+  private final Map<Read.Key, List<Additions>> additions = new ConcurrentHashMap<>();
   private final Map<RecordId, List<Fact>> superseders = new HashMap<>();
   private final Map<RecordId, Map.Entry<Fact, RecordId>> restatements = new HashMap<>();
 
@@ -55,7 +58,7 @@ final class NaiveMerge {
   long valueOf(Read.Key key, Cut cut) {
     AnswerDigest digest = new AnswerDigest();
     set(runsOf(key, Op.SET), cut, digest);
-    add(runsOf(key, Op.ADD), cut, digest);
+    add(additionsTo(key), cut, digest);
     Stream<Fact> logged = runsOf(key, Op.LOG).stream().flatMap(List::stream);
     list(logged.filter(fact -> cut.holds(fact) && !isRepeat(fact, cut)).toList(), cut, digest);
     return digest.finish();
@@ -79,24 +82,39 @@ final class NaiveMerge {
     return runs.getOrDefault(new Series(key.kind(), key.key(), op), List.of());
   }
 
-  private void add(List<List<Fact>> all, Cut cut, AnswerDigest digest) {
-    Map<Integer, Share> shares = new TreeMap<>();
-    for (List<Fact> run : all) {
-      Stretch stretch = run.getFirst().stretch();
-      long sum = 0;
-      long count = 0;
-      for (Fact fact : below(run, cut.endIn(stretch))) {
-        if (!isRepeat(fact, cut)) {
-          sum = Math.addExact(sum, fact.amount());
-          count++;
-        }
+  private List<Additions> additionsTo(Read.Key key) {
+    return additions.computeIfAbsent(
+        key, _ -> runsOf(key, Op.ADD).stream().map(Additions::new).toList());
+  }
+
+  private void add(List<Additions> all, Cut cut, AnswerDigest digest) {
+    Share total = Share.NONE;
+    for (int next = 0; next < all.size(); ) {
+      int unit = all.get(next).stretch().unit();
+      Share own = Share.NONE;
+      while (next < all.size() && all.get(next).stretch().unit() == unit) {
+        own = own.plus(shareOf(all.get(next++), cut));
       }
-      if (count > 0) {
-        shares.merge(stretch.unit(), new Share(BigInteger.valueOf(sum), count), Share::plus);
+      if (own.count() > 0) {
+        digest.part(cluster.unitIds().get(unit), own.sum(), own.count());
+        total = total.plus(own);
       }
     }
-    shares.forEach((unit, own) -> digest.part(cluster.unitIds().get(unit), own.sum(), own.count()));
-    shares.values().stream().reduce(Share::plus).ifPresent(total -> digest.total(total.sum()));
+    if (total.count() > 0) {
+      digest.total(total.sum());
+    }
+  }
+
+  private Share shareOf(Additions added, Cut cut) {
+    int count = added.plainBefore(cut.endIn(added.stretch()));
+    long sum = added.sumOfPlain(count);
+    for (Fact fact : added.withRequestId()) {
+      if (cut.holds(fact) && !isRepeat(fact, cut)) {
+        sum = Math.addExact(sum, fact.amount());
+        count++;
+      }
+    }
+    return new Share(BigInteger.valueOf(sum), count);
   }
 
   private void set(List<List<Fact>> all, Cut cut, AnswerDigest digest) {

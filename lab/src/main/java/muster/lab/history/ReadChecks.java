@@ -19,8 +19,17 @@ final class ReadChecks {
   /** A saved record that a frontier lacks, and from when a reader may demand it. */
   private record Lacking(int unit, int position, long savedMillis, long demandedMillis) {}
 
-  /** A frontier as the ledger sees it. */
-  private record Judged(Proved proof, Cut cut, boolean genuine, Optional<Lacking> firstLacking) {}
+  /**
+   * A frontier as the ledger sees it.
+   *
+   * @param values the digests worked out so far, since many reads ask for one key at one proof
+   */
+  private record Judged(
+      Proved proof,
+      Cut cut,
+      boolean genuine,
+      Optional<Lacking> firstLacking,
+      Map<Read.Key, Long> values) {}
 
   private record Question(long rootMark, Read.Subject subject) {}
 
@@ -78,7 +87,12 @@ final class ReadChecks {
         }
       }
     }
-    return new Judged(proof, cut, cut.matchesRoot(cluster, roots), Optional.ofNullable(first));
+    return new Judged(
+        proof,
+        cut,
+        cut.matchesRoot(cluster, roots),
+        Optional.ofNullable(first),
+        new ConcurrentHashMap<>());
   }
 
   private void check(Read read, Map<Integer, Judged> proofs) {
@@ -141,8 +155,10 @@ final class ReadChecks {
       checkCurrent(read, answered, judged);
     }
     switch (read.subject()) {
-      case Read.Key key ->
-          checkAnswer(read, answered, judged, Kind.WRONG_ANSWER, merge.valueOf(key, judged.cut()));
+      case Read.Key key -> {
+        long value = judged.values().computeIfAbsent(key, _ -> merge.valueOf(key, judged.cut()));
+        checkAnswer(read, answered, judged, Kind.WRONG_ANSWER, value);
+      }
       case Read.Log log ->
           checkAnswer(read, answered, judged, Kind.ORDER, merge.recordsOf(log, judged.cut()));
       case Read.Nothing _, Read.Covering _ -> {}
