@@ -64,4 +64,4 @@ A file of 100 MiB at six real hubs, with `k` = 2, cost its hub 7.7 s of CPU on t
 - **A hub signed for a share whose body had rotted,** so a good copy that was attached again was deleted unsent. Receipts for an upload now follow a check of every column. Those for a reader do not, so `sample` is the stronger test.
 - **Three procedures of the manual lost files,** as [a review found](bugs/attachments-lost-by-the-manual.md).
 
-`ShareFaultsTest` passed seeds 1 to 12 and 100 to 400 with no change to the rules. It has power cuts, emptied disks, changes of hubs and a hub that drops or garbles what it sends. It has no partitions and no forks of the roster.
+`ShareFaultsTest` passed seeds 1 to 12 and 100 to 400 with no change to the rules. It has power cuts, emptied disks, changes of hubs and a hub that drops or garbles what it sends. It has no partitions. Forks of the roster [had a bug](bugs/attachment-of-an-abandoned-branch.md), and now have a test of their own.

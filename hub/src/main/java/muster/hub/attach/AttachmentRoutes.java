@@ -141,7 +141,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
               new AtomicReference<>(replies::add);
           Consumer<AttachmentMessage> reply =
               message -> Objects.requireNonNull(listener.get()).accept(message);
-          ShareName name = brought.attached().name(0);
+          ShareName name = brought.attached().name(0, 0);
           long id = name.hash().w0() ^ name.kind();
           for (int at = 0; at < bytes.length; at += AttachmentMessage.PART_BYTES) {
             byte[] part =

@@ -40,9 +40,8 @@ public record AttachmentSampler(AttachmentLoop loop) {
 
   private Availability.OfAttachment sample(Attached attached, String unit) throws IOException {
     AttachmentNode.Found found =
-        loop.<AttachmentNode.Found>ask((node, answer) ->
-            node.find(
-                attached.file().hash(), name -> name.equals(attached.name(name.epoch())), answer));
+        loop.<AttachmentNode.Found>ask(
+            (node, answer) -> node.find(attached.file().hash(), attached::isCodedAs, answer));
     ShareSample.Result result =
         found == null
             ? null

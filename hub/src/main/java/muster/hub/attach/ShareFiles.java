@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShareFiles implements ShareDisk {
   private static final System.Logger LOG = System.getLogger("muster.attach");
-  private static final Pattern NAME = Pattern.compile("[0-9a-f]{64}-[0-9a-f]{16}-[0-7][0-9a-f]{7}");
+  private static final Pattern NAME =
+      Pattern.compile("[0-9a-f]{64}-[0-9a-f]{16}-[0-7][0-9a-f]{7}-[0-9a-f]{16}");
   private static final int MAX_CACHED_NAMES = 100_000;
   private static final int FOLDERS = 256;
 

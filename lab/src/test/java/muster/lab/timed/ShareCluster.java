@@ -163,6 +163,16 @@ final class ShareCluster {
     hubs.subList(hubs.size() - added, hubs.size()).forEach(Member::start);
   }
 
+  /** Abandons the changes after that roster. The hubs that they added are gone with their disks. */
+  void abandonAfter(Roster kept) {
+    hubs.forEach(Member::crash);
+    hubs.subList(kept.hubs().size(), hubs.size()).clear();
+    due.clear();
+    home = 0;
+    roster = kept;
+    hubs.forEach(Member::start);
+  }
+
   /** Saves a record that names a new file, which nobody sends. */
   Attached record(long writer, int size) {
     byte[] bytes = new byte[size];

@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import muster.proof.codec.MalformedException;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Keepers;
+import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,9 @@ class ShareFaultsTest {
                     cluster.serving().stream()
                             .filter(hub ->
                                 emptied.contains(hub)
-                                    || hub.disk.shares.containsKey(attached.name(epoch)))
+                                    || hub.disk.shares.containsKey(
+                                        attached.name(
+                                            epoch, ShareName.lineageOf(cluster.roster, epoch))))
                             .count()
                         >= Keepers.of(cluster.roster, epoch).needed() + crashes + 1);
 

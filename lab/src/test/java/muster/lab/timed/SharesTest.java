@@ -128,13 +128,13 @@ class SharesTest {
   @Test
   void receiptsCountOnlyOnceEachForOneFileKindNonceAndEpoch() {
     Attached photo = cluster.record(cluster.unit, 10);
-    byte[] message = ShareReceipts.message(photo.name(0), cluster.roster, 5);
+    byte[] message = ShareReceipts.message(photo.name(cluster.roster), cluster.roster, 5);
     List<Endorsement> seven =
         cluster.hubs.stream()
             .limit(7)
             .map(hub -> new Endorsement(hub.id, hub.key.sign(message)))
             .toList();
-    ShareReceipts receipts = new ShareReceipts(photo.name(0), seven);
+    ShareReceipts receipts = new ShareReceipts(photo.name(cluster.roster), seven);
     assertThat(receipts.save(photo, cluster.roster, 5)).isTrue();
     assertThat(receipts.save(photo, cluster.roster, 6)).isFalse();
     assertThat(
@@ -142,7 +142,8 @@ class SharesTest {
         .isFalse();
     List<Endorsement> padded =
         Stream.concat(seven.stream().limit(6), seven.stream().limit(5)).toList();
-    assertThat(new ShareReceipts(photo.name(0), padded).save(photo, cluster.roster, 5)).isFalse();
+    assertThat(new ShareReceipts(photo.name(cluster.roster), padded).save(photo, cluster.roster, 5))
+        .isFalse();
     cluster.changeHubs(1, List.of(), 2, 1);
     assertThat(receipts.save(photo, cluster.roster, 5)).isFalse();
   }

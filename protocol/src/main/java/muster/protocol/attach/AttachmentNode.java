@@ -20,7 +20,9 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
+import muster.protocol.share.Keepers;
 import muster.protocol.share.ShareName;
+import muster.protocol.share.ShareReceipts;
 import muster.protocol.stripe.Cell;
 import muster.protocol.stripe.Column;
 import muster.protocol.stripe.Grid;
@@ -117,9 +119,9 @@ public final class AttachmentNode {
           context.answer(hub, message, _ -> {});
       case KeepShare offer -> taker.offered(hub, offer);
       case CompareShares request -> sweep.compare(hub, request);
+      case CheckCoding request -> checker.check(hub, request);
       // A retired hub may still be linked, to give and not to take.
       case AttachmentMessage _ when !mayRead(hub) -> context.decline(hub, message);
-      case CheckCoding request -> checker.check(hub, request);
       case SignShares request -> ShareCall.answer(context, own, key, hub, request);
       case SendColumn request when request.column() != SendColumn.OWN ->
           computeColumn(hub, request);
@@ -151,10 +153,11 @@ public final class AttachmentNode {
             wanted,
             all -> {
               Queue<Map.Entry<Signers, Integer>> sources = new ArrayDeque<>();
-              all.stream()
+              Stream.concat(all.stream(), ofOtherBranches(file))
                   .sorted(
                       Comparator.comparing((Signers each) -> !wanted.test(each.receipts().name()))
-                          .thenComparing(each -> each.count() < each.keepers().needed()))
+                          .thenComparing(
+                              each -> each.count() > 0 && each.count() < each.keepers().needed()))
                   .forEach(each -> {
                     sources.add(Map.entry(each, context.self));
                     each.receipts()
@@ -245,6 +248,17 @@ public final class AttachmentNode {
         .anyMatch(quorum -> quorum.contains(hub));
   }
 
+  /**
+   * This hub's codings for the hubs of another branch of the roster. Nobody signs for one, but this
+   * hub checked it when it took its share, and so can read the file until that is coded again.
+   */
+  private Stream<Signers> ofOtherBranches(Hash file) {
+    Keepers today = Keepers.of(context.roster, context.roster.quorum().epoch());
+    return own.namesOf(file).stream()
+        .filter(name -> !name.isOn(context.roster))
+        .map(name -> new Signers(new ShareReceipts(name, List.of()), today));
+  }
+
   private void fetchCoding(
       Queue<Map.Entry<Signers, Integer>> sources, Consumer<@Nullable Found> then) {
     Map.Entry<Signers, Integer> source = sources.poll();
@@ -261,7 +275,9 @@ public final class AttachmentNode {
         2 * ShareContext.PROMPT_MILLIS,
         Coding::read,
         coding -> {
-          if (coding != null && coding.name().equals(name) && coding.isCertified(context.roster)) {
+          if (coding != null
+              && coding.name().equals(name)
+              && (hub == context.self || coding.isCertified(context.roster))) {
             then.accept(new Found(coding, source.getKey()));
           } else {
             sources.removeIf(other -> hub != context.self && other.getValue() == hub);

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.Quorum;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.Keepers;
@@ -127,7 +128,9 @@ final class Dispersal {
   }
 
   private int lackedChecks() {
-    return context.roster.quorum(coding.epoch()).liars() + 1 - coding.endorsements().size();
+    // A retired hub may spread a file, but its own signature does not count.
+    Quorum quorum = context.roster.quorum(coding.epoch());
+    return quorum.liars() + (quorum.contains(context.self) ? 1 : 2) - coding.endorsements().size();
   }
 
   private void askForChecks() {

@@ -34,7 +34,7 @@ final class Dispersals {
   /** False, and nothing is called, if it must be tried later. */
   boolean start(
       Attached attached, String draft, Runnable enoughKeep, Consumer<Dispersal.End> then) {
-    ShareName name = attached.name(context.roster.quorum().epoch());
+    ShareName name = attached.name(context.roster);
     if (running.size() >= MAX_RUNNING || running.containsKey(name)) {
       return false;
     }

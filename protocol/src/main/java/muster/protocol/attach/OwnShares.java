@@ -119,9 +119,10 @@ final class OwnShares {
 
   /** Makes a whole draft a share, and says whether that is synced. */
   boolean commit(String draft, Header header) {
+    boolean replaces = context.disk.read(header.coding.name(), 0, 0) != null;
     boolean synced = context.disk.commit(draft, header.coding.name());
     if (synced) {
-      room.add(header.coding.attached().unit(), header.diskBytes());
+      room.add(header.coding.attached().unit(), replaces ? 0 : header.diskBytes());
       keptAtMillis.put(header.coding.name(), context.millis);
     }
     return synced;

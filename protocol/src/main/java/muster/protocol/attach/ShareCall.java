@@ -80,7 +80,7 @@ final class ShareCall {
     for (Map.Entry<ShareName, Signature> each : signed) {
       ShareName name = each.getKey();
       if (name.hash().equals(file)
-          && name.epoch() <= roster.quorum().epoch()
+          && name.isOn(roster)
           && roster.quorum().contains(hub)
           && seen.add(name)
           && roster

@@ -76,10 +76,6 @@ final class ShareContext {
     return roster.quorum().contains(hub);
   }
 
-  boolean knowsEpochOf(ShareName name) {
-    return name.epoch() <= roster.quorum().epoch();
-  }
-
   Keepers keepers(ShareName name) {
     return Keepers.of(roster, name.epoch());
   }

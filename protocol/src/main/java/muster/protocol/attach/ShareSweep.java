@@ -31,7 +31,9 @@ final class ShareSweep {
   /** A repair that takes longer goes on, but holds up no others. */
   private static final long REPAIR_MILLIS = 5_000;
 
-  /** To offer a hub its share or, if the hub is this one, to code the file again. */
+  /** In place of a hub to offer a share to: the file is to be coded again. */
+  private static final int RECODE = -1;
+
   private record Repair(ShareName name, int hub) {}
 
   private final ShareContext context;
@@ -112,7 +114,6 @@ final class ShareSweep {
               names.forEach(name -> holders.computeIfAbsent(name, _ -> new HashSet<>()).add(hub));
             }
             if (--awaited == 0) {
-              holders.keySet().removeIf(name -> !context.knowsEpochOf(name));
               page.stream()
                   .filter(holders::containsKey)
                   .forEach(name -> judge(name, holders, heard));
@@ -127,20 +128,43 @@ final class ShareSweep {
 
   private void judge(ShareName name, Map<ShareName, Set<Integer>> holders, List<Integer> heard) {
     Set<Integer> have = holders.getOrDefault(name, Set.of());
-    boolean replaced =
+    int savedInEpoch =
         holders.entrySet().stream()
-            .anyMatch(other ->
-                other.getKey().epoch() > name.epoch()
-                    && other
-                        .getKey()
-                        .equals(new ShareName(name.hash(), name.kind(), other.getKey().epoch()))
-                    && isSaved(other.getKey(), other.getValue()));
-    if (replaced) {
+            .filter(other ->
+                other.getKey().hasFileOf(name)
+                    && other.getKey().isOn(context.roster)
+                    && isSaved(other.getKey(), other.getValue()))
+            .mapToInt(other -> other.getKey().epoch())
+            .max()
+            .orElse(-1);
+    // Only a later epoch replaces a coding, or hubs on two branches could each drop the other's.
+    if (savedInEpoch > name.epoch()) {
       own.delete(name);
+    } else if (name.isOn(context.roster)) {
+      mend(name, have, heard);
+    } else if (savedInEpoch < 0) {
+      rescue(name, have, heard);
+    }
+  }
+
+  /** A coding for the hubs of another branch has no keepers, so any holder codes the file again. */
+  private void rescue(ShareName name, Set<Integer> have, List<Integer> heard) {
+    OwnShares.Header header = own.header(name);
+    if (header == null || have.size() + silentSince(0, heard) < header.coding().needed()) {
       return;
     }
+    lapIsClean = false;
+    context.host.callRetiredHubs();
+    if (have.size() >= header.coding().needed() && context.random.nextInt(have.size()) == 0) {
+      queued.add(new Repair(name, RECODE));
+    }
+  }
+
+  private void mend(ShareName name, Set<Integer> have, List<Integer> heard) {
     Keepers keepers = context.keepers(name);
-    if (!isSaved(name, have) && mayBeRebuilt(name, have, heard)) {
+    // An upload that broke off leaves a few shares that nobody needs.
+    if (!isSaved(name, have)
+        && have.size() + silentSince(name.epoch(), heard) >= keepers.needed()) {
       lapIsClean = false;
       if (name.epoch() < epoch) {
         context.host.callRetiredHubs();
@@ -151,24 +175,29 @@ final class ShareSweep {
     }
     if (keepers.canSave() || !context.serves(context.self)) {
       keepers.hubs().stream()
-          .filter(hub -> hub != context.self && heard.contains(hub) && !have.contains(hub))
+          .filter(hub ->
+              hub == context.self
+                  ? hasOthersColumn(name)
+                  : heard.contains(hub) && !have.contains(hub))
           .forEach(hub -> queued.add(new Repair(name, hub)));
     } else if (context.random.nextLong(Math.max(1, have.stream().filter(context::serves).count()))
         == 0) {
-      queued.add(new Repair(name, context.self));
+      queued.add(new Repair(name, RECODE));
     }
   }
 
-  /** An upload that broke off leaves a few shares that nobody needs. */
-  private boolean mayBeRebuilt(ShareName name, Set<Integer> have, List<Integer> heard) {
-    long silent =
-        IntStream.rangeClosed(name.epoch(), epoch)
-            .boxed()
-            .flatMap(each -> context.roster.quorum(each).hubs().stream())
-            .distinct()
-            .filter(hub -> !heard.contains(hub))
-            .count();
-    return have.size() + silent >= context.keepers(name).needed();
+  /** Another branch of the roster may have given this hub another retired hub's column. */
+  private boolean hasOthersColumn(ShareName name) {
+    return !context.roster.quorum(name.epoch()).contains(context.self) && !own.keeps(name);
+  }
+
+  private long silentSince(int firstEpoch, List<Integer> heard) {
+    return IntStream.rangeClosed(firstEpoch, epoch)
+        .boxed()
+        .flatMap(each -> context.roster.quorum(each).hubs().stream())
+        .distinct()
+        .filter(hub -> !heard.contains(hub))
+        .count();
   }
 
   private boolean isSaved(ShareName name, Set<Integer> have) {
@@ -195,7 +224,7 @@ final class ShareSweep {
                 mended ? Math.min(nextAtMillis, context.millis + REST_MILLIS) : nextAtMillis;
             context.later(this::repair);
           };
-      if (next.hub == context.self) {
+      if (next.hub == RECODE) {
         dispersals.recode(header.coding(), then);
       } else {
         Dispersal.offer(context, next.hub, header.coding(), then);

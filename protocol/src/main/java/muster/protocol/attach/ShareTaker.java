@@ -38,7 +38,7 @@ final class ShareTaker {
       context.answer(hub, offer, _ -> {});
       return;
     }
-    int column = context.knowsEpochOf(name) ? context.keepers(name).columnOf(context.self) : -1;
+    int column = name.isOn(context.roster) ? context.keepers(name).columnOf(context.self) : -1;
     OwnShares.Header header = new OwnShares.Header(column, coding);
     if (column < 0
         || takingFrom.containsKey(name)

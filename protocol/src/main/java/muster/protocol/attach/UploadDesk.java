@@ -57,7 +57,7 @@ final class UploadDesk {
               .forEach(each -> each.take(part, reply));
       case Upload(long id, Attached attached) -> {
         String draft =
-            "upload-%x-%d-%s".formatted(unit, attached.file().size(), attached.name(0).text());
+            "upload-%x-%d-%s".formatted(unit, attached.file().size(), attached.name(0, 0).text());
         Arriving upload =
             ofUnit.stream()
                 .filter(each -> each.draft.equals(draft))
@@ -232,7 +232,7 @@ final class UploadDesk {
     }
 
     boolean isOfThis(ShareName name) {
-      return name.equals(attached.name(name.epoch()));
+      return attached.isCodedAs(name);
     }
 
     void refuse(String reason) {

@@ -4,6 +4,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.proof.roster.Roster;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
 
@@ -40,9 +41,19 @@ public record Attached(long unit, long position, String kind, Attachment file) {
     }
   }
 
-  /** The name of its shares, if it is coded in that epoch. */
-  public ShareName name(int epoch) {
-    return new ShareName(file.hash(), ShareName.tagOf(kind), epoch);
+  /** The name of its shares, if it is coded for today's hubs. */
+  public ShareName name(Roster roster) {
+    int epoch = roster.quorum().epoch();
+    return name(epoch, ShareName.lineageOf(roster, epoch));
+  }
+
+  public ShareName name(int epoch, long lineage) {
+    return new ShareName(file.hash(), ShareName.tagOf(kind), epoch, lineage);
+  }
+
+  /** Whether that names a coding of its file for its kind. */
+  public boolean isCodedAs(ShareName name) {
+    return name.hasFileOf(name(0, 0));
   }
 
   /** Whether the shares of one serve for the other. */

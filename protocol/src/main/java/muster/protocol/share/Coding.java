@@ -21,6 +21,7 @@ import muster.protocol.stripe.Stripe;
 public record Coding(
     Attached attached,
     int epoch,
+    long lineage,
     int needed,
     List<List<Hash>> roots,
     List<Endorsement> endorsements) {
@@ -36,13 +37,20 @@ public record Coding(
   /** For today's hubs, with no stripe coded yet. */
   public static Coding begin(Attached attached, Roster roster) {
     int epoch = roster.quorum().epoch();
-    return new Coding(attached, epoch, Keepers.of(roster, epoch).needed(), List.of(), List.of());
+    return new Coding(
+        attached,
+        epoch,
+        ShareName.lineageOf(roster, epoch),
+        Keepers.of(roster, epoch).needed(),
+        List.of(),
+        List.of());
   }
 
   public static Coding read(Decoder in) {
     return new Coding(
         Attached.read(in),
         in.count(Integer.MAX_VALUE),
+        in.i64(),
         in.count(ReedSolomon.MAX_SHARDS),
         in.list(
             Attachment.MAX_BYTES / MAX_COLUMN_BYTES,
@@ -55,7 +63,7 @@ public record Coding(
   }
 
   public ShareName name() {
-    return attached.name(epoch);
+    return attached.name(epoch, lineage);
   }
 
   public Attachment file() {
@@ -84,12 +92,12 @@ public record Coding(
   }
 
   public Coding with(List<List<Hash>> otherRoots, List<Endorsement> signatures) {
-    return new Coding(attached, epoch, needed, otherRoots, signatures);
+    return new Coding(attached, epoch, lineage, needed, otherRoots, signatures);
   }
 
   /** Whether it has the shape that the roster gives to such a file in its epoch. */
   public boolean fits(Roster roster) {
-    if (epoch > roster.quorum().epoch()) {
+    if (!name().isOn(roster)) {
       return false;
     }
     Keepers keepers = Keepers.of(roster, epoch);
@@ -115,6 +123,7 @@ public record Coding(
   private Encoder writeSigned(Encoder out) {
     attached.write(out);
     return out.varint(epoch)
+        .i64(lineage)
         .varint(needed)
         .list(roots, (columns, to) -> to.list(columns, Hash::write));
   }

@@ -13,7 +13,7 @@ public record ShareReceipts(ShareName name, List<Endorsement> signatures) {
   public static byte[] message(ShareName name, Roster roster, long nonce) {
     Encoder out = Domain.SHARE.begin(roster.cluster());
     name.write(out);
-    return out.varint(roster.quorum().epoch()).i64(nonce).toByteArray();
+    return out.i64(ShareName.lineageOf(roster, roster.quorum().epoch())).i64(nonce).toByteArray();
   }
 
   public static ShareReceipts read(Decoder in) {
@@ -30,8 +30,8 @@ public record ShareReceipts(ShareName name, List<Endorsement> signatures) {
    */
   public boolean save(Attached attached, Roster roster, long nonce) {
     int epoch = roster.quorum().epoch();
-    return name.epoch() <= epoch
-        && name.equals(attached.name(name.epoch()))
+    return name.isOn(roster)
+        && attached.isCodedAs(name)
         && Endorsement.signers(signatures, message(name, roster, nonce), roster, epoch).size()
             >= Keepers.of(roster, name.epoch()).receipts();
   }

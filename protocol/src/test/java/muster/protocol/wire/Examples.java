@@ -70,9 +70,9 @@ final class Examples {
 
   private static List<Message> ofAttachments() {
     Attached attached = new Attached(UNIT, 4, "photo", new Attachment(hash(1), 5, "image/png"));
-    ShareName name = attached.name(2);
+    ShareName name = attached.name(2, 7);
     List<Certificate.Endorsement> signed = List.of(new Certificate.Endorsement(6, SIGNATURE));
-    Coding coding = new Coding(attached, 2, 3, List.of(PATH), signed);
+    Coding coding = new Coding(attached, 2, 7, 3, List.of(PATH), signed);
     return List.of(
         new AttachmentMessage.Upload(1, attached),
         new AttachmentMessage.UploadPart(1, 2, BYTES),
@@ -85,7 +85,7 @@ final class Examples {
         new AttachmentMessage.SendCoding(1, name),
         new AttachmentMessage.SendColumn(1, 3, 4, name),
         new AttachmentMessage.SendCells(1, 3, List.of(4, 5), name),
-        new AttachmentMessage.CompareShares(1, name, attached.name(3), hash(4)),
+        new AttachmentMessage.CompareShares(1, name, attached.name(3, 8), hash(4)),
         new AttachmentMessage.AskHandOver(1),
         new AttachmentMessage.Response(1, BYTES));
   }
