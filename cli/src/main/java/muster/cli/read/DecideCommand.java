@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,6 +91,9 @@ public final class DecideCommand implements Callable<Integer> {
       description = "How long to wait for a confirmed proof as of now (default: ${DEFAULT-VALUE}).")
   private Duration fresh;
 
+  @Option(names = "--dry-run", description = "Say what the verdict would be. Record and take nothing.")
+  private boolean dryRun;
+
   @Mixin private Delivery delivery;
   @Mixin private Output output;
 
@@ -101,15 +105,14 @@ public final class DecideCommand implements Callable<Integer> {
     }
     Terms terms = terms();
     try (Submitter submitter = delivery.submitter(unit, output)) {
+      if (dryRun) {
+        return tryOut(terms, submitter);
+      }
       Dispatcher.Recorded recorded;
       try (SubmitterLog log = new SubmitterLog(submitter)) {
         recorded = new Dispatcher(unit, log).decide(terms, this::openHub, fresh);
       }
-      terms.reads().stream()
-          .map(Item::text)
-          .filter(read -> !recorded.ruling().decision().read().contains(read))
-          .forEach(
-              read -> output.progress("This token may not read " + read + ", which is left out."));
+      warnOfUnread(terms, recorded.ruling());
       // The verdict is shown once it is on this unit's disk: a truck need not wait for receipts.
       if (!output.json()) {
         DecisionText.lines(recorded.ruling(), Instant.now()).forEach(output::line);
@@ -123,12 +126,35 @@ public final class DecideCommand implements Callable<Integer> {
     }
   }
 
+  private int tryOut(Terms terms, Submitter submitter) throws IOException {
+    Ruling ruling;
+    try (SubmitterLog log = new SubmitterLog(submitter)) {
+      ruling = new Dispatcher(unit, log).dryRun(terms, this::openHub, fresh);
+    }
+    warnOfUnread(terms, ruling);
+    if (output.json()) {
+      output.out().println(ApiJson.MAPPER.writeValueAsString(DecisionText.dryRunJson(ruling)));
+    } else {
+      DecisionText.dryRunLines(ruling, Instant.now()).forEach(output::line);
+    }
+    return exitCode(ruling, Exit.DONE);
+  }
+
+  private void warnOfUnread(Terms terms, Ruling ruling) {
+      terms.reads().stream()
+          .map(Item::text)
+          .filter(read -> !ruling.decision().read().contains(read))
+          .forEach(
+              read -> output.progress("This token may not read " + read + ", which is left out."));
+  }
+
   private int cancel(String cancelled) throws IOException {
     if (ref != null
+ || dryRun
         || override != null
         || !(requirements.isEmpty() && reads.isEmpty() && takes.isEmpty())) {
       throw CommandFailure.badInput(
-          "--cancel takes no --ref, --require, --read, --take or --override.",
+          "--cancel takes no --ref, --require, --read, --take, --override or --dry-run.",
           "Nothing was recorded. Make the new decision with a command of its own.");
     }
     try (Submitter submitter = delivery.submitter(unit, output)) {
@@ -147,7 +173,7 @@ public final class DecideCommand implements Callable<Integer> {
   }
 
   private Terms terms() {
-    if (ref == null) {
+    if (ref == null && !dryRun) {
       throw CommandFailure.badInput("--ref is missing.", "Name the decision, such as TRUCK-17.");
     }
     if (!takenBy.isEmpty()) {
@@ -157,7 +183,7 @@ public final class DecideCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");
     }
     try {
-      return Terms.parse(ref, requirements, reads, takes, override).withOneHub(oneHub);
+      return Terms.parse(Objects.requireNonNullElse(ref, DecisionText.NO_REF), requirements, reads, takes, override).withOneHub(oneHub);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");
     }
@@ -176,7 +202,10 @@ public final class DecideCommand implements Callable<Integer> {
     } else {
       output.line("Recorded by " + sent.summary());
     }
-    int saving = sent.warnUnlessSaved(output);
+    return exitCode(ruling, sent.warnUnlessSaved(output));
+  }
+
+  private static int exitCode(Ruling ruling, int saving) {
     return switch (ruling.decision().verdict()) {
       case Decision.GO -> saving;
       case Decision.OVERRIDE -> saving == Exit.FAILED ? saving : Exit.OVERRIDDEN;

@@ -16,7 +16,24 @@ import muster.client.read.Words;
 public final class DecisionText {
   private static final int MAX_OVERRULED_LINES = 20;
 
+  /** The ref of a dry run that has none of its own. */
+  public static final String NO_REF = "(no ref)";
+
   private DecisionText() {}
+
+  public static ObjectNode dryRunJson(Ruling ruling) {
+    return json(ruling).put("dry_run", true);
+  }
+
+  static List<String> dryRunLines(Ruling ruling, Instant now) {
+    List<String> lines = findings(ruling, now);
+    lines.set(0, "DRY RUN, would be " + lines.getFirst());
+    if (ruling.decision().tookStock()) {
+      lines.add("Would take: " + String.join(", ", ruling.decision().take()));
+    }
+    lines.add("Nothing was recorded or taken. Decide without --dry-run before anything leaves.");
+    return lines;
+  }
 
   /** With how far its record has got. */
   public static ObjectNode json(Ruling ruling, Sent sent) {
@@ -56,6 +73,15 @@ public final class DecisionText {
   }
 
   static List<String> lines(Ruling ruling, Instant now) {
+ List<String> lines = findings(ruling, now);
+    if (ruling.decision().tookStock()) {
+      lines.add("Taken: " + String.join(", ", ruling.decision().take()));
+      lines.add("Another unit that decides before this is saved can take the same stock.");
+    }
+return lines;
+}
+
+  private static List<String> findings(Ruling ruling, Instant now) {
     Decision decision = ruling.decision();
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -91,10 +117,6 @@ public final class DecisionText {
     }
     String lead = decision.override() == null ? "Not met: " : "Overridden: ";
     decision.unmet().forEach(unmet -> lines.add(lead + unmet.what() + ": " + unmet.why()));
-    if (decision.tookStock()) {
-      lines.add("Taken: " + String.join(", ", decision.take()));
-      lines.add("Another unit that decides before this is saved can take the same stock.");
-    }
     return lines;
   }
 }

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import muster.client.decision.Ruling;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -98,10 +99,11 @@ final class DispatchRoutes {
   }
 
   private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
-    var fields = new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub");
+    var fields = new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub", "dry_run");
+    boolean dryRun = fields.flag("dry_run");
     Terms terms =
         Terms.parse(
-                fields.text("ref"),
+                dryRun && fields.optionalText("ref") == null ? DecisionText.NO_REF : fields.text("ref"),
                 fields.texts("require"),
                 fields.texts("read"),
                 fields.texts("take"),
@@ -110,14 +112,21 @@ final class DispatchRoutes {
     Dispatcher.Recorded recorded;
     deciding.acquireUninterruptibly();
     try {
+      if (dryRun) {
+        Ruling ruling = dispatcher.dryRun(terms, this::openHub, fresh);
+        return new JsonReply(isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, DecisionText.dryRunJson(ruling));
+      }
       recorded = dispatcher.decide(terms, this::openHub, fresh);
     } finally {
       deciding.release();
     }
     Sent sent = saving.await(recorded.from(), recorded.to());
-    boolean refused = recorded.ruling().decision().verdict().equals(Decision.NO_GO);
     return new JsonReply(
-        refused ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
+        isNoGo(recorded.ruling()) ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
+  }
+
+  private static boolean isNoGo(Ruling ruling) {
+    return ruling.decision().verdict().equals(Decision.NO_GO);
   }
 
   private JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {

@@ -82,6 +82,18 @@ class DispatchApiTest {
   }
 
   @Test
+  void aDryRunGivesTheVerdictAndLeavesTheLogAlone() throws Exception {
+    String terms = "{\"dry_run\":true,\"take\":[\"supply:depot-3/water=%d\"]}";
+
+    Response go = send("POST", DECIDE, terms.formatted(250));
+
+    assertThat(go.status()).isEqualTo(200);
+    assertThat(go.json().path("dry_run").asBoolean()).isTrue();
+    assertThat(send("POST", DECIDE, terms.formatted(251)).status()).isEqualTo(422);
+    assertThat(unit.end().size()).isZero();
+  }
+
+  @Test
   void theDescriptionHasEveryRouteAndItsExamplesWork() throws Exception {
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
     List<String> paths =

@@ -73,12 +73,30 @@ public final class Dispatcher {
         var _ = file.lock()) {
       return decideAndRecord(terms, answering, fresh);
     } catch (IdInUseException _) {
-      throw new IdInUseException(
-          terms.ref()
-              + " has already gone ahead and taken its stock. That decision stands, unless it was cancelled.");
+      throw alreadyTaken(terms);
     } finally {
       TAKING.unlock();
     }
+  }
+
+  /**
+   * What {@link #decide} would rule now. It writes nothing and takes no stock, so no truck may leave
+   * on it.
+   *
+   * @throws IdInUseException as {@link #decide} would
+   */
+  public Ruling dryRun(Terms terms, HubOpener hub, Duration fresh) throws IOException {
+    try {
+      return new Decider(terms, new OwnKnowledge(log, keysOf(terms)), checker).decide(hub, fresh);
+    } catch (IdInUseException _) {
+      throw alreadyTaken(terms);
+    }
+  }
+
+  private static IdInUseException alreadyTaken(Terms terms) {
+    return new IdInUseException(
+        terms.ref()
+            + " has already gone ahead and taken its stock. That decision stands, unless it was cancelled.");
   }
 
   /** Takes wait for a silent hub side by side, and not each in turn under the lock. */
@@ -95,13 +113,17 @@ public final class Dispatcher {
     }
   }
 
-  private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
+  private static List<Keys> keysOf(Terms terms) {
     List<Keys> keys = new ArrayList<>(terms.judged().stream().map(Item::keys).toList());
     if (!terms.takes().isEmpty()) {
       keys.add(Keys.one(Cancellation.KIND, terms.ref()));
     }
+    return keys;
+  }
+
+  private Recorded decideAndRecord(Terms terms, HubOpener hub, Duration fresh) throws IOException {
     for (int reads = 1; ; reads++) {
-      OwnKnowledge known = new OwnKnowledge(log, keys);
+      OwnKnowledge known = new OwnKnowledge(log, keysOf(terms));
       Ruling ruling = new Decider(terms, known, checker).decide(hub, fresh);
       boolean mayChange = reads < MAX_READS && ruling.decision().verdict().equals(Decision.GO);
       // Under the lock, a take can only be that of a command which was killed while it wrote.
