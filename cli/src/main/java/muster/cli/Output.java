@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import muster.client.read.Words;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -63,19 +64,9 @@ public final class Output {
     return command.commandLine().getErr();
   }
 
-  /** Escapes whatever could move the cursor, start a line or reorder text in a terminal. */
+  /** See {@link Words#plain}. */
   public static String plain(String text) {
-    StringBuilder safe = new StringBuilder(text.length());
-    for (int i = 0; i < text.length(); i++) {
-      char c = text.charAt(i);
-      boolean steersLayout = (c >= 0x2028 && c <= 0x202e) || (c >= 0x2066 && c <= 0x2069);
-      if (Character.isISOControl(c) || steersLayout) {
-        safe.append(String.format("\\u%04x", (int) c));
-      } else {
-        safe.append(c);
-      }
-    }
-    return safe.toString();
+    return Words.plain(text);
   }
 
   /** Held apart, so that a command that prints no JSON does not wait for Jackson to start. */

@@ -2,6 +2,7 @@ package muster.client.read;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
@@ -12,6 +13,8 @@ import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.io.Writer;
 import java.math.BigDecimal;
 
 /** How the API's records map to JSON: snake case, no null fields, exact numbers. */
@@ -53,6 +56,11 @@ public final class ApiJson {
   private static final int MAX_VALUE_DEPTH = 100;
 
   private ApiJson() {}
+
+  /** For a long text, which goes out only as its buffers fill. */
+  public static JsonGenerator generatorTo(Writer out) throws IOException {
+    return MAPPER.createGenerator(out).disable(JsonGenerator.Feature.FLUSH_PASSED_TO_STREAM);
+  }
 
   /**
    * A record's value as JSON. Hubs do not check that a unit wrote JSON, so text that is not, or is

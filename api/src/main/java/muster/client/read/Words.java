@@ -20,6 +20,21 @@ public final class Words {
     return roster.lastForcedEpoch() > 0 ? DECLARED_LOSS : null;
   }
 
+  /** Escapes whatever could move the cursor, start a line or reorder text in a terminal. */
+  public static String plain(String text) {
+    StringBuilder safe = new StringBuilder(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      boolean steersLayout = (c >= 0x2028 && c <= 0x202e) || (c >= 0x2066 && c <= 0x2069);
+      if (Character.isISOControl(c) || steersLayout) {
+        safe.append(String.format("\\u%04x", (int) c));
+      } else {
+        safe.append(c);
+      }
+    }
+    return safe.toString();
+  }
+
   public static String duration(long millis) {
     if (millis < 2_000) {
       return millis + " ms";

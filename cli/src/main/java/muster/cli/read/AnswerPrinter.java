@@ -2,27 +2,39 @@ package muster.cli.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import muster.cli.Output;
+import muster.client.print.AnswerLabel;
+import muster.client.print.AnswerRows;
+import muster.client.print.TablePrinter;
 import muster.client.read.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /** Prints an answer page by page, so that one of any length takes little memory. */
 interface AnswerPrinter {
-  static JsonGenerator jsonTo(Output output) throws IOException {
-    return ApiJson.MAPPER
-        .copy()
-        .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
-        .createGenerator(output.out());
-  }
-
   void print(JsonNode result) throws IOException;
 
   void finish() throws IOException;
+
+  /** The rows, and then on standard error the label. */
+  record AsTable(TablePrinter table, AnswerLabel label, Output output) implements AnswerPrinter {
+    @Override
+    public void print(JsonNode result) throws IOException {
+      table.print(result);
+    }
+
+    @Override
+    public void finish() throws IOException {
+      try (table) {
+        table.finish();
+      }
+      table.notes().forEach(output::progress);
+      ReadingText.lines(label.reading()).forEach(output::progress);
+    }
+  }
 
   /** The values, then the label. */
   final class AsText implements AnswerPrinter {
@@ -58,11 +70,11 @@ interface AnswerPrinter {
     private @Nullable List<JsonNode> openLog;
 
     AsJson(AnswerLabel label, Output output) throws IOException {
-      json = jsonTo(output);
+      json = ApiJson.generatorTo(output.out());
       json.writeStartObject();
       this.label = label;
       for (Map.Entry<String, JsonNode> field :
-          ReadingText.json(label.reading().withDoubts(List.of())).properties()) {
+          AnswerLabel.json(label.reading().withDoubts(List.of())).properties()) {
         json.writeObjectField(field.getKey(), field.getValue());
       }
       json.writeArrayFieldStart("results");
@@ -71,7 +83,7 @@ interface AnswerPrinter {
     @Override
     public void print(JsonNode result) throws IOException {
       List<JsonNode> series =
-          ResultText.isLog(result) ? List.of(result.path("kind"), result.path("key")) : null;
+          AnswerRows.isLog(result) ? List.of(result.path("kind"), result.path("key")) : null;
       if (series == null || !series.equals(openLog)) {
         closeLog();
       }

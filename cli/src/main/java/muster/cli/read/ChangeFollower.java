@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import muster.cli.Output;
+import muster.client.print.AnswerLabel;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ChangeStream;
@@ -106,11 +107,11 @@ final class ChangeFollower {
       if (relabelled) {
         ReadingText.lines(reading).forEach(output::line);
       } else {
-        ReadingText.doubts(reading).forEach(output::line);
+        AnswerLabel.doubts(reading).forEach(output::line);
       }
     } else if (relabelled || readAgain || !records.isEmpty()) {
       ObjectNode line =
-          ReadingText.json(reading)
+          AnswerLabel.json(reading)
               .put("more", page.more())
               .put("roster_changed", page.rosterChanged());
       line.putArray("results").addAll(records);

@@ -13,6 +13,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
+import muster.client.print.AnswerLabel;
+import muster.client.print.AnswerRows;
+import muster.client.print.WholeAnswer;
 import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -30,12 +33,13 @@ public final class ChoiceList {
   public static void write(HubClient hub, String kind, OutputStream out) throws IOException {
     Question question = Question.ofPrefix(kind, "").withLimit(Page.MAX_LIMIT);
     Instant asked = Instant.now().truncatedTo(ChronoUnit.SECONDS);
-    Reading page = hub.query(question, ReadOptions.RECENT);
-    AnswerLabel label = new AnswerLabel(page);
+    Reading first = hub.query(question, ReadOptions.RECENT);
+    AnswerLabel label = new AnswerLabel(first);
     AnswerRows rows = new AnswerRows(label, asked);
     out.write(EMPTY.getBytes(UTF_8));
     CsvWriter csv = CsvWriter.builder().build(out);
-    while (true) {
+    WholeAnswer answer = new WholeAnswer(hub::query, question, first);
+    for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
       label.add(page);
       for (JsonNode result : page.results()) {
         List<ObjectNode> reports = rows.of(result);
@@ -43,12 +47,8 @@ public final class ChoiceList {
           csv.writeRecord(choice(reports, asked));
         }
       }
-      if (page.cursor() == null) {
-        csv.flush();
-        return;
-      }
-      page = hub.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
     }
+    csv.flush();
   }
 
   private static List<String> choice(List<ObjectNode> reports, Instant asked) {

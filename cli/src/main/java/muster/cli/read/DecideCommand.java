@@ -1,12 +1,12 @@
 package muster.cli.read;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import muster.cli.CommandFailure;
 import muster.cli.Exit;
@@ -91,7 +91,9 @@ public final class DecideCommand implements Callable<Integer> {
       description = "How long to wait for a confirmed proof as of now (default: ${DEFAULT-VALUE}).")
   private Duration fresh;
 
-  @Option(names = "--dry-run", description = "Say what the verdict would be. Record and take nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Say what the verdict would be. Record and take nothing.")
   private boolean dryRun;
 
   @Mixin private Delivery delivery;
@@ -141,16 +143,16 @@ public final class DecideCommand implements Callable<Integer> {
   }
 
   private void warnOfUnread(Terms terms, Ruling ruling) {
-      terms.reads().stream()
-          .map(Item::text)
-          .filter(read -> !ruling.decision().read().contains(read))
-          .forEach(
-              read -> output.progress("This token may not read " + read + ", which is left out."));
+    terms.reads().stream()
+        .map(Item::text)
+        .filter(read -> !ruling.decision().read().contains(read))
+        .forEach(
+            read -> output.progress("This token may not read " + read + ", which is left out."));
   }
 
   private int cancel(String cancelled) throws IOException {
     if (ref != null
- || dryRun
+        || dryRun
         || override != null
         || !(requirements.isEmpty() && reads.isEmpty() && takes.isEmpty())) {
       throw CommandFailure.badInput(
@@ -183,7 +185,13 @@ public final class DecideCommand implements Callable<Integer> {
       throw CommandFailure.badInput("--hub is missing.", "Only an --override can do without it.");
     }
     try {
-      return Terms.parse(Objects.requireNonNullElse(ref, DecisionText.NO_REF), requirements, reads, takes, override).withOneHub(oneHub);
+      return Terms.parse(
+              Objects.requireNonNullElse(ref, DecisionText.NO_REF),
+              requirements,
+              reads,
+              takes,
+              override)
+          .withOneHub(oneHub);
     } catch (IllegalArgumentException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was decided or recorded.");
     }

@@ -73,13 +73,13 @@ public final class DecisionText {
   }
 
   static List<String> lines(Ruling ruling, Instant now) {
- List<String> lines = findings(ruling, now);
+    List<String> lines = findings(ruling, now);
     if (ruling.decision().tookStock()) {
       lines.add("Taken: " + String.join(", ", ruling.decision().take()));
       lines.add("Another unit that decides before this is saved can take the same stock.");
     }
-return lines;
-}
+    return lines;
+  }
 
   private static List<String> findings(Ruling ruling, Instant now) {
     Decision decision = ruling.decision();

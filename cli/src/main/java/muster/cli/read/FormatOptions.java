@@ -5,6 +5,11 @@ import java.time.Instant;
 import java.util.Objects;
 import muster.cli.CommandFailure;
 import muster.cli.Output;
+import muster.client.print.AnswerLabel;
+import muster.client.print.CsvPrinter;
+import muster.client.print.GeoJsonPrinter;
+import muster.client.print.GeometryFinder;
+import muster.client.print.RowBuffer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,17 +45,19 @@ final class FormatOptions {
         || (latitude != null && !chosen.equals("geojson"))) {
       throw CommandFailure.badInput("--lat and --lon go together, with --format geojson.", "");
     }
-    GeometryFinder geometries =
-        latitude == null || longitude == null
-            ? GeometryFinder.USUAL
-            : GeometryFinder.ofFields(latitude, longitude);
+    GeometryFinder geometries = GeometryFinder.ofFields(latitude, longitude);
     Instant asked = Instant.now();
     return switch (chosen) {
       case "text" -> label -> new AnswerPrinter.AsText(label, output);
       case "json" -> label -> new AnswerPrinter.AsJson(label, output);
-      case "csv" -> label -> new CsvPrinter(label, new AnswerRows(label, asked), output);
+      case "csv" ->
+          label ->
+              new AnswerPrinter.AsTable(
+                  new CsvPrinter(label, asked, new RowBuffer(), output.out()), label, output);
       case "geojson" ->
-          label -> new GeoJsonPrinter(label, new AnswerRows(label, asked), geometries, output);
+          label ->
+              new AnswerPrinter.AsTable(
+                  new GeoJsonPrinter(label, asked, geometries, output.out()), label, output);
       default ->
           throw CommandFailure.badInput(
               "There is no format " + chosen + ".", "Choose text, json, csv or geojson.");

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Output;
+import muster.client.print.AnswerLabel;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import picocli.CommandLine.Command;
@@ -29,7 +30,7 @@ public final class KindsCommand implements Callable<Integer> {
           Reading first = client.kinds(null, ReadOptions.RECENT);
           List<String> kinds = client.allKinds(first);
           if (output.json()) {
-            output.printJson(ReadingText.json(first).putPOJO("kinds", kinds));
+            output.printJson(AnswerLabel.json(first).putPOJO("kinds", kinds));
           } else {
             kinds.forEach(output::line);
             ReadingText.lines(first).forEach(output::line);

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import muster.cli.Output;
+import muster.client.print.AnswerLabel;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import picocli.CommandLine.Command;
@@ -36,7 +37,7 @@ public final class ProveCommand implements Callable<Integer> {
     ProofFiles.writeIfAny(
         file, reading.evidence() == null ? List.of() : List.of(reading.evidence()), output);
     if (output.json()) {
-      ObjectNode json = ReadingText.json(reading);
+      ObjectNode json = AnswerLabel.json(reading);
       json.putArray("results");
       output.printJson(json);
     } else {

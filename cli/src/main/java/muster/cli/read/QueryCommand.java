@@ -13,6 +13,9 @@ import muster.cli.CommandFailure;
 import muster.cli.Exit;
 import muster.cli.Output;
 import muster.client.decision.Decision;
+import muster.client.print.AnswerLabel;
+import muster.client.print.PageSource;
+import muster.client.print.WholeAnswer;
 import muster.client.read.ChangeFilter;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
@@ -142,7 +145,7 @@ public final class QueryCommand implements Callable<Integer> {
       Reading first = client.query(question, options);
       AnswerLabel label = new AnswerLabel(first);
       AnswerPrinter printer = printing.with(label);
-      print(client, question, first, label, printer);
+      print(client::query, question, first, label, printer);
       printer.finish();
       if (file != null && first.evidence() != null) {
         ReadOptions same = atProofOf(first.evidence(), options);
@@ -161,7 +164,7 @@ public final class QueryCommand implements Callable<Integer> {
       ReadOptions same = atProofOf(first.evidence(), options);
       for (String kind : client.allKinds(client.kinds(null, cited))) {
         Question question = question(new Question.ContestedKeys(kind, ""));
-        print(client, question, client.query(question, same), label, printer);
+        print(client::query, question, client.query(question, same), label, printer);
       }
     }
     printer.finish();
@@ -199,11 +202,12 @@ public final class QueryCommand implements Callable<Integer> {
   }
 
   private void print(
-      HubClient client, Question question, Reading first, AnswerLabel label, AnswerPrinter printer)
+      PageSource source, Question question, Reading first, AnswerLabel label, AnswerPrinter printer)
       throws IOException {
     UnitListing listing =
         !subject.listsUnit() || first.evidence() == null ? null : new UnitListing(first.evidence());
-    for (Reading page = first; ; ) {
+    WholeAnswer answer = new WholeAnswer(source, question, first);
+    for (Reading page = answer.nextPage(); page != null; page = answer.nextPage()) {
       keepEvidence(first, page);
       label.add(page);
       if (listing != null) {
@@ -213,17 +217,8 @@ public final class QueryCommand implements Callable<Integer> {
         if (subject.endsBefore(listed)) {
           return;
         }
-        JsonNode result =
-            question.subject() instanceof Question.ContestedKeys
-                ? OmittedCandidates.wholeValue(listed, page, client, question.blobs())
-                : listed;
-        OmittedCandidates.fill(result, page, client, question.blobs());
-        printer.print(result);
+        printer.print(answer.filledIn(listed, page));
       }
-      if (page.cursor() == null) {
-        break;
-      }
-      page = client.query(question.withCursor(page.cursor()), ReadOptions.RECENT);
     }
     if (listing != null) {
       listing.requireWhole();

@@ -1,10 +1,9 @@
 package muster.cli.read;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import muster.cli.Exit;
-import muster.client.read.ApiJson;
+import muster.client.print.AnswerLabel;
 import muster.client.read.Reading;
 import muster.client.read.Words;
 
@@ -28,7 +27,7 @@ final class ReadingText {
               "historical: complete at root " + reading.root() + ", which may not be current";
           default -> "PROVISIONAL: the copy at " + reading.hub() + " may lack saved records";
         });
-    lines.addAll(warnings(reading));
+    lines.addAll(AnswerLabel.warnings(reading));
     List<String> unoffered = reading.unoffered().stream().map(Reading.Range::text).toList();
     lines.addAll(unheard(reading.silent(), reading.silentCount(), unoffered));
     return lines;
@@ -46,34 +45,5 @@ final class ReadingText {
       lines.add("Signed by a unit, but at no hub yet: " + Words.some(unoffered));
     }
     return lines;
-  }
-
-  /** What must stay with the answer's rows wherever they go. */
-  static List<String> warnings(Reading reading) {
-    List<String> warnings = new ArrayList<>(reading.reasons());
-    if (reading.declaredLoss() != null) {
-      warnings.add(reading.declaredLoss());
-    }
-    if (reading.refusals() != null) {
-      warnings.addAll(reading.refusals());
-    }
-    warnings.addAll(doubts(reading));
-    return warnings;
-  }
-
-  static List<String> doubts(Reading reading) {
-    List<String> lines = new ArrayList<>();
-    if (reading.doubts() != null) {
-      reading.doubts().forEach(doubt -> lines.add("IN DOUBT: " + doubt.text()));
-      lines.add("Nothing in doubt is a go.");
-    }
-    return lines;
-  }
-
-  /** Every field but the results, with the proof's hash in place of the bulky evidence. */
-  static ObjectNode json(Reading reading) {
-    ObjectNode json = ApiJson.MAPPER.valueToTree(reading.label());
-    json.remove("results");
-    return reading.evidence() == null ? json : json.put("proof", reading.evidence().proofHash());
   }
 }

@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import muster.cli.Output;
+import muster.client.print.AnswerRows;
 import muster.client.read.Words;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a result's JSON into lines such as "R12 closed, from u7, 14 min ago". */
 final class ResultText {
@@ -16,21 +16,6 @@ final class ResultText {
 
   ResultText(Instant now) {
     this.now = now;
-  }
-
-  /** Whether it is a {@code log} value, and not one record of a history. */
-  static boolean isLog(JsonNode result) {
-    return result.path("op").asText().equals("log") && !result.has("state");
-  }
-
-  /** Why a record of a history is no part of its key's value; null if it is, or is no record. */
-  static @Nullable String whyUncounted(JsonNode result) {
-    String state = result.path("state").asText("counted");
-    if (!state.equals("counted")) {
-      return state;
-    }
-    boolean inSum = result.path("op").asText().equals("add");
-    return result.path("superseded").asBoolean() && !inSum ? "superseded" : null;
   }
 
   List<String> lines(JsonNode result) {
@@ -42,7 +27,7 @@ final class ResultText {
     } else if (result.path("contested").asBoolean()) {
       lines.add(key + " CONTESTED; settle it with `muster resolve`:");
       result.path("candidates").forEach(candidate -> lines.add("  " + report(candidate)));
-    } else if (isLog(result)) {
+    } else if (AnswerRows.isLog(result)) {
       result.path("value").forEach(record -> lines.add(key + " " + report(record)));
     } else if (result.path("parts").size() > 1) {
       lines.add(

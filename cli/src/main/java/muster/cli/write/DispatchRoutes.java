@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import muster.client.decision.Ruling;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -26,6 +25,7 @@ import muster.client.decision.Cancellation;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.OwnLog;
+import muster.client.decision.Ruling;
 import muster.client.decision.Take;
 import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
@@ -99,11 +99,14 @@ final class DispatchRoutes {
   }
 
   private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
-    var fields = new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub", "dry_run");
+    var fields =
+        new RequestFields(body, "ref", "require", "read", "take", "override", "one_hub", "dry_run");
     boolean dryRun = fields.flag("dry_run");
     Terms terms =
         Terms.parse(
-                dryRun && fields.optionalText("ref") == null ? DecisionText.NO_REF : fields.text("ref"),
+                dryRun && fields.optionalText("ref") == null
+                    ? DecisionText.NO_REF
+                    : fields.text("ref"),
                 fields.texts("require"),
                 fields.texts("read"),
                 fields.texts("take"),
@@ -114,7 +117,8 @@ final class DispatchRoutes {
     try {
       if (dryRun) {
         Ruling ruling = dispatcher.dryRun(terms, this::openHub, fresh);
-        return new JsonReply(isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, DecisionText.dryRunJson(ruling));
+        return new JsonReply(
+            isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, DecisionText.dryRunJson(ruling));
       }
       recorded = dispatcher.decide(terms, this::openHub, fresh);
     } finally {
@@ -122,7 +126,8 @@ final class DispatchRoutes {
     }
     Sent sent = saving.await(recorded.from(), recorded.to());
     return new JsonReply(
-        isNoGo(recorded.ruling()) ? HTTP_NO_GO : statusOf(sent), DecisionText.json(recorded.ruling(), sent));
+        isNoGo(recorded.ruling()) ? HTTP_NO_GO : statusOf(sent),
+        DecisionText.json(recorded.ruling(), sent));
   }
 
   private static boolean isNoGo(Ruling ruling) {

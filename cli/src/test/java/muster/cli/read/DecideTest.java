@@ -89,22 +89,26 @@ class DecideTest {
   @Test
   void aDryRunRulesAsADecisionWouldAndWritesNothing() throws Exception {
     cluster.save(0, "{'kind':'supply','key':'water','op':'add','value':100}");
-    List<Object> dry = List.of("decide", cluster.folder.unit(2), "--hub", hub, "--fresh=60s", "--dry-run");
+    List<Object> dry =
+        List.of("decide", cluster.folder.unit(2), "--hub", hub, "--fresh=60s", "--dry-run");
 
     assertThat(run(dry, "--take=supply:water=100").exitedWith(0).out())
         .startsWith("DRY RUN, would be GO")
         .contains("Would take")
         .doesNotContain("Taken", "Recorded by");
-    assertThat(run(dry, R12_OPEN, "--json").exitedWith(1).json().path("dry_run").asBoolean()).isTrue();
+    assertThat(run(dry, R12_OPEN, "--json").exitedWith(1).json().path("dry_run").asBoolean())
+        .isTrue();
     run(dry, R12_OPEN, "--override=seen from the air").exitedWith(4);
     run(dry, "--cancel=T").exitedWith(2);
-    assertThat(muster("query", hub, "--unit=u2", "--fresh=60s", "--json").json().path("results")).isEmpty();
+    assertThat(muster("query", hub, "--unit=u2", "--fresh=60s", "--json").json().path("results"))
+        .isEmpty();
 
     JsonNode real =
         run(dry.subList(0, 5), "--ref=T", "--take=supply:water=100", "--json").exitedWith(0).json();
     assertThat(real.path("seq").asInt(-1)).isZero();
     run(dry, "--take=supply:water=1").exitedWith(1);
-    assertThat(run(dry, "--ref=T", "--take=supply:water=1").exitedWith(2).err()).contains("already gone ahead");
+    assertThat(run(dry, "--ref=T", "--take=supply:water=1").exitedWith(2).err())
+        .contains("already gone ahead");
   }
 
   @Test

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.client.print.CsvPrinter;
 import muster.client.read.ApiJson;
 import muster.client.read.Evidence;
 import muster.client.read.Reading;
@@ -27,9 +28,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class QueryFormatsTest {
   @TempDir static Path temp;
@@ -115,31 +113,6 @@ class QueryFormatsTest {
         .singleElement()
         .satisfies(row -> assertThat(row.getField("status")).isEqualTo("provisional"))
         .satisfies(row -> assertThat(row.getField("warning")).isNotEmpty());
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "=1",
-        "+1+1",
-        "-1+1",
-        "@SUM(A1)",
-        " =1",
-        "\t=1",
-        "\r=1",
-        "\u00a0=1",
-        "\uff1d1",
-        "\"=1"
-      })
-  void noCellStartsAFormula(String text) {
-    assertThat(CsvPrinter.asText(text)).startsWith("'");
-  }
-
-  @Test
-  void otherTextIsChangedOnlyWhereItCouldBeRun() {
-    assertThat(CsvPrinter.asText("a;=1;b")).isEqualTo("a;'=1;b");
-    assertThat(CsvPrinter.asText("\u001b[2J")).isEqualTo("\\u001b[2J");
-    assertThat(CsvPrinter.asText("a-b = c; - d@e")).isEqualTo("a-b = c; - d@e");
   }
 
   @Test
@@ -289,30 +262,6 @@ class QueryFormatsTest {
     String out = muster(words).exitedWith(exitCode).out();
     assertThat(out).startsWith("\uFEFF");
     return CsvReader.builder().ofNamedCsvRecord(out.substring(1)).stream().toList();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      value = {
-        "{'latitude':27.7,'long':40,'longitude':85.3} | [85.3,27.7] | true",
-        "{'lat':27.7,'long':40,'lon':85.3} | [85.3,27.7] | true",
-        "{'lat':27.7,'long':85.3} | [85.3,27.7] | false",
-        "{'latitude':27.7,'long':40,'longitude':'unknown'} | | false",
-        "{'type':'LineString','coordinates':[[1,2]]} | | false",
-        "{'type':'MultiLineString','coordinates':[[[1,2],[3,4]],[[1,2]]]} | | false",
-        "{'type':'Polygon','coordinates':[[[1,2],[3,4],[5,2],[4,1]]]} | | false",
-        "{'type':'Polygon','coordinates':[[[1,2],[3,4],[1,2]]]} | | false",
-        "{'type':'Polygon','coordinates':[[[1,2],[3,4],[5,2],[1.0,2]]]} | [[[1,2],[3,4],[5,2],[1.0,2]]] | false"
-      })
-  void aPlaceIsFromAPairOfFieldsOrAWholeGeometry(String text, String place, boolean ambiguous)
-      throws IOException {
-    JsonNode value = ApiJson.MAPPER.readTree(text.replace('\'', '"'));
-    JsonNode found = GeometryFinder.USUAL.in(value);
-
-    assertThat(found == null ? null : found.path("coordinates").toString()).isEqualTo(place);
-    assertThat(GeometryFinder.USUAL.isAmbiguous(value)).isEqualTo(ambiguous);
   }
 
   @Test

@@ -80,8 +80,8 @@ public final class Dispatcher {
   }
 
   /**
-   * What {@link #decide} would rule now. It writes nothing and takes no stock, so no truck may leave
-   * on it.
+   * What {@link #decide} would rule now. It writes nothing and takes no stock, so no truck may
+   * leave on it.
    *
    * @throws IdInUseException as {@link #decide} would
    */

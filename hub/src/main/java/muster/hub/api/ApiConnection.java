@@ -28,6 +28,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
       @Nullable String lastEventId,
       byte[] body,
       ApiMemory.Lease bodyLease,
+      boolean takesGzip,
       boolean keepAlive) {}
 
   private final Router router;
@@ -64,6 +65,7 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
             request.headers().get("last-event-id"),
             ByteBufUtil.getBytes(request.content()),
             bodies.take(),
+            Gzip.isTakenBy(request),
             HttpUtil.isKeepAlive(request)));
     if (calls.size() == 1) {
       answerFirst(context);
@@ -95,8 +97,9 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private ChannelFuture send(ChannelHandlerContext context, Call call, Reply reply) {
     return switch (reply) {
-      case Reply.Whole whole -> Responses.send(context, whole, call.keepAlive);
-      case Reply.Streamed(Reply.Writer writer) -> Responses.stream(context, writer, call.keepAlive);
+      case Reply.Whole whole -> Responses.send(context, whole, call.takesGzip, call.keepAlive);
+      case Reply.Streamed streamed ->
+          Responses.stream(context, streamed, call.takesGzip, call.keepAlive);
       case Reply.Events(Reply.EventSource source) ->
           Responses.events(
               context, source, bytes -> memory.lease(call.authorization, bytes), call.keepAlive);

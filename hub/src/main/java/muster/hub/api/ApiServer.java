@@ -185,7 +185,7 @@ public final class ApiServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS / 2, TimeUnit.SECONDS));
-    strangers.admit(channel);
+    strangers.admit(channel, new BasicAuthentication());
     if (!origins.isEmpty()) {
       channel.pipeline().addLast(new CrossOrigin(origins));
     }

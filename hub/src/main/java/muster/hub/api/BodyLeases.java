@@ -32,7 +32,8 @@ final class BodyLeases extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!refused && !hasRoomFor(message)) {
       refused = true;
-      Responses.send(context, ApiMemory.refusal(), false).addListener(ChannelFutureListener.CLOSE);
+      Responses.send(context, ApiMemory.refusal(), false, false)
+          .addListener(ChannelFutureListener.CLOSE);
     }
     if (refused) {
       ReferenceCountUtil.release(message);

@@ -23,9 +23,10 @@ final class ReadParameters {
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
+  private static final String MAP = "lat lon";
 
-  static final Set<String> QUERY = names(QUESTION, CURRENCY, REPLY);
-  static final Set<String> QUERY_AT = names(QUESTION, REPLY);
+  static final Set<String> QUERY = names(QUESTION, CURRENCY, REPLY, MAP);
+  static final Set<String> QUERY_AT = names(QUESTION, REPLY, MAP);
   static final Set<String> PROVE = names(CURRENCY, REPLY);
   static final Set<String> PROVE_AT = names(REPLY);
 

@@ -40,10 +40,12 @@ final class ReadRoutes {
 
   private final Reads reads;
   private final ReadLimiter turns;
+  private final TableReplies tables;
 
   ReadRoutes(Reads reads, ReadLimiter turns) {
     this.turns = turns;
     this.reads = reads;
+    this.tables = new TableReplies(reads, turns);
   }
 
   List<Route> routes() {
@@ -81,8 +83,11 @@ final class ReadRoutes {
 
   private Reply query(Request request, @Nullable Frontier at)
       throws ApiException, InterruptedException {
-    Format format = format(request);
     ReadOptions options = ReadParameters.options(request, at);
+    if (TableReplies.areWanted(request)) {
+      return tables.of(request, options);
+    }
+    Format format = format(request);
     boolean takesAbridged = request.flag("abridged");
     Reading reading =
         reads.query(
@@ -183,7 +188,9 @@ final class ReadRoutes {
       case "split" -> Format.SPLIT;
       case "file" -> Format.FILE;
       case "short" -> Format.SHORT;
-      default -> throw ApiException.badRequest("format must be json, split, file or short.");
+      default ->
+          throw ApiException.badRequest(
+              "format must be json, split, file or short, or for a query csv or geojson.");
     };
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a route answers. */
 public sealed interface Reply {
@@ -30,9 +31,15 @@ public sealed interface Reply {
   }
 
   /**
-   * A binary reply of any length. A failure part-way drops the connection, so it never looks whole.
+   * A reply of any length. A failure part-way drops the connection, so it never looks whole.
+   *
+   * @param fileName tells a program such as GDAL which format it has, and a browser what to save
    */
-  record Streamed(Writer writer) implements Reply {
+  record Streamed(String type, @Nullable String fileName, Writer writer) implements Reply {
+    public Streamed(Writer writer) {
+      this(BINARY, null, writer);
+    }
+
     /** A run that ends with the largest record, as objects, as bytes and on its way out. */
     @Override
     public long heldBytes() {
@@ -65,7 +72,7 @@ public sealed interface Reply {
 
   /** Writes a streamed reply. The stream blocks while the reader is slow. */
   interface Writer {
-    void writeTo(OutputStream out) throws IOException;
+    void writeTo(OutputStream out) throws IOException, InterruptedException;
   }
 
   static Whole json(Object value) {

@@ -32,7 +32,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       Reply.Whole refusal = refusal(request);
       if (refusal != null) {
         refused = true;
-        ChannelFuture sent = Responses.send(context, refusal, false);
+        ChannelFuture sent = Responses.send(context, refusal, false, false);
         if (refusal.status() == TOO_LARGE) {
           // Closing with input unread resets the connection, and the sender would never see why.
           context.pipeline().addFirst(new ReadTimeoutHandler(LINGER_SECONDS));

@@ -22,6 +22,7 @@ import java.lang.System.Logger.Level;
 import java.util.Map;
 import java.util.function.LongFunction;
 import muster.client.read.ApiException;
+import muster.hub.read.ReadLimiter;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link Reply} to a connection as HTTP. */
@@ -36,12 +37,15 @@ final class Responses {
   private Responses() {}
 
   /** Only queues the reply. */
-  static ChannelFuture send(ChannelHandlerContext context, Reply.Whole reply, boolean keepAlive) {
+  static ChannelFuture send(
+      ChannelHandlerContext context, Reply.Whole reply, boolean takesGzip, boolean keepAlive) {
+    boolean gzip =
+        takesGzip && Gzip.suits(reply.type()) && reply.body().readableBytes() >= Gzip.MIN_BYTES;
+    ByteBuf body = gzip ? Gzip.of(reply.body()) : reply.body();
     var response =
-        new DefaultFullHttpResponse(
-            HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), reply.body());
-    HttpUtil.setContentLength(response, reply.body().readableBytes());
-    return context.writeAndFlush(withHeaders(response, reply.type(), keepAlive));
+        new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(reply.status()), body);
+    HttpUtil.setContentLength(response, body.readableBytes());
+    return context.writeAndFlush(withHeaders(response, reply.type(), gzip, keepAlive));
   }
 
   /** Blocks until the events end. {@code leases} gives the memory for so many bytes, or null. */
@@ -50,20 +54,19 @@ final class Responses {
       Reply.EventSource source,
       LongFunction<ApiMemory.@Nullable Lease> leases,
       boolean keepAlive) {
-    return chunked(
-        context,
-        "text/event-stream",
-        keepAlive,
-        head -> {
-          try {
-            for (ChannelFuture sent = head; sent.await().isSuccess(); ) {
-              sent = sendEvent(context, source.next(), leases);
-            }
-          } catch (ApiException e) {
-            var refusal = Map.of("code", e.httpStatus(), "error", String.valueOf(e.getMessage()));
-            var _ = context.write(new DefaultHttpContent(event("event: refused", refusal)));
-          }
-        });
+    try {
+      ChannelFuture sent =
+          context.writeAndFlush(chunkedHead("text/event-stream", false, keepAlive));
+      while (sent.await().isSuccess()) {
+        sent = sendEvent(context, source.next(), leases);
+      }
+    } catch (ApiException e) {
+      var refusal = Map.of("code", e.httpStatus(), "error", String.valueOf(e.getMessage()));
+      var _ = context.write(new DefaultHttpContent(event("event: refused", refusal)));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      return brokenOff(context, e);
+    }
+    return context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   /** One server-sent event: a line such as its id, and then its data as JSON. */
@@ -85,41 +88,53 @@ final class Responses {
     return context.writeAndFlush(new DefaultHttpContent(event)).addListener(_ -> lease.close());
   }
 
-  /** Blocks while the reply is written. */
+  /**
+   * Blocks while the reply is written. A table may still be refused until its first chunk is out.
+   */
   static ChannelFuture stream(
-      ChannelHandlerContext context, Reply.Writer writer, boolean keepAlive) {
-    return chunked(
-        context,
-        Reply.BINARY,
-        keepAlive,
-        head -> {
-          var out = new BufferedOutputStream(new Chunks(context, head), CHUNK_BYTES);
-          writer.writeTo(out);
-          out.flush();
-        });
-  }
-
-  private interface Body {
-    void sendAfter(ChannelFuture head) throws IOException, InterruptedException;
-  }
-
-  private static ChannelFuture chunked(
-      ChannelHandlerContext context, String type, boolean keepAlive, Body body) {
-    var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
-    HttpUtil.setTransferEncodingChunked(response, true);
-    ChannelFuture head = context.writeAndFlush(withHeaders(response, type, keepAlive));
+      ChannelHandlerContext context, Reply.Streamed reply, boolean takesGzip, boolean keepAlive) {
+    boolean gzip = takesGzip && Gzip.suits(reply.type());
+    HttpResponse head = chunkedHead(reply.type(), gzip, keepAlive);
+    if (reply.fileName() != null) {
+      // GDAL knows only this spelling.
+      head.headers().set("Content-Disposition", "attachment; filename=" + reply.fileName());
+    }
+    Chunks chunks = new Chunks(context, head);
     try {
-      body.sendAfter(head);
+      if (reply.type().equals(Reply.BINARY)) {
+        chunks.awaitRoom();
+      }
+      var out = new BufferedOutputStream(chunks, CHUNK_BYTES);
+      (gzip ? Gzip.around(reply.writer()) : reply.writer()).writeTo(out);
+      out.flush();
+      chunks.awaitRoom();
       return context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      if (context.channel().isActive()) {
-        LOG.log(Level.WARNING, "A streamed reply failed part-way", e);
-      }
-      return context.newFailedFuture(e);
+      return e instanceof ApiException refusal && chunks.inFlight == null
+          ? send(
+              context,
+              Reply.error(refusal.httpStatus(), String.valueOf(e.getMessage())),
+              false,
+              keepAlive)
+          : brokenOff(context, e);
     }
   }
 
-  private static HttpResponse withHeaders(HttpResponse response, String type, boolean keepAlive) {
+  private static HttpResponse chunkedHead(String type, boolean gzip, boolean keepAlive) {
+    var response = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
+    HttpUtil.setTransferEncodingChunked(response, true);
+    return withHeaders(response, type, gzip, keepAlive);
+  }
+
+  private static ChannelFuture brokenOff(ChannelHandlerContext context, Exception cause) {
+    if (context.channel().isActive()) {
+      LOG.log(Level.WARNING, "A streamed reply failed part-way", cause);
+    }
+    return context.newFailedFuture(cause);
+  }
+
+  private static HttpResponse withHeaders(
+      HttpResponse response, String type, boolean gzip, boolean keepAlive) {
     response
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, type)
@@ -129,6 +144,9 @@ final class Responses {
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
+    if (gzip) {
+      response.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
+    }
     HttpUtil.setKeepAlive(response, keepAlive);
     return response;
   }
@@ -136,11 +154,12 @@ final class Responses {
   /** Keeps one chunk in flight, so a slow reader slows the writer and fills no memory. */
   private static final class Chunks extends OutputStream {
     private final ChannelHandlerContext context;
-    private ChannelFuture inFlight;
+    private final HttpResponse head;
+    private @Nullable ChannelFuture inFlight;
 
-    Chunks(ChannelHandlerContext context, ChannelFuture inFlight) {
+    Chunks(ChannelHandlerContext context, HttpResponse head) {
       this.context = context;
-      this.inFlight = inFlight;
+      this.head = head;
     }
 
     @Override
@@ -150,7 +169,17 @@ final class Responses {
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      try {
+      awaitRoom();
+      inFlight =
+          context.writeAndFlush(
+              new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
+    }
+
+    private void awaitRoom() throws IOException {
+      if (inFlight == null) {
+        inFlight = context.writeAndFlush(head);
+      }
+      try (var _ = ReadLimiter.lend()) {
         if (!inFlight.await().isSuccess()) {
           throw new IOException("The reader went away", inFlight.cause());
         }
@@ -158,9 +187,6 @@ final class Responses {
         Thread.currentThread().interrupt();
         throw new IOException("The hub is stopping", e);
       }
-      inFlight =
-          context.writeAndFlush(
-              new DefaultHttpContent(Unpooled.copiedBuffer(bytes, offset, length)));
     }
   }
 }

@@ -94,8 +94,8 @@ final class Router {
         reply.discard();
         return refusal;
       }
-      return reply instanceof Reply.Streamed(Reply.Writer writer)
-          ? new Reply.Streamed(out -> writer.writeTo(new WhileAllowed(out, request)))
+      return reply instanceof Reply.Streamed(String type, String name, Reply.Writer writer)
+          ? new Reply.Streamed(type, name, out -> writer.writeTo(new WhileAllowed(out, request)))
           : reply;
     } catch (ApiException e) {
       return replyTo(e);

@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -56,8 +57,11 @@ public final class Strangers {
     this.hasToken = hasToken;
   }
 
-  /** Takes a new connection, and adds the HTTP codec to its pipeline. */
-  public void admit(Channel channel) {
+  /**
+   * Takes a new connection, and adds the HTTP codec, and any handlers that come before the token's
+   * check.
+   */
+  public void admit(Channel channel, ChannelHandler... first) {
     if (oldestFirst.size() == MAX_CONNECTIONS) {
       ApiConnection.hangUp(oldestFirst.removeFirst());
     }
@@ -69,7 +73,7 @@ public final class Strangers {
             .setMaxHeaderSize(MAX_HEAD_BYTES)
             .setHeadersFactory(FEW_HEADERS)
             .setTrailersFactory(FEW_HEADERS);
-    channel.pipeline().addLast(new HttpServerCodec(limits), new Watch());
+    channel.pipeline().addLast(new HttpServerCodec(limits)).addLast(first).addLast(new Watch());
   }
 
   public int count() {

@@ -1,15 +1,51 @@
 package muster.hub.read;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.fasterxml.jackson.databind.node.POJONode;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.AbstractList;
+import java.util.List;
+import muster.client.read.ApiJson;
+import muster.client.read.Reading;
 
 /** A JSON value that is already UTF-8. It can be written only to a stream of bytes. */
 @SuppressWarnings("ArrayRecordComponent") // Up to a megabyte, passed on uncopied; never compared.
-record WrittenJson(byte[] utf8) implements JsonSerializable {
+public record WrittenJson(byte[] utf8) implements JsonSerializable {
+  /** A hub's own page, with results that can be looked into. Each is parsed as it is taken. */
+  public static Reading readable(Reading page) {
+    List<JsonNode> written = page.results();
+    return page.withPage(
+        new AbstractList<>() {
+          @Override
+          public JsonNode get(int index) {
+            return written.get(index) instanceof POJONode node
+                    && node.getPojo() instanceof WrittenJson json
+                ? json.parse()
+                : written.get(index);
+          }
+
+          @Override
+          public int size() {
+            return written.size();
+          }
+        },
+        page.cursor());
+  }
+
+  private JsonNode parse() {
+    try {
+      return ApiJson.MAPPER.readTree(utf8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Override
   public void serialize(JsonGenerator out, SerializerProvider provider) throws IOException {
     // An empty value makes the generator write the comma or colon that goes before this one.

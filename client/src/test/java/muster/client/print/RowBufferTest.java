@@ -1,4 +1,4 @@
-package muster.cli.read;
+package muster.client.print;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

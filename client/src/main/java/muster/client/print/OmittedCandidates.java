@@ -1,12 +1,10 @@
-package muster.cli.read;
+package muster.client.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import muster.client.read.Evidence;
-import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -24,7 +22,7 @@ final class OmittedCandidates {
   private OmittedCandidates() {}
 
   /** A list of contested keys has two candidates of each. This is that key's whole value. */
-  static JsonNode wholeValue(JsonNode contested, Reading page, HubClient hub, boolean blobs)
+  static JsonNode wholeValue(JsonNode contested, Reading page, PageSource hub, boolean blobs)
       throws IOException {
     var subject =
         new Question.Keyed(
@@ -34,13 +32,16 @@ final class OmittedCandidates {
         .getFirst();
   }
 
+  /** An export has no proof, and only one frontier. */
   private static ReadOptions atProofOf(Reading page) {
-    return ReadOptions.RECENT.citing(
-        Hash.fromHex(Objects.requireNonNull(page.evidence()).proofHash()));
+    return page.evidence() == null
+        ? ReadOptions.RECENT
+        : ReadOptions.RECENT.citing(Hash.fromHex(page.evidence().proofHash()));
   }
 
   /** Fills in a result of a page, from the same proof. */
-  static void fill(JsonNode result, Reading page, HubClient hub, boolean blobs) throws IOException {
+  static void fill(JsonNode result, Reading page, PageSource hub, boolean blobs)
+      throws IOException {
     long bytes = 0;
     for (JsonNode candidate : result.path("candidates")) {
       if (candidate.has("omitted")

@@ -1,4 +1,4 @@
-package muster.cli.read;
+package muster.client.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param pairs the fields that may hold a place, in any case, the likeliest first
  * @param geometryFirst whether a value's own geometry comes before those fields
  */
-record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
-  record FieldPair(String latitude, String longitude) {}
+public record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
+  public record FieldPair(String latitude, String longitude) {}
 
   /** A field named {@code long} may well be a length. */
-  static final GeometryFinder USUAL =
+  public static final GeometryFinder USUAL =
       new GeometryFinder(
           List.of(
               new FieldPair("latitude", "longitude"),
@@ -40,8 +40,11 @@ record GeometryFinder(List<FieldPair> pairs, boolean geometryFirst) {
   /** An import keeps a file's numbers as text. */
   private static final Pattern DEGREES = Pattern.compile("[+-]?[0-9]{1,3}(\\.[0-9]{1,30})?");
 
-  static GeometryFinder ofFields(String latitude, String longitude) {
-    return new GeometryFinder(List.of(new FieldPair(latitude, longitude)), false);
+  /** The usual fields, unless both of these are named. */
+  public static GeometryFinder ofFields(@Nullable String latitude, @Nullable String longitude) {
+    return latitude == null || longitude == null
+        ? USUAL
+        : new GeometryFinder(List.of(new FieldPair(latitude, longitude)), false);
   }
 
   @Nullable JsonNode in(JsonNode value) {

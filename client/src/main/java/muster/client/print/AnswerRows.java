@@ -1,4 +1,4 @@
-package muster.cli.read;
+package muster.client.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -6,18 +6,20 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.client.read.ApiJson;
 import muster.client.read.Reading;
 import muster.client.read.Words;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An answer as flat rows, for a spreadsheet or a map. Each row has the label, since those programs
  * keep nothing but rows.
  */
-final class AnswerRows {
-  static final String VALUE = "value";
-  static final List<String> SERIES = List.of("kind", "key", "op");
-  static final List<String> REPORT =
+public final class AnswerRows {
+  public static final String VALUE = "value";
+  private static final List<String> SERIES = List.of("kind", "key", "op");
+  private static final List<String> REPORT =
       List.of(
           "contested",
           "superseded",
@@ -31,14 +33,14 @@ final class AnswerRows {
           "sheet",
           "blob_bytes",
           "blob");
-  static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
+  private static final List<String> LABEL = List.of("status", "as_of", "hub", "root", "warning");
 
   private final ObjectNode common = ApiJson.MAPPER.createObjectNode();
   private final AnswerLabel label;
   private long leftOut;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
-  AnswerRows(AnswerLabel label, Instant asked) {
+  public AnswerRows(AnswerLabel label, Instant asked) {
     this.label = label;
     Reading first = label.reading();
     common.put("status", first.status()).put("hub", first.hub()).put("root", first.root());
@@ -48,9 +50,18 @@ final class AnswerRows {
     }
   }
 
+  /** The columns before those of a value's fields. */
+  List<String> leadingColumns() {
+    return Stream.concat(SERIES.stream(), Stream.of(VALUE)).toList();
+  }
+
+  List<String> trailingColumns() {
+    return Stream.concat(REPORT.stream(), LABEL.stream()).toList();
+  }
+
   /** A row with the label and nothing else. */
   ObjectNode label() {
-    return labelWith(ReadingText.warnings(label.reading()));
+    return labelWith(AnswerLabel.warnings(label.reading()));
   }
 
   private ObjectNode labelWith(List<String> warnings) {
@@ -62,16 +73,16 @@ final class AnswerRows {
    * One row for a sum or a settled value, and one for each record or contesting candidate. A log's
    * superseded entries are left out, and a record of a history that does not count says so.
    */
-  List<ObjectNode> of(JsonNode result) {
+  public List<ObjectNode> of(JsonNode result) {
     List<ObjectNode> rows = new ArrayList<>();
     List<String> warnings = label.warningsOn(result.path("key").asText());
-    String uncounted = ResultText.whyUncounted(result);
+    String uncounted = whyUncounted(result);
     if (uncounted != null) {
       warnings.addFirst("This record does not count: " + uncounted + ".");
     }
     ObjectNode own = labelWith(warnings);
     for (JsonNode report : reportsIn(result)) {
-      if (ResultText.isLog(result) && report.path("superseded").asBoolean()) {
+      if (isLog(result) && report.path("superseded").asBoolean()) {
         leftOut++;
         continue;
       }
@@ -85,19 +96,31 @@ final class AnswerRows {
     return rows;
   }
 
-  /** What to tell the user once all rows are out. */
-  List<String> closingLines() {
-    List<String> lines = new ArrayList<>(ReadingText.lines(label.reading()));
-    if (leftOut > 0) {
-      lines.addFirst(
-          "Left out %s. --history lists every record."
-              .formatted(Words.count(leftOut, "superseded row")));
+  List<String> notes() {
+    return leftOut == 0
+        ? List.of()
+        : List.of(
+            "Left out %s. --history lists every record."
+                .formatted(Words.count(leftOut, "superseded row")));
+  }
+
+  /** Whether it is a {@code log} value, and not one record of a history. */
+  public static boolean isLog(JsonNode result) {
+    return result.path("op").asText().equals("log") && !result.has("state");
+  }
+
+  /** Why a record of a history is no part of its key's value; null if it is, or is no record. */
+  private static @Nullable String whyUncounted(JsonNode result) {
+    String state = result.path("state").asText("counted");
+    if (!state.equals("counted")) {
+      return state;
     }
-    return lines;
+    boolean inSum = result.path("op").asText().equals("add");
+    return result.path("superseded").asBoolean() && !inSum ? "superseded" : null;
   }
 
   /** The column of one field of a value. The prefix keeps it from posing as the label. */
-  static String columnOf(String field) {
+  String columnOf(String field) {
     return VALUE + "." + field;
   }
 
@@ -105,7 +128,7 @@ final class AnswerRows {
     if (result.path("contested").asBoolean()) {
       return result.path("candidates");
     }
-    return ResultText.isLog(result) ? result.path(VALUE) : List.of(result);
+    return isLog(result) ? result.path(VALUE) : List.of(result);
   }
 
   private static void copy(List<String> names, JsonNode from, ObjectNode to) {

@@ -1,4 +1,4 @@
-package muster.cli.read;
+package muster.client.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.IOException;
+import java.io.Writer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,16 +17,16 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.cli.Output;
 import muster.client.read.ApiJson;
+import muster.client.read.Words;
 
 /**
  * An answer as CSV, with a column for each field of its values. The header is known only after the
  * last page, so rows wait in a {@link RowBuffer}.
  */
-final class CsvPrinter implements AnswerPrinter {
+public final class CsvPrinter implements TablePrinter {
   /** With the other columns, under the 1,024 that older spreadsheets hold. */
-  static final int MAX_FIELD_COLUMNS = 1000;
+  public static final int MAX_FIELD_COLUMNS = 1000;
 
   /** Without it Excel reads UTF-8 as a local code page. */
   private static final char BYTE_ORDER_MARK = '\uFEFF';
@@ -41,14 +43,17 @@ final class CsvPrinter implements AnswerPrinter {
   private final SortedSet<String> fields = new TreeSet<>();
   private final AnswerLabel label;
   private final AnswerRows rows;
-  private final Output output;
-  private final RowBuffer spool = new RowBuffer();
+  private final Writer out;
+  private final RowBuffer spool;
   private final SequenceWriter spooled;
 
-  CsvPrinter(AnswerLabel label, AnswerRows rows, Output output) throws IOException {
+  /** {@code asked} is a moment before the hub measured the answer's age. */
+  public CsvPrinter(AnswerLabel label, Instant asked, RowBuffer spool, Writer out)
+      throws IOException {
     this.label = label;
-    this.rows = rows;
-    this.output = output;
+    this.rows = new AnswerRows(label, asked);
+    this.spool = spool;
+    this.out = out;
 
     spooled =
         ApiJson.MAPPER
@@ -69,7 +74,7 @@ final class CsvPrinter implements AnswerPrinter {
     if (row.get(AnswerRows.VALUE) instanceof ObjectNode value && !value.isEmpty()) {
       ObjectNode rest = row.objectNode();
       for (Map.Entry<String, JsonNode> field : value.properties()) {
-        String column = AnswerRows.columnOf(field.getKey());
+        String column = rows.columnOf(field.getKey());
         if (fields.size() < MAX_FIELD_COLUMNS || fields.contains(column)) {
           fields.add(column);
           row.set(column, field.getValue());
@@ -85,19 +90,16 @@ final class CsvPrinter implements AnswerPrinter {
   @Override
   public void finish() throws IOException {
     spooled.flush();
-    if (spool.isEmpty() && !ReadingText.warnings(label.reading()).isEmpty()) {
+    if (spool.size() == 0 && !AnswerLabel.warnings(label.reading()).isEmpty()) {
       // An empty table would read as "there are none".
       spooled.write(rows.label()).flush();
     }
-    List<String> columns = new ArrayList<>(AnswerRows.SERIES);
-    columns.add(AnswerRows.VALUE);
+    List<String> columns = new ArrayList<>(rows.leadingColumns());
     columns.addAll(fields);
-    columns.addAll(AnswerRows.REPORT);
-    columns.addAll(AnswerRows.LABEL);
+    columns.addAll(rows.trailingColumns());
 
-    output.out().print(BYTE_ORDER_MARK);
-    CsvWriter csv =
-        CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(output.out());
+    out.write(BYTE_ORDER_MARK);
+    CsvWriter csv = CsvWriter.builder().quoteStrategy(QuoteStrategies.NON_EMPTY).build(out);
     csv.writeRecord(columns.stream().map(CsvPrinter::asText).toList());
     try (MappingIterator<JsonNode> all =
         ApiJson.MAPPER.readerFor(JsonNode.class).readValues(spool.fromStart())) {
@@ -107,7 +109,16 @@ final class CsvPrinter implements AnswerPrinter {
       }
     }
     csv.flush();
-    rows.closingLines().forEach(output::progress);
+  }
+
+  @Override
+  public List<String> notes() {
+    return rows.notes();
+  }
+
+  @Override
+  public void close() throws IOException {
+    spool.close();
   }
 
   private static String cell(JsonNode value) {
@@ -124,7 +135,7 @@ final class CsvPrinter implements AnswerPrinter {
     String printable =
         CONTROL
             .matcher(text)
-            .replaceAll(found -> Matcher.quoteReplacement(Output.plain(found.group())));
+            .replaceAll(found -> Matcher.quoteReplacement(Words.plain(found.group())));
     return NUMBER.matcher(text).matches() ? text : FORMULA.matcher(printable).replaceAll("'");
   }
 }

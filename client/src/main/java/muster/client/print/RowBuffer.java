@@ -1,4 +1,4 @@
-package muster.cli.read;
+package muster.client.print;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -18,26 +18,36 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bytes to be read back once. They stay in memory, and only many go to a file that has no name. */
-final class RowBuffer extends OutputStream {
+public final class RowBuffer extends OutputStream {
   private static final int MEMORY_BYTES = 32 << 20;
+
+  /** The temporary file cannot be written. */
+  public static final class NoRoomException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    NoRoomException(String message, IOException cause) {
+      super(message, cause);
+    }
+  }
 
   private final int memoryBytes;
   private final List<Path> folders;
   private final ByteArrayOutputStream newest = new ByteArrayOutputStream();
   private @Nullable FileChannel file;
+  private long size;
 
-  RowBuffer() {
+  public RowBuffer() {
     this(MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir")), Path.of("")));
   }
 
   /** The file goes in the first of the folders that takes one. */
-  RowBuffer(int memoryBytes, List<Path> folders) {
+  public RowBuffer(int memoryBytes, List<Path> folders) {
     this.memoryBytes = memoryBytes;
     this.folders = folders;
   }
 
-  boolean isEmpty() {
-    return file == null && newest.size() == 0;
+  public long size() {
+    return size;
   }
 
   @Override
@@ -52,7 +62,7 @@ final class RowBuffer extends OutputStream {
         file = file != null ? file : newFile(0);
         newest.writeTo(Channels.newOutputStream(file));
       } catch (IOException e) {
-        throw new IOException(
+        throw new NoRoomException(
             "A table this large needs a temporary file, which cannot be written (%s). Set TMPDIR to a folder with room."
                 .formatted(e.getMessage()),
             e);
@@ -60,6 +70,14 @@ final class RowBuffer extends OutputStream {
       newest.reset();
     }
     newest.write(bytes, offset, length);
+    size += length;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
   }
 
   /** All that was written. Closing it deletes the file. */

@@ -1,29 +1,32 @@
-package muster.cli.read;
+package muster.client.print;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import muster.cli.Output;
+import java.io.Writer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import muster.client.read.ApiJson;
 import muster.client.read.Words;
 
 /** An answer as an RFC 7946 feature collection. A row with no place keeps a null geometry. */
-final class GeoJsonPrinter implements AnswerPrinter {
+public final class GeoJsonPrinter implements TablePrinter {
   private final AnswerLabel label;
   private final AnswerRows rows;
   private final GeometryFinder geometries;
-  private final Output output;
   private final JsonGenerator json;
   private long unplaced;
   private long ambiguous;
 
-  GeoJsonPrinter(AnswerLabel label, AnswerRows rows, GeometryFinder geometries, Output output)
+  /** {@code asked} is a moment before the hub measured the answer's age. */
+  public GeoJsonPrinter(AnswerLabel label, Instant asked, GeometryFinder geometries, Writer out)
       throws IOException {
     this.label = label;
-    this.rows = rows;
+    this.rows = new AnswerRows(label, asked);
     this.geometries = geometries;
-    this.output = output;
-    json = AnswerPrinter.jsonTo(output);
+    json = ApiJson.generatorTo(out);
     json.writeStartObject();
     json.writeStringField("type", "FeatureCollection");
     json.writeArrayFieldStart("features");
@@ -43,7 +46,7 @@ final class GeoJsonPrinter implements AnswerPrinter {
         value
             .propertyStream()
             .filter(field -> !field.getValue().equals(geometry))
-            .forEach(field -> row.set(AnswerRows.columnOf(field.getKey()), field.getValue()));
+            .forEach(field -> row.set(rows.columnOf(field.getKey()), field.getValue()));
       }
       json.writeStartObject();
       json.writeStringField("type", "Feature");
@@ -56,20 +59,26 @@ final class GeoJsonPrinter implements AnswerPrinter {
   @Override
   public void finish() throws IOException {
     json.writeEndArray();
-    json.writeObjectField("label", ReadingText.json(label.reading()));
+    json.writeObjectField("label", AnswerLabel.json(label.reading()));
     json.writeEndObject();
     json.writeRaw('\n');
     json.flush();
+  }
+
+  @Override
+  public List<String> notes() {
+    List<String> notes = new ArrayList<>();
     if (unplaced > 0) {
-      output.progress(
+      notes.add(
           "warning: A map will not show %s with no valid geometry, or no latitude and longitude in degrees. Name other fields with --lat and --lon."
               .formatted(Words.count(unplaced, "row")));
     }
     if (ambiguous > 0) {
-      output.progress(
+      notes.add(
           "warning: Other fields would give another place for %s. Name the right ones with --lat and --lon."
               .formatted(Words.count(ambiguous, "row")));
     }
-    rows.closingLines().forEach(output::progress);
+    notes.addAll(rows.notes());
+    return notes;
   }
 }

@@ -1,0 +1,168 @@
+package muster.hub.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import muster.client.print.AnswerLabel;
+import muster.client.print.CsvPrinter;
+import muster.client.print.GeoJsonPrinter;
+import muster.client.print.GeometryFinder;
+import muster.client.print.RowBuffer;
+import muster.client.print.TablePrinter;
+import muster.client.print.WholeAnswer;
+import muster.client.read.ApiException;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.hub.read.Caller;
+import muster.hub.read.ReadLimiter;
+import muster.hub.read.Reads;
+import muster.hub.read.WrittenJson;
+import muster.proof.merge.Page;
+
+/**
+ * Whole answers as CSV or GeoJSON. A table takes a reader's turn for each page, so that other reads
+ * pass it, and gives the turn up while its reader is slow.
+ */
+final class TableReplies {
+  private static final String CSV = "text/csv; charset=utf-8";
+  private static final String GEO_JSON = "application/geo+json";
+
+  /** Of tables with several pages. Each holds up to three, which is about 10 MB. */
+  private static final int MAX_AT_ONCE = 6;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int SPOOL_MEMORY_BYTES = 2 << 20;
+
+  /** Of the temporary files of all tables together. */
+  private static final long MAX_SPOOLED_BYTES = 1L << 30;
+
+  private interface AfterPage {
+    void run() throws ApiException;
+  }
+
+  private final Semaphore places = new Semaphore(MAX_AT_ONCE, true);
+  private final Map<RowBuffer, Long> spooledBytes = new ConcurrentHashMap<>();
+  private final Reads reads;
+  private final ReadLimiter turns;
+
+  TableReplies(Reads reads, ReadLimiter turns) {
+    this.reads = reads;
+    this.turns = turns;
+  }
+
+  static boolean areWanted(Request request) throws ApiException {
+    String format = request.text("format");
+    boolean named = request.text("lat") != null;
+    if (named != (request.text("lon") != null) || (named && !"geojson".equals(format))) {
+      throw ApiException.badRequest("lat and lon go together, with format=geojson.");
+    }
+    return "csv".equals(format) || "geojson".equals(format);
+  }
+
+  /** Call it in a turn. It reads the first page, so a bad question is refused here. */
+  Reply of(Request request, ReadOptions options) throws ApiException, InterruptedException {
+    for (String name : List.of("cursor", "limit", "canonical_only", "include_proof", "have")) {
+      if (request.text(name) != null) {
+        throw ApiException.badRequest("A table has all rows and no proof. Leave out " + name + ".");
+      }
+    }
+    Question question = ReadParameters.question(request).withLimit(Page.MAX_LIMIT);
+    Instant asked = Instant.now();
+    Reading first = WrittenJson.readable(reads.query(question, options));
+    String name = Objects.requireNonNullElse(request.text("kind"), "");
+    String file = name.matches("\\w[\\w-]*") ? name : "muster";
+    if ("csv".equals(request.text("format"))) {
+      return new Reply.Streamed(CSV, file + ".csv", out -> writeCsv(question, first, asked, out));
+    }
+    GeometryFinder geometries = GeometryFinder.ofFields(request.text("lat"), request.text("lon"));
+    return new Reply.Streamed(
+        GEO_JSON,
+        file + ".geojson",
+        out -> {
+          Writer text = new OutputStreamWriter(out, UTF_8);
+          AnswerLabel label = new AnswerLabel(first);
+          TablePrinter printer = new GeoJsonPrinter(label, asked, geometries, text);
+          printPages(question, first, label, printer, () -> {});
+          printer.finish();
+          text.flush();
+        });
+  }
+
+  private void writeCsv(Question question, Reading first, Instant asked, OutputStream out)
+      throws IOException, InterruptedException {
+    AnswerLabel label = new AnswerLabel(first);
+    RowBuffer spool =
+        new RowBuffer(SPOOL_MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir"))));
+    try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
+      printPages(question, first, label, printer, () -> requireRoom(spool));
+      turns.take(() -> {
+        printer.finish();
+        return printer;
+      });
+    } catch (RowBuffer.NoRoomException e) {
+      throw new ApiException(503, "At this hub: " + e.getMessage());
+    } finally {
+      spooledBytes.remove(spool);
+    }
+  }
+
+  private void requireRoom(RowBuffer spool) throws ApiException {
+    spooledBytes.put(spool, spool.size());
+    if (spooledBytes.values().stream().mapToLong(Long::longValue).sum() > MAX_SPOOLED_BYTES) {
+      throw new ApiException(
+          503,
+          "A hub prepares at most 1 GiB of CSV at a time. Narrow the question, or use `muster query`.");
+    }
+  }
+
+  private void printPages(
+      Question question, Reading first, AnswerLabel label, TablePrinter printer, AfterPage check)
+      throws IOException, InterruptedException {
+    int needed = first.cursor() == null ? 0 : 1;
+    if (needed > 0
+        && !Caller.await(() -> places.tryAcquire(PATIENCE.toSeconds(), TimeUnit.SECONDS))) {
+      throw new ApiException(
+          503, "This hub is making as many long tables as it can. Try again, or ask another hub.");
+    }
+    try {
+      WholeAnswer answer = new WholeAnswer(this::page, question, first);
+      for (Reading next = answer.nextPage(); next != null; next = answer.nextPage()) {
+        Reading page = next;
+        label.add(page);
+        turns.take(() -> {
+          for (JsonNode listed : page.results()) {
+            printer.print(answer.filledIn(listed, page));
+          }
+          return page;
+        });
+        check.run();
+      }
+    } finally {
+      places.release(needed);
+    }
+  }
+
+  /** A row may be filled in during a turn, and to wait for a second one could last for ever. */
+  private Reading page(Question question, ReadOptions options) throws IOException {
+    try (var _ = ReadLimiter.lend()) {
+      return WrittenJson.readable(turns.take(() -> reads.query(question, options)));
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("The reader has gone, or the hub is stopping.");
+    }
+  }
+}
