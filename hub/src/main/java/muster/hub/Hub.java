@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
 import muster.hub.api.ApiServer;
+import muster.hub.api.ClusterTokens;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.Route;
 import muster.hub.api.SampleRoute;
@@ -94,6 +95,7 @@ public final class Hub implements AutoCloseable {
             firstStart.isMarked(),
             options.restored() || lastWrite.isPastTheStore(),
             new SecureRandom());
+    ClusterTokens clusterTokens = new ClusterTokens(() -> view, parts.clock());
     Threads threads = new Threads();
     loop = new NodeLoop(threads, parts.clock(), this::publish, failure::complete);
     own(
@@ -184,13 +186,16 @@ public final class Hub implements AutoCloseable {
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
     more.addAll(new OverviewRoutes(reads::overview).routes());
-    access =
-        own(ApiServer.start(
+    ApiServer api =
+        own(
+            ApiServer.start(
                 folder.path(),
                 options.api(),
                 new SampledReads(parts.reads().apply(reads), sampler),
-                more.toArray(Route[]::new)))
-            .access();
+                clusterTokens,
+                more));
+    access = api.access();
+    network.passReadersTo(api::adopt);
     LOG.log(
         Logger.Level.INFO,
         "Listening on port " + listener.port() + "; the API is at " + access.url());

@@ -29,13 +29,13 @@ public final class AuditedHub implements AuditSource, Closeable {
 
   private record Range(Entry entry, long from, long to) {}
 
-  private final HubConnection connection;
+  private final ReadConnection connection;
   private InputStream stream = InputStream.nullInputStream();
 
   /** What {@link #stream} has still to bring. */
   private @Nullable Range rest;
 
-  AuditedHub(HubConnection connection) {
+  AuditedHub(ReadConnection connection) {
     this.connection = connection;
   }
 

@@ -1,47 +1,14 @@
 package muster.client.read;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.util.HashMap;
-import java.util.Map;
 
-/** A hub's server-sent events, as pages of changes. One thread reads it. */
-public final class ChangeStream implements Closeable {
-  private final BufferedReader lines;
-
-  ChangeStream(InputStream events) {
-    this.lines = new BufferedReader(new InputStreamReader(events, UTF_8));
-  }
-
+/** Pages of changes, as they come. One thread reads it. */
+public interface ChangeStream extends Closeable {
   /**
-   * Waits for the next page, which may be empty. After any failure, open another stream at this hub
-   * or another, from the cursor of the last page that this returned.
+   * Waits for the next page, which may be empty. With a cluster token, it fails only if no hub
+   * serves. After any failure, open another stream from the cursor of the last page that this
+   * returned.
    */
-  public Changes next() throws IOException {
-    Map<String, String> event = new HashMap<>();
-    for (String line = lines.readLine(); !"".equals(line); line = lines.readLine()) {
-      if (line == null) {
-        throw new IOException("The hub ended the stream. Follow again from the last cursor.");
-      }
-      int colon = line.indexOf(": ");
-      event.put(line.substring(0, Math.max(0, colon)), line.substring(colon + 1).stripLeading());
-    }
-    String data = event.getOrDefault("data", "");
-    if ("refused".equals(event.get("event"))) {
-      JsonNode refusal = ApiJson.MAPPER.readTree(data);
-      throw new ApiException(refusal.path("code").asInt(), refusal.path("error").asText());
-    }
-    return ApiJson.MAPPER.readValue(data, Changes.class).withCursor(event.get("id"));
-  }
-
-  @Override
-  public void close() throws IOException {
-    lines.close();
-  }
+  Changes next() throws IOException;
 }

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -37,8 +38,9 @@ import muster.proof.log.Run;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from one hub. Calls block, and any number of threads may share a client. A hub's refusal is
- * an {@link ApiException}; a provisional answer is not a refusal.
+ * Reads from one hub, or with a cluster token's file from whichever hub serves. Calls block, and
+ * any number of threads may share a client. A hub's refusal is an {@link ApiException}; a
+ * provisional answer is not a refusal.
  */
 public final class HubClient implements HubReads {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
@@ -57,7 +59,8 @@ public final class HubClient implements HubReads {
 
   private static final Duration LAG_WAIT = Duration.ofSeconds(5);
 
-  private final HubConnection connection;
+  private final ReadConnection connection;
+  private final @Nullable ClusterToken token;
 
   /** How far behind the hub's clock was when it last proved itself current. */
   private volatile long knownLagMillis;
@@ -69,12 +72,47 @@ public final class HubClient implements HubReads {
 
   /** {@code timeout} bounds connecting and each silence, beyond any wait that a read asks for. */
   public HubClient(ApiAccess access, Duration timeout) throws IOException {
-    this.connection = new HubConnection(access, timeout);
+    this(access, timeout, true, _ -> {});
   }
 
-  /** A client of the hub with this folder, or with this copy of its {@code api.json}. */
+  private HubClient(
+      ApiAccess access, Duration timeout, boolean lasting, Consumer<ClusterHubs> changed)
+      throws IOException {
+    ClusterHubs hubs = access.cluster();
+    this.token = ClusterToken.parse(access.token());
+    this.connection =
+        hubs == null
+            ? new HubConnection(access, timeout)
+            : new ClusterConnection(
+                new KnownHubs(access, hubs, timeout, changed), timeout, lasting);
+  }
+
+  /**
+   * A client for a hub's folder, a copy of its {@code api.json}, or a cluster token's file, in
+   * which it keeps the list of hubs up to date.
+   */
   public static HubClient open(Path hub) throws IOException {
-    return new HubClient(ApiAccess.read(hub), DEFAULT_TIMEOUT);
+    return open(hub, true);
+  }
+
+  private static HubClient open(Path hub, boolean lasting) throws IOException {
+    return new HubClient(
+        ApiAccess.read(hub), DEFAULT_TIMEOUT, lasting, hubs -> ApiAccess.update(hub, hubs));
+  }
+
+  /** The same for one answer. It fetches no proof to compare a later answer with. */
+  public static HubClient openBriefly(Path hub) throws IOException {
+    return open(hub, false);
+  }
+
+  /** Whether one request may be answered by another hub than the last. */
+  public boolean moves() {
+    return connection instanceof ClusterConnection;
+  }
+
+  @Override
+  public @Nullable TokenGrant grant() {
+    return token == null ? null : token.grant();
   }
 
   /**
@@ -87,22 +125,27 @@ public final class HubClient implements HubReads {
 
   @Override
   public Reading query(Question question, ReadOptions options) throws IOException {
+    return connection.read(options, question.cursor(), (hub, asked) -> query(hub, question, asked));
+  }
+
+  private Reading query(HubConnection hub, Question question, ReadOptions options)
+      throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     question.addTo(parameters);
     try {
-      return read("/v1/query", parameters, options);
+      return read(hub, "/v1/query", parameters, options);
     } catch (ApiException e) {
       if (String.valueOf(e.getMessage()).contains("Unknown parameter causes.")) {
         // A hub of release 0.3 has only its own rules, and signs which those are.
         parameters.remove("causes");
-        return read("/v1/query", parameters, options);
+        return read(hub, "/v1/query", parameters, options);
       }
       if (e.httpStatus() != HttpURLConnection.HTTP_NOT_ACCEPTABLE) {
         throw e;
       }
       // Only now, since a hub that does not ask for this parameter may not know it.
       parameters.put("abridged", true);
-      return read("/v1/query", parameters, options);
+      return read(hub, "/v1/query", parameters, options);
     }
   }
 
@@ -113,22 +156,29 @@ public final class HubClient implements HubReads {
    */
   public Changes changes(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
-    return json(openChanges("/v1/changes", filter, since, options), Changes.class);
+    return connection.changes(
+        options,
+        (hub, asked) -> json(openChanges(hub, "/v1/changes", filter, since, asked), Changes.class));
   }
 
   /** The same pages, as they come. */
   public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
       throws IOException {
-    return new ChangeStream(openChanges("/v1/changes/stream", filter, since, options));
+    return connection.follow(filter, since, options);
   }
 
   /**
    * One page of the kinds that the token may read, each as a result with the field {@code kind}.
    */
   public Reading kinds(@Nullable String cursor, ReadOptions options) throws IOException {
+    return connection.read(options, cursor, (hub, asked) -> kindsAt(hub, cursor, asked));
+  }
+
+  static Reading kindsAt(HubConnection hub, @Nullable String cursor, ReadOptions options)
+      throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     parameters.put("cursor", cursor);
-    return json(openCurrent("/v1/kinds", parameters, null, options), Reading.class);
+    return json(openCurrent(hub, "/v1/kinds", parameters, null, options), Reading.class);
   }
 
   /** The kinds of this page and of all that follow it. */
@@ -152,16 +202,21 @@ public final class HubClient implements HubReads {
     status();
   }
 
-  private InputStream openChanges(
-      String path, ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+  static InputStream openChanges(
+      HubConnection hub,
+      String path,
+      ChangeFilter filter,
+      @Nullable FeedCursor since,
+      ReadOptions options)
       throws IOException {
     Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
     filter.addTo(parameters);
     return openCurrent(
-        path, parameters, since == null ? null : since.text().getBytes(UTF_8), options);
+        hub, path, parameters, since == null ? null : since.text().getBytes(UTF_8), options);
   }
 
-  private InputStream openCurrent(
+  private static InputStream openCurrent(
+      HubConnection hub,
       String path,
       Map<String, @Nullable Object> parameters,
       byte @Nullable [] body,
@@ -171,13 +226,15 @@ public final class HubClient implements HubReads {
       throw new IllegalArgumentException(path + " reads only at the hub's current frontier");
     }
     options.addTo(parameters);
-    return connection.open(
+    parameters.remove("include_proof");
+    return hub.open(
         path, parameters, body, Objects.requireNonNullElse(options.fresh(), Duration.ZERO));
   }
 
   @Override
   public Reading prove(ReadOptions options) throws IOException {
-    return read("/v1/prove", new LinkedHashMap<>(), options);
+    return connection.read(
+        options, null, (hub, asked) -> read(hub, "/v1/prove", new LinkedHashMap<>(), asked));
   }
 
   /**
@@ -196,9 +253,12 @@ public final class HubClient implements HubReads {
     Encoder body = new Encoder();
     Answers.of(file.reads()).write(body);
     try {
-      return json(
-          connection.open("/v1/confirm", parameters, body.toByteArray(), wait),
-          ConfirmationReply.class);
+      return connection.atMakerOf(
+          file.proof().hash().hex(),
+          hub ->
+              json(
+                  hub.open("/v1/confirm", parameters, body.toByteArray(), wait),
+                  ConfirmationReply.class));
     } catch (ApiException e) {
       if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
         throw e;
@@ -222,7 +282,9 @@ public final class HubClient implements HubReads {
         Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
     ShortProof proof =
         ShortProof.fromBytes(
-            whole(connection.open("/v1/shorten", parameters, body.toByteArray(), wait)));
+            connection.atMakerOf(
+                readings.getFirst().proofHash(),
+                hub -> whole(hub.open("/v1/shorten", parameters, body.toByteArray(), wait))));
     MalformedException.require(
         proof.hashedAnswers().equals(answers), "its short proof is of other answers");
     return proof;
@@ -233,7 +295,11 @@ public final class HubClient implements HubReads {
    * use {@link ReadOptions#withProof()}.
    */
   public byte[] proof(Hash hash) throws IOException {
-    return whole(connection.open("/v1/proofs/" + hash.hex(), Map.of(), null, Duration.ZERO));
+    return connection.atMakerOf(hash.hex(), hub -> proofAt(hub, hash.hex()));
+  }
+
+  static byte[] proofAt(HubConnection hub, String hash) throws IOException {
+    return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ZERO));
   }
 
   /** Whether enough hubs sign, now, for their shares of an attachment of that kind or of any. */
@@ -351,10 +417,11 @@ public final class HubClient implements HubReads {
     return out.toByteArray();
   }
 
-  private Reading read(String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+  private Reading read(
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     long askedMillis = System.currentTimeMillis();
-    Reading reading = readAtAnyRelease(path, parameters, options);
+    Reading reading = readAtAnyRelease(hub, path, parameters, options);
     boolean named = options.proof() != null || parameters.get("cursor") != null;
     if (named || !reading.complete() || reading.evidence() == null) {
       return reading;
@@ -363,7 +430,7 @@ public final class HubClient implements HubReads {
     if (options.fresh() != null) {
       knownLagMillis = Math.max(0, lagMillis);
     } else if (lagMillis - knownLagMillis > MAX_NEW_LAG_MILLIS) {
-      return unlessPaused(read(path, parameters, options.withFresh(LAG_WAIT)), lagMillis);
+      return unlessPaused(read(hub, path, parameters, options.withFresh(LAG_WAIT)), lagMillis);
     } else {
       knownLagMillis = Math.clamp(lagMillis, 0, knownLagMillis);
     }
@@ -389,35 +456,38 @@ public final class HubClient implements HubReads {
   }
 
   private Reading readAtAnyRelease(
-      String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     try {
-      return readOnce(path, parameters, options);
+      return readOnce(hub, path, parameters, options);
     } catch (ApiException e) {
       if (parameters.get("have") != null
           && String.valueOf(e.getMessage()).contains("Unknown parameter have.")) {
         sendsPatches = false;
-        return readAtAnyRelease(path, parameters, options);
+        return readAtAnyRelease(hub, path, parameters, options);
       }
       // A hub of 0.3 refuses the parameter.
       if (!options.confirmable() || e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
         throw e;
       }
-      return readOnce(path, parameters, options.withConfirmable(false));
+      return readOnce(hub, path, parameters, options.withConfirmable(false));
     }
   }
 
   private Reading readOnce(
-      String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
       throws IOException {
     options.addTo(parameters);
     byte[] body = encoded(options.at());
     Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
     parameters.put("format", "split");
+    if (path.equals("/v1/prove")) {
+      parameters.remove("include_proof");
+    }
     boolean getsProof = options.includeProof() || path.equals("/v1/prove");
     HeldProof base = getsProof && sendsPatches ? lastProof : null;
     parameters.put("have", base == null ? null : base.hash().hex());
-    try (var reply = new DataInputStream(connection.open(path, parameters, body, wait))) {
+    try (var reply = new DataInputStream(hub.open(path, parameters, body, wait))) {
       int jsonBytes = length(reply, MAX_REPLY_BYTES);
       int proofBytes = length(reply, Proof.MAX_BYTES);
       byte[] json = part(reply, jsonBytes);

@@ -25,12 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
 import muster.io.address.AddressBook;
-import okhttp3.Call;
+import muster.io.tls.Tls;
+import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import okhttp3.ConnectionPool;
 import okhttp3.ConnectionSpec;
 import okhttp3.Dns;
@@ -45,7 +48,7 @@ import okhttp3.Response;
 import org.jspecify.annotations.Nullable;
 
 /** HTTP requests to one hub, at whichever of its addresses answers first. */
-final class HubConnection {
+final class HubConnection implements ReadConnection {
   private static final int MAX_ERROR_BYTES = 16 << 10;
   private static final MediaType BINARY = MediaType.get("application/octet-stream");
   private static final AddressBook ADDRESSES = AddressBook.on(null);
@@ -55,7 +58,10 @@ final class HubConnection {
 
   private final ApiAccess access;
   private final Duration timeout;
-  final OkHttpClient http;
+  private final Supplier<OkHttpClient> setUp;
+  private @Nullable OkHttpClient http;
+  private volatile long heardNanos = System.nanoTime();
+  private volatile @Nullable String hubsDigest;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
     this(access, timeout, ADDRESSES);
@@ -64,29 +70,87 @@ final class HubConnection {
   HubConnection(ApiAccess access, Duration timeout, AddressBook addresses) throws IOException {
     this.access = access;
     this.timeout = timeout;
-    boolean secure = access.url().startsWith("https:");
-    OkHttpClient.Builder builder =
-        new OkHttpClient.Builder()
-            .connectionPool(POOL)
-            .proxy(Proxy.NO_PROXY)
-            .dns(new Book(addresses))
-            .eventListener(new Reached(addresses))
-            .addNetworkInterceptor(HubConnection::tuneSocket)
-            .protocols(List.of(Protocol.HTTP_1_1))
-            // A plain URL then loads no TLS code.
-            .connectionSpecs(List.of(secure ? ConnectionSpec.MODERN_TLS : ConnectionSpec.CLEARTEXT))
-            // A redirect would carry the token to wherever the hub says.
-            .followRedirects(false)
-            .connectTimeout(timeout)
-            .writeTimeout(timeout);
+    OkHttpClient.Builder builder = builder(addresses);
     if (access.certificate() != null) {
       trustOnly(access.certificate(), builder);
     }
-    this.http = builder.build();
+    this.setUp = builder::build;
   }
 
-  /** Sends a GET, or a POST if there is a body. The hub may hold the request for {@code wait}. */
-  InputStream open(
+  /** To a hub's port in the roster. Each end proves its key, so the hub sees no secret. */
+  HubConnection(ClusterHubs.Listed hub, ClusterToken token, SigningKey secret, Duration timeout) {
+    this.access = new ApiAccess(hub.url(), token.text(), null);
+    this.timeout = timeout;
+    VerifyingKey key = VerifyingKey.fromHex(hub.key());
+    this.setUp =
+        () ->
+            builder(ADDRESSES)
+                .sslSocketFactory(new Tls(secret).socketsTo(key), Tls.trusting(key))
+                // The key says who it is, and its certificate names no host.
+                .hostnameVerifier((_, _) -> true)
+                .build();
+  }
+
+  /** Made at first use, since most of a cluster's hubs are never asked. */
+  synchronized OkHttpClient http() {
+    if (http == null) {
+      http = setUp.get();
+    }
+    return http;
+  }
+
+  /** Since the hub last sent anything. */
+  long silentNanos() {
+    return System.nanoTime() - heardNanos;
+  }
+
+  /** See {@link ClusterHubs#HEADER}. */
+  @Nullable String hubsDigest() {
+    return hubsDigest;
+  }
+
+  @Override
+  public <T> T atMakerOf(String proofHash, ReadConnection.Call<T> call) throws IOException {
+    return call.at(this);
+  }
+
+  @Override
+  public Reading read(ReadOptions options, @Nullable String cursor, Read<Reading> read)
+      throws IOException {
+    return read.at(this, options);
+  }
+
+  @Override
+  public Changes changes(ReadOptions options, Read<Changes> read) throws IOException {
+    return read.at(this, options);
+  }
+
+  @Override
+  public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+      throws IOException {
+    return new HubChangeStream(
+        HubClient.openChanges(this, "/v1/changes/stream", filter, since, options));
+  }
+
+  private OkHttpClient.Builder builder(AddressBook addresses) {
+    boolean secure = access.url().startsWith("https:");
+    return new OkHttpClient.Builder()
+        .connectionPool(POOL)
+        .proxy(Proxy.NO_PROXY)
+        .dns(new Book(addresses))
+        .eventListener(new Reached(addresses))
+        .addNetworkInterceptor(HubConnection::tuneSocket)
+        .protocols(List.of(Protocol.HTTP_1_1))
+        // A plain URL then loads no TLS code.
+        .connectionSpecs(List.of(secure ? ConnectionSpec.MODERN_TLS : ConnectionSpec.CLEARTEXT))
+        // A redirect would carry the token to wherever the hub says.
+        .followRedirects(false)
+        .connectTimeout(timeout)
+        .writeTimeout(timeout);
+  }
+
+  @Override
+  public InputStream open(
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException {
     Response reply;
@@ -101,7 +165,7 @@ final class HubConnection {
         request.post(RequestBody.create(body, BINARY));
       }
       long readMillis = Math.min(Integer.MAX_VALUE, timeout.plus(wait).toMillis());
-      OkHttpClient patient = http.newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
+      OkHttpClient patient = http().newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
       reply = patient.newCall(request.build()).execute();
     } catch (IllegalArgumentException _) {
       throw new IOException(
@@ -123,6 +187,8 @@ final class HubConnection {
     if (reply.code() != HttpURLConnection.HTTP_OK) {
       throw refusal(reply);
     }
+    heardNanos = System.nanoTime();
+    hubsDigest = reply.header(ClusterHubs.HEADER);
     return new Body(reply.body().byteStream());
   }
 
@@ -219,7 +285,7 @@ final class HubConnection {
 
     @Override
     public void connectEnd(
-        Call call, InetSocketAddress at, Proxy proxy, @Nullable Protocol protocol) {
+        okhttp3.Call call, InetSocketAddress at, Proxy proxy, @Nullable Protocol protocol) {
       addresses.worked(call.request().url().host(), at.getAddress());
     }
   }
@@ -239,7 +305,9 @@ final class HubConnection {
     @Override
     public int read(byte[] into, int offset, int length) throws IOException {
       try {
-        return in.read(into, offset, length);
+        int count = in.read(into, offset, length);
+        heardNanos = System.nanoTime();
+        return count;
       } catch (IOException e) {
         throw new IOException(
             "The reply from the hub at %s broke off (%s). Try again, or ask another hub."

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import muster.proof.file.ProofFile;
+import org.jspecify.annotations.Nullable;
 
 /** What a unit asks of a hub in order to decide, count or carry. {@link HubClient} is one. */
 public interface HubReads {
@@ -18,6 +19,11 @@ public interface HubReads {
 
   /** The kinds that the token may read. */
   List<String> allKinds(ReadOptions options) throws IOException;
+
+  /** What the token allows, by the authority's word; null if only its hub knows. */
+  default @Nullable TokenGrant grant() {
+    return null;
+  }
 
   /** Throws if the hub gives no reply. */
   void ping() throws IOException;

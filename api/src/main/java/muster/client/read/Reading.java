@@ -93,6 +93,28 @@ public record Reading(
         : with(reasons, doubts, results, cursor, evidence.withProof(proof));
   }
 
+  Reading relabelled(String label, List<String> why, List<Range> notOffered) {
+    return new Reading(
+        label,
+        hub,
+        root,
+        ageMillis,
+        why,
+        hubsNeeded,
+        unheardHubs,
+        unaccounted,
+        missing,
+        silent,
+        silentCount,
+        notOffered,
+        declaredLoss,
+        refusals,
+        doubts,
+        results,
+        cursor,
+        evidence);
+  }
+
   public boolean complete() {
     return status.equals(COMPLETE);
   }

@@ -118,7 +118,7 @@ class HubClientTest {
     var noDelay = new AtomicBoolean();
     OkHttpClient watched =
         new HubConnection(new ApiAccess(url, "token", null), HubClient.DEFAULT_TIMEOUT)
-            .http
+            .http()
             .newBuilder()
             .addNetworkInterceptor(chain -> {
               noDelay.set(chain.connection().socket().getTcpNoDelay());

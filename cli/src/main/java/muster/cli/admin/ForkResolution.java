@@ -32,6 +32,7 @@ public final class ForkResolution {
     // Hubs may have stored records of a level that only another branch has turned on.
     carry(new RosterChange.SetRelease(ReleaseLevel.highestOf(tips)));
     for (Roster tip : tips) {
+      carry(tip.revokedTokens().beyond(carrying.revokedTokens()));
       // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
       carryCutOffs(tip);
       for (FieldRecord record :

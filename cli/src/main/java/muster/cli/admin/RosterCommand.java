@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       RosterAdd.class,
       RosterSet.class,
       RosterRevoke.class,
+      RosterRevokeToken.class,
       RosterRetire.class,
       RosterReplace.class,
       RosterResolve.class,

@@ -184,6 +184,10 @@ final class RosterText {
       case RosterChange.Revoke(Entry cutOff) ->
           "Revoke %s, keeping %s."
               .formatted(names.unit(cutOff.unit()), Words.count(cutOff.size(), "record"));
+      case RosterChange.RevokeTokens c ->
+          ((c.generation() > 0 ? "Revoke every cluster token made so far. " : "")
+                  + clause("Revoke the tokens", c.ids().stream().map("@%016x"::formatted).toList()))
+              .strip();
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->
           "Give up the records that were expected before.";

@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
 /** What every command that signs a change does: check the copy, work it out, store it, write it. */
 abstract class SigningCommand implements Callable<Integer> {
   @Parameters(index = "0", paramLabel = "AUTHDIR", description = Authority.DESCRIPTION)
-  private Path dir;
+  Path dir;
 
   @Option(
       names = {"-o", "--output"},

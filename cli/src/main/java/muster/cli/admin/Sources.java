@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import muster.cli.CommandFailure;
 import muster.cli.read.Hubs;
 import muster.cli.read.ProofFiles;
 import muster.client.read.HubClient;
@@ -44,6 +45,11 @@ final class Sources {
   List<Roster> rosters(Hash cluster) throws IOException {
     List<Roster> branches = new ArrayList<>();
     if (hub != null) {
+      if (Hubs.use(hub, HubClient::moves)) {
+        throw CommandFailure.badInput(
+            hub + " stands for every hub, and these checks must all be made at one.",
+            "Give --hub a hub's folder, or a file with that hub's url.");
+      }
       branches.addAll(within(cluster, hub, Hubs.use(hub, HubClient::roster)));
     }
     for (Path file : seen) {

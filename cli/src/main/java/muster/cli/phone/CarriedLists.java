@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import muster.cli.NewFile;
 import muster.cli.read.ChoiceList;
-import muster.client.read.HubClient;
+import muster.cli.read.KeptClient;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +34,7 @@ final class CarriedLists implements Closeable {
   private final Path folder;
   private final Set<String> kinds;
   private final @Nullable Path hub;
+  private final KeptClient client = new KeptClient();
   private final Consumer<String> log;
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("phone-lists").factory());
@@ -91,7 +92,7 @@ final class CarriedLists implements Closeable {
     }
     for (String kind : kinds) {
       try (NewFile file = new NewFile(fileOf(kind))) {
-        ChoiceList.write(HubClient.open(hub), kind, file.out());
+        ChoiceList.write(client.of(hub), kind, file.out());
         file.commit();
       } catch (IOException | RuntimeException e) {
         log.accept("warning: Phones keep the last list of " + kind + ". " + e.getMessage());

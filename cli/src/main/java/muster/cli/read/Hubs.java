@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import muster.cli.CommandFailure;
-import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubClient;
@@ -17,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens the hub that a command names, and sorts its refusals into bad input and failure. */
 public final class Hubs {
-  public static final String DESCRIPTION = "A hub's folder, or a file like its api.json.";
+  public static final String DESCRIPTION =
+      "A hub's folder, a file like its api.json, or a cluster token's file.";
 
   public interface Use<T> {
     T with(HubClient hub) throws IOException;
@@ -54,7 +54,7 @@ public final class Hubs {
 
   private static HubClient open(Path hub) throws IOException {
     try {
-      return new HubClient(ApiAccess.read(hub), HubClient.DEFAULT_TIMEOUT);
+      return HubClient.openBriefly(hub);
     } catch (IOException e) {
       // A hub that has never been started is down, not misnamed.
       if (hub.resolve("key").toFile().isFile()) {

@@ -296,9 +296,13 @@ public final class QueryCommand implements Callable<Integer> {
       return;
     }
     Evidence signed = page.evidence();
-    if (signed == null || !signed.proofHash().equals(first.evidence().proofHash())) {
+    // Another hub may go on at the same frontier, but a file holds the word of one.
+    if (signed == null
+        || !(file == null
+            ? page.root().equals(first.root())
+            : signed.proofHash().equals(first.evidence().proofHash()))) {
       throw CommandFailure.failed(
-          "The hub withdrew its proof part-way through the answer.",
+          "The hub failed or withdrew its proof part-way through the answer.",
           "Ask again, or ask another hub.");
     }
     if (file != null) {

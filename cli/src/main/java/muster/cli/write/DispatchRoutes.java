@@ -12,9 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
 import muster.cli.read.DecisionText;
+import muster.cli.read.KeptClient;
 import muster.client.carry.SuccessorCarry;
 import muster.client.count.CountRequest;
 import muster.client.count.Counter;
@@ -31,7 +31,6 @@ import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
 import muster.client.input.Times;
 import muster.client.outbox.Outbox;
-import muster.client.read.ApiAccess;
 import muster.client.read.ApiJson;
 import muster.client.read.HubClient;
 import muster.client.read.Reading;
@@ -72,7 +71,7 @@ final class DispatchRoutes {
   private final OwnLog log;
   private final Unit unit;
   private final @Nullable Path hub;
-  private volatile Map.@Nullable Entry<ApiAccess, HubClient> client;
+  private final KeptClient client = new KeptClient();
   private final Dispatcher dispatcher;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
@@ -244,17 +243,10 @@ final class DispatchRoutes {
     return sent.saved() ? HTTP_OK : HTTP_ACCEPTED;
   }
 
-  /** A client keeps its last proof, but a hub writes a new address when it restarts. */
   HubClient openHub() throws IOException {
     if (hub == null) {
       throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
     }
-    ApiAccess access = ApiAccess.read(hub);
-    Map.Entry<ApiAccess, HubClient> known = client;
-    if (known == null || !known.getKey().equals(access)) {
-      known = Map.entry(access, new HubClient(access, HubClient.DEFAULT_TIMEOUT));
-      client = known;
-    }
-    return known.getValue();
+    return client.of(hub);
   }
 }

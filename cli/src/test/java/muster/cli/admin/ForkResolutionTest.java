@@ -62,6 +62,18 @@ class ForkResolutionTest {
   }
 
   @Test
+  void tokensThatEitherBranchRevokedStayRevoked() {
+    Roster fork = first();
+    Roster keep = sign(fork, new RosterChange.RevokeTokens(List.of(1L, 2L), 0));
+    Roster other = sign(fork, new RosterChange.RevokeTokens(List.of(2L, 3L), 1));
+
+    assertThat(new ForkResolution(keep, List.of(keep, other)).carried())
+        .containsExactly(new RosterChange.RevokeTokens(List.of(3L), 1));
+    assertThat(new ForkResolution(other, List.of(keep, other)).carried())
+        .containsExactly(new RosterChange.RevokeTokens(List.of(1L), 0));
+  }
+
+  @Test
   void aSuccessorThatIsDroppedDoesNotHoldTheCutOffDown() {
     Roster fork = after(first(), "4");
     Roster keep = sign(after(fork, "10"), enrolment("another"));

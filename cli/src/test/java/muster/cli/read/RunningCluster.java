@@ -30,9 +30,13 @@ import muster.hub.HubFolder;
 import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.api.ApiListener;
+import muster.hub.net.LinkHooks;
+import muster.hub.net.Remote;
 import muster.hub.read.Reads;
 import muster.io.folder.ClusterPlan;
 import muster.proof.log.FieldRecord;
+import muster.protocol.wire.Message;
+import org.jspecify.annotations.Nullable;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
 public final class RunningCluster implements AutoCloseable {
@@ -58,6 +62,7 @@ public final class RunningCluster implements AutoCloseable {
 
   public final ClusterFolder folder;
   private final Hub[] hubs = new Hub[3];
+  private volatile int isolated = -1;
 
   public RunningCluster(Path path) throws IOException {
     this(path, 4);
@@ -96,7 +101,23 @@ public final class RunningCluster implements AutoCloseable {
         Hub.start(
             hub,
             new HubOptions(false, null, ApiListener.loopback(0).withOrigins(List.of(ORIGIN))),
-            HubParts.real(hub).withReads(wrap));
+            HubParts.real(hub).withReads(wrap).withLinks(linksOf(index)));
+  }
+
+  /** No message passes between that hub and the others. Its units and readers still reach it. */
+  public void cutOff(int index, boolean cut) {
+    isolated = cut ? index : -1;
+  }
+
+  private LinkHooks linksOf(int index) {
+    return new LinkHooks() {
+      @Override
+      public @Nullable Message outgoing(Remote to, Message message) {
+        return to instanceof Remote.Hub(int other) && (isolated == index || isolated == other)
+            ? null
+            : message;
+      }
+    };
   }
 
   public Hub hub(int index) {

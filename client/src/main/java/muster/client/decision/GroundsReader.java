@@ -18,6 +18,7 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.TokenGrant;
 import muster.proof.check.Checker;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
@@ -139,13 +140,15 @@ final class GroundsReader {
     try {
       return List.of(search(proof, Keys.one(Decision.KIND, terms.ref()), Take.idOf(terms.ref())));
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
+      requireForbidden(e, Decision.KIND);
     }
     // A token that may not read decisions may still read what they took, from any of its kinds.
-    // The list is the hub's word, so it must not be able to leave out the kinds at hand.
-    Set<String> kinds = new TreeSet<>(hub.allKinds(ReadOptions.RECENT.citing(proof)));
+    // A hub's own token lists none, so the list is that hub's word, and it must not be able to
+    // leave out the kinds at hand.
+    TokenGrant grant = hub.grant();
+    List<String> granted = grant != null ? grant.kinds() : null;
+    Set<String> kinds =
+        new TreeSet<>(granted != null ? granted : hub.allKinds(ReadOptions.RECENT.citing(proof)));
     terms.items().forEach(item -> kinds.add(item.keys().kind()));
     List<Evidence> searches = new ArrayList<>();
     for (String kind : kinds) {
@@ -166,10 +169,17 @@ final class GroundsReader {
       Question notices = Question.historyOf(Cancellation.KIND, terms.ref());
       return Cancellation.isAmong(signed(notices, read.file().proof().hash()).decoded());
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
+      requireForbidden(e, Cancellation.KIND);
       return false;
+    }
+  }
+
+  /** Throws any other refusal, and one of a kind that the authority has granted. */
+  private void requireForbidden(ApiException refusal, String kind) throws ApiException {
+    TokenGrant grant = hub.grant();
+    if (refusal.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN
+        || (grant != null && grant.reads(kind))) {
+      throw refusal;
     }
   }
 

@@ -16,10 +16,14 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.read.TokenGrant;
+import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.file.ProofFile;
 import muster.proof.merge.Keys;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.RosterChange;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,7 +36,12 @@ class EasierAnswersTest {
     Question insteadOf(Question asked) throws IOException;
   }
 
-  private record ChoosingHub(HubReads honest, Choice choice) implements HubReads {
+  private record ChoosingHub(HubReads honest, Choice choice, @Nullable TokenGrant grant)
+      implements HubReads {
+    ChoosingHub(HubReads honest, Choice choice) {
+      this(honest, choice, null);
+    }
+
     @Override
     public Reading query(Question question, ReadOptions options) throws IOException {
       return honest.query(choice.insteadOf(question), options);
@@ -117,18 +126,38 @@ class EasierAnswersTest {
     desk.takes("T1", Keys.one("supply", "water"), 100);
     desk.flush();
     desk = backup;
-    Choice refuse =
-        asked -> {
-          if (asked.subject() instanceof Question.RequestedOn on
-              && on.kind().equals(Decision.KIND)) {
-            throw new ApiException(403, "This token may not read that kind.");
-          }
-          return asked;
-        };
-    HubReads hub = new ChoosingHub(cluster.hub, refuse);
+    HubReads hub = new ChoosingHub(cluster.hub, EasierAnswersTest::unlessOfDecisions);
 
     assertThatThrownBy(() -> take("T1", hub)).isInstanceOf(IdInUseException.class);
     assertThat(take("T2", hub).tookStock()).isTrue();
+  }
+
+  @Test
+  void withAClusterTokenAHubCannotHideThatTheRefTookFromAnotherKind() throws IOException {
+    upgrade();
+    desk.save(STOCK.replace("supply", "fuel"));
+    MemoryUnit backup = desk.backup();
+    desk.takes("T1", Keys.one("fuel", "water"), 100);
+    desk.flush();
+    desk = backup;
+    VerifyingKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]).verifyingKey();
+    var some = new TokenGrant("desk", key, 0, false, List.of("fuel", "supply"), null);
+    var all = new TokenGrant("desk", key, 0, false, null, null);
+
+    assertThatThrownBy(() ->
+            take("T1", new ChoosingHub(cluster.hub, EasierAnswersTest::unlessOfDecisions, some)))
+        .isInstanceOf(IdInUseException.class);
+    assertThat(
+            take("T1", new ChoosingHub(cluster.hub, EasierAnswersTest::unlessOfDecisions, all))
+                .tookStock())
+        .isFalse();
+  }
+
+  private static Question unlessOfDecisions(Question asked) throws ApiException {
+    if (asked.subject() instanceof Question.RequestedOn on && on.kind().equals(Decision.KIND)) {
+      throw new ApiException(403, "This token may not read that kind.");
+    }
+    return asked;
   }
 
   private void upgrade() {

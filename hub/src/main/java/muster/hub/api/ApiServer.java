@@ -1,16 +1,23 @@
 package muster.hub.api;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.NetUtil;
@@ -21,6 +28,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.Reads;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Frontier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,14 +56,19 @@ public final class ApiServer implements AutoCloseable {
 
   private static final int RENEWAL_SECONDS = 2;
 
+  /** Of the same type as the node's loop, whose channels it adopts. */
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+          1,
+          new DefaultThreadFactory("api", true),
+          Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+
   private final ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
   private final ChannelGroup connections = new DefaultChannelGroup(loop.next(), true);
   private final ApiMemory memory = new ApiMemory(ApiMemory.DEFAULT_BYTES);
   private final List<String> origins;
   private final Router router;
+  private final @Nullable ClusterTokens cluster;
   private final Strangers strangers;
   private final ScheduledExecutorService renewals =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("renewals").factory());
@@ -63,12 +77,18 @@ public final class ApiServer implements AutoCloseable {
   private final String token;
   private final InetSocketAddress bound;
 
-  private ApiServer(Path hubFolder, ApiListener listener, Reads reads, List<Route> more)
+  private ApiServer(
+      Path hubFolder,
+      ApiListener listener,
+      Reads reads,
+      @Nullable ClusterTokens cluster,
+      List<Route> more)
       throws IOException {
+    this.cluster = cluster;
     origins = listener.origins();
     accessFile = hubFolder.resolve(ApiAccess.FILE_NAME);
     try {
-      Tokens tokens = new Tokens(hubFolder);
+      Tokens tokens = new Tokens(hubFolder, InstantSource.system(), cluster);
       ApiAccess last = lastAccess(hubFolder);
       token = tokens.own(last == null ? null : last.token());
       ServedCertificate served =
@@ -96,7 +116,35 @@ public final class ApiServer implements AutoCloseable {
   /** Starts serving the reads, the console, and any {@code more} routes. */
   public static ApiServer start(Path hubFolder, ApiListener listener, Reads reads, Route... more)
       throws IOException {
-    return new ApiServer(hubFolder, listener, reads, List.of(more));
+    return new ApiServer(hubFolder, listener, reads, null, List.of(more));
+  }
+
+  /** The same, for cluster tokens too. */
+  public static ApiServer start(
+      Path hubFolder, ApiListener listener, Reads reads, ClusterTokens cluster, List<Route> more)
+      throws IOException {
+    return new ApiServer(hubFolder, listener, reads, cluster, more);
+  }
+
+  /** Takes over, from another loop, a TLS connection whose other end has proved that key. */
+  public void adopt(Channel channel, VerifyingKey key) {
+    var early =
+        new ByteToMessageDecoder() {
+          @Override
+          protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            // What comes meanwhile is kept, and passed on when this handler is removed.
+          }
+        };
+    channel.pipeline().addLast(early);
+    ProvedKey proved = new ProvedKey(key, Objects.requireNonNull(cluster));
+    ChannelFutureListener registered =
+        done -> {
+          if (done.isSuccess() && channel.isActive()) {
+            serve(channel, proved);
+            channel.pipeline().remove(early);
+          }
+        };
+    channel.deregister().addListener(_ -> loop.register(channel).addListener(registered));
   }
 
   static List<Route> routes(Reads reads, @Nullable ServedCertificate certificate) {
@@ -148,7 +196,8 @@ public final class ApiServer implements AutoCloseable {
     ServerBootstrap server =
         new ServerBootstrap()
             .group(loop)
-            .channel(NioServerSocketChannel.class)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -177,15 +226,19 @@ public final class ApiServer implements AutoCloseable {
   }
 
   void serve(Channel channel) {
-    connections.add(channel);
     if (certificate != null) {
       channel.pipeline().addLast(certificate.get().context().newHandler(channel.alloc()));
     }
+    serve(channel, null);
+  }
+
+  private void serve(Channel channel, @Nullable ProvedKey proved) {
+    connections.add(channel);
     BodyLeases bodies = new BodyLeases(memory);
     channel
         .pipeline()
         .addLast(new IdleStateHandler(true, 0, 0, IDLE_SECONDS / 2, TimeUnit.SECONDS));
-    strangers.admit(channel, new BasicAuthentication());
+    strangers.admit(channel, proved != null ? proved : new BasicAuthentication());
     if (!origins.isEmpty()) {
       channel.pipeline().addLast(new CrossOrigin(origins));
     }

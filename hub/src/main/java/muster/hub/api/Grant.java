@@ -1,6 +1,7 @@
 package muster.hub.api;
 
 import java.time.Instant;
+import muster.client.read.TokenGrant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 public record Grant(String name, Role role, Kinds kinds, @Nullable Instant expires) {
   /** For a request with no good token. */
   static final Grant NOTHING = new Grant("", Role.ANYONE, Kinds.NONE, null);
+
+  public static Grant of(TokenGrant signed) {
+    return new Grant(
+        signed.fullName(),
+        signed.audits() ? Role.AUDIT : Role.READ,
+        signed.kinds() == null ? Kinds.ALL : Kinds.only(signed.kinds()),
+        signed.expires());
+  }
 
   public boolean expiredAt(Instant now) {
     return expires != null && !now.isBefore(expires);

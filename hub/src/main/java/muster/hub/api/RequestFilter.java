@@ -29,7 +29,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!refused && message instanceof HttpRequest request) {
-      Reply.Whole refusal = refusal(request);
+      Reply.Whole refusal = refusal(request, context.pipeline().get(ProvedKey.class) != null);
       if (refusal != null) {
         refused = true;
         ChannelFuture sent = Responses.send(context, refusal, false, false);
@@ -48,7 +48,8 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private Reply.@Nullable Whole refusal(HttpRequest request) {
+  /** At the hub's port in the roster, which anyone can reach, every request needs a token. */
+  private Reply.@Nullable Whole refusal(HttpRequest request, boolean needsToken) {
     if (crowded) {
       return Reply.error(503, "The hub has too many readers. Try again, or ask another hub.");
     }
@@ -62,7 +63,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
       return Reply.error(417, "The only Expect header that the hub knows is 100-continue.");
     }
     long length = HttpUtil.getContentLength(request, 0L);
-    if (length > 0 || HttpUtil.isTransferEncodingChunked(request)) {
+    if (needsToken || length > 0 || HttpUtil.isTransferEncodingChunked(request)) {
       Reply.Whole refusal =
           router.refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.READ);
       if (refusal != null) {

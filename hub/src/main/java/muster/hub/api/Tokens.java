@@ -13,11 +13,13 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import muster.client.read.ApiException;
 import muster.client.read.ApiJson;
+import muster.client.read.TokenGrant;
 import muster.io.disk.FolderDisk;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A hub's API tokens. A token is {@code NAME.SECRET}, and {@code tokens/NAME} holds what it allows
  * and its hash. That file is read on each request, so adding and revoking take effect at once, with
- * no word to the running hub.
+ * no word to the running hub. A token with a third part is for {@link ClusterTokens} to judge.
  */
 public final class Tokens {
   /** The name of the token in the hub's own {@code api.json}. */
@@ -76,6 +78,7 @@ public final class Tokens {
 
   private final Path folder;
   private final InstantSource clock;
+  private final @Nullable ClusterTokens cluster;
 
   /** By the file's content. Parsing it was a tenth of a small query's work. */
   private final BoundedCache<Bytes, TokenFile> parsed = new BoundedCache<>(64);
@@ -85,6 +88,11 @@ public final class Tokens {
   }
 
   Tokens(Path hubFolder, InstantSource clock) {
+    this(hubFolder, clock, null);
+  }
+
+  Tokens(Path hubFolder, InstantSource clock, @Nullable ClusterTokens cluster) {
+    this.cluster = cluster;
     this.folder = hubFolder.resolve("tokens");
     this.clock = clock;
   }
@@ -132,6 +140,11 @@ public final class Tokens {
     return true;
   }
 
+  /** Refuses a cluster token at this hub alone, for when the authority is out of reach. */
+  public void block(long id) throws IOException {
+    PrivateJson.replace(blockOf(id), "blocked");
+  }
+
   /** The token in {@code api.json} while it is good, so that copies outlive a restart. */
   String own(@Nullable String last) throws IOException {
     try {
@@ -150,6 +163,11 @@ public final class Tokens {
    * @throws ApiException if that cannot be told, so that a reader tries again
    */
   Grant grantOf(String token) throws ApiException {
+    if (token.indexOf('.') != token.lastIndexOf('.')) {
+      TokenGrant signed = cluster == null ? null : cluster.grantOf(token);
+      return unlessExpired(
+          signed == null || Files.exists(blockOf(signed.id())) ? null : Grant.of(signed));
+    }
     String name = token.substring(0, Math.max(0, token.indexOf('.')));
     TokenFile file = isName(name) ? read(name) : null;
     if (file == null
@@ -157,7 +175,10 @@ public final class Tokens {
             digest(token).getBytes(UTF_8), String.valueOf(file.sha256).getBytes(UTF_8))) {
       return Grant.NOTHING;
     }
-    Grant grant = file.grant(name);
+    return unlessExpired(file.grant(name));
+  }
+
+  private Grant unlessExpired(@Nullable Grant grant) {
     return grant == null || grant.expiredAt(clock.instant()) ? Grant.NOTHING : grant;
   }
 
@@ -175,6 +196,10 @@ public final class Tokens {
       throw new ApiException(
           503, "This hub cannot read that token's file just now. Try again, or ask another hub.");
     }
+  }
+
+  private Path blockOf(long id) {
+    return folder.resolve("@" + HexFormat.of().toHexDigits(id));
   }
 
   private Path fileOf(String name) {

@@ -1,8 +1,10 @@
 package muster.hub.net;
 
+import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import muster.proof.crypto.Hash;
@@ -26,6 +28,7 @@ final class Acceptor implements TlsConnection.Owner {
   private final RosterInbox inbox;
   private final Function<VerifyingKey, List<Message>> introducer;
   private final SequencedSet<TlsConnection> waiting = new LinkedHashSet<>();
+  volatile @Nullable BiConsumer<Channel, VerifyingKey> readers;
 
   Acceptor(
       Links links,
@@ -68,6 +71,8 @@ final class Acceptor implements TlsConnection.Owner {
       joiners.answer(connection, key, introducer.apply(key));
     } else if (purpose == Purpose.ROSTER) {
       inbox.open(connection, key, roster);
+    } else if (purpose == Purpose.READER) {
+      admitReader(connection, key);
     } else if (purpose == Purpose.UNIT) {
       admitUnit(connection, roster.unitWithKey(key), roster.cluster());
     } else {
@@ -80,6 +85,16 @@ final class Acceptor implements TlsConnection.Owner {
     waiting.remove(connection);
     (refused ? links.refusals() : links.changes())
         .write("Not admitted: " + connection + ": " + reason);
+  }
+
+  /** The roster lists no readers, so the API judges the key by the token that follows. */
+  private void admitReader(TlsConnection connection, VerifyingKey key) {
+    BiConsumer<Channel, VerifyingKey> api = readers;
+    if (api == null) {
+      connection.refuse(new Refused(Refused.Cause.NOT_ENROLLED, "the hub serves no readers yet"));
+    } else {
+      api.accept(connection.release(), key);
+    }
   }
 
   private void admitUnit(TlsConnection connection, @Nullable UnitInfo unit, Hash cluster) {

@@ -103,6 +103,11 @@ public final class Network {
     }
   }
 
+  /** Gives away each connection that is for the HTTP API, with the key that its caller proved. */
+  public void passReadersTo(BiConsumer<Channel, VerifyingKey> api) {
+    acceptor.readers = api;
+  }
+
   /** Admits the roster's units, and keeps links with these hubs and no others. */
   public void enrol(Roster current, List<Integer> peerIds) {
     roster = current;

@@ -22,7 +22,10 @@ enum Purpose {
   JOIN(Tls.JOIN_PROTOCOL, 120_000, 60_000),
 
   /** The other end sends all the time. */
-  ROSTER(Tls.ROSTER_PROTOCOL, 120_000, 60_000);
+  ROSTER(Tls.ROSTER_PROTOCOL, 120_000, 60_000),
+
+  /** The HTTP API takes the connection over, and times it. */
+  READER(Tls.READER_PROTOCOL, 0, 0);
 
   /** Those of versions 0.1 and 0.2 are agreed to only so that the node can be told to upgrade. */
   static final List<String> PROTOCOLS =

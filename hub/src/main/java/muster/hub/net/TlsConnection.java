@@ -78,6 +78,7 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private @Nullable CircuitHandle line;
   private long lineHeardAtMicros;
   private boolean flushWanted;
+  private boolean released;
   private volatile boolean ended;
   private int lingeredMillis;
   private long sinceLineHeardMillis = Integer.MAX_VALUE;
@@ -116,6 +117,13 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
   void adopt(Owner newOwner, Purpose agreed) {
     owner = newOwner;
     purpose = agreed;
+  }
+
+  /** Gives up the channel, still open and secured, and has no more to do with it. */
+  Channel release() {
+    released = true;
+    channel.pipeline().remove(this).remove(tap).remove(LengthFieldBasedFrameDecoder.class);
+    return channel;
   }
 
   /** Starts its circuit, which ends when it does. */
@@ -199,6 +207,9 @@ final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Lets time pass: pings a quiet link, and closes a dead one. */
   void age(int millis) {
+    if (released) {
+      return;
+    }
     if (ended) {
       lingeredMillis += millis;
       if (lingeredMillis >= LINGER_MILLIS) {

@@ -88,7 +88,8 @@ final class ProofPicker {
       throws ApiException, InterruptedException, Lacking {
     long maxAgeMillis = maxAgeMillis(options, state.view());
     refuseConflicts(options, cursor != null || options.proof() != null);
-    if (cursor != null) {
+    // With its frontier, an answer that another hub began can go on here.
+    if (cursor != null && (options.at() == null || kept(cursor.proof(), state) != null)) {
       return new Basis(orGone(kept(cursor.proof(), state)), maxAgeMillis, null);
     }
     if (options.proof() != null) {

@@ -14,7 +14,9 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.transport.circuit.GcmProtection;
@@ -31,6 +33,9 @@ public final class Tls {
 
   /** The ALPN name under which a present hub brings the roster to a former one. */
   public static final String ROSTER_PROTOCOL = "muster/1/roster";
+
+  /** The ALPN name under which the holder of a cluster token asks the HTTP API. */
+  public static final String READER_PROTOCOL = "http/1.1";
 
   private static final String EXPORTER_LABEL = "EXPERIMENTAL muster/2/circuit";
 
@@ -54,6 +59,15 @@ public final class Tls {
     socket.setSSLParameters(parameters(List.of(protocol)));
     socket.startHandshake();
     return socket;
+  }
+
+  /** For an HTTP client, which must also be given {@link #trusting} the same key. */
+  public SSLSocketFactory socketsTo(VerifyingKey expected) {
+    return context(expected).getSocketFactory();
+  }
+
+  public static X509TrustManager trusting(VerifyingKey expected) {
+    return new PinnedKey(expected);
   }
 
   /** The dialling end. Its handshake fails unless the other end proves the expected key. */

@@ -18,6 +18,7 @@ public enum Domain {
   CODING("coding"),
   SHARE("share"),
   GREETING("greeting"),
+  TOKEN("token"),
   CONFIRMATION("confirmation"),
   SHORT("short");
 

@@ -15,6 +15,7 @@ import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.NewUnit;
 import muster.proof.roster.RosterChange.ResolveFork;
 import muster.proof.roster.RosterChange.Revoke;
+import muster.proof.roster.RosterChange.RevokeTokens;
 import muster.proof.roster.RosterChange.SetHub;
 import muster.proof.roster.RosterChange.SetMaxAge;
 import muster.proof.roster.RosterChange.SetRelease;
@@ -53,6 +54,8 @@ final class ChangeFormat {
       case ResolveFork c -> out.u8(7).list(c.abandoned(), Entry::write);
       case Expect c -> out.u8(8).list(c.entries(), Entry::write).bool(c.afresh());
       case SetRelease c -> c.level().write(out.u8(9));
+      case RevokeTokens c ->
+          out.u8(10).list(c.ids(), (id, to) -> to.i64(id)).varint(c.generation());
     }
   }
 
@@ -76,6 +79,7 @@ final class ChangeFormat {
       case 7 -> new ResolveFork(in.list(Roster.MAX_BRANCHES, Entry::read));
       case 8 -> new Expect(in.list(Expect.MAX_ENTRIES, Entry::read), in.bool());
       case 9 -> new SetRelease(ReleaseLevel.read(in));
+      case 10 -> new RevokeTokens(in.list(RevokeTokens.MAX_IDS, Decoder::i64), in.varint());
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

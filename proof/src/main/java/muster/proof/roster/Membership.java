@@ -19,6 +19,7 @@ import muster.proof.roster.RosterChange.NewHub;
 import muster.proof.roster.RosterChange.NewUnit;
 import muster.proof.roster.RosterChange.ResolveFork;
 import muster.proof.roster.RosterChange.Revoke;
+import muster.proof.roster.RosterChange.RevokeTokens;
 import muster.proof.roster.RosterChange.SetHub;
 import muster.proof.roster.RosterChange.SetMaxAge;
 import muster.proof.roster.RosterChange.SetRelease;
@@ -46,6 +47,7 @@ final class Membership {
   final List<Entry> expected = new ArrayList<>();
   long maxAgeMillis;
   ReleaseLevel release;
+  RevokedTokens revokedTokens = RevokedTokens.NONE;
 
   Membership(Genesis genesis, ReleaseLevel release) {
     this.release = release;
@@ -70,6 +72,7 @@ final class Membership {
     expected.addAll(other.expected);
     maxAgeMillis = other.maxAgeMillis;
     release = other.release;
+    revokedTokens = other.revokedTokens;
   }
 
   /** Applies a change, or throws {@link MalformedException} and changes nothing. */
@@ -85,6 +88,7 @@ final class Membership {
       case ResolveFork c -> abandoned.addAll(c.abandoned());
       case Expect c -> expect(c);
       case SetRelease c -> setRelease(c.level());
+      case RevokeTokens c -> revokeTokens(c);
     }
   }
 
@@ -92,6 +96,12 @@ final class Membership {
     int index = UnitId.ordinal(id) - 1;
     UnitInfo unit = index >= 0 && index < units.size() ? units.get(index) : null;
     return unit != null && unit.id() == id ? unit : null;
+  }
+
+  private void revokeTokens(RevokeTokens change) {
+    RevokedTokens more = revokedTokens.with(change);
+    MalformedException.require(!more.equals(revokedTokens), "those tokens are revoked already");
+    revokedTokens = more;
   }
 
   private void enrol(List<NewUnit> added) {

@@ -238,6 +238,10 @@ public final class Roster {
     return release().includes(level);
   }
 
+  public RevokedTokens revokedTokens() {
+    return members.revokedTokens;
+  }
+
   public long maxAgeMillis() {
     return members.maxAgeMillis;
   }

@@ -87,6 +87,15 @@ public sealed interface RosterChange {
   /** Turns on a release's formats. It begins no epoch, and units of 0.3 pass over it. */
   record SetRelease(ReleaseLevel level) implements RosterChange {}
 
+  /**
+   * Withdraws the cluster tokens with these ids, and all that are of an earlier generation. It
+   * needs no release level, since a hub of 0.3 accepts no such token.
+   */
+  record RevokeTokens(List<Long> ids, long generation) implements RosterChange {
+    /** As many as fit in one record. */
+    public static final int MAX_IDS = 65_536;
+  }
+
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {
     MalformedException.require(record.kind().equals(KIND), "the record is no roster change");

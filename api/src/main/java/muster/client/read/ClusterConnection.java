@@ -1,0 +1,305 @@
+package muster.client.read;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import muster.io.transfer.SignedRoster;
+import muster.io.transfer.TransferReader;
+import muster.proof.cache.BoundedCache;
+import muster.proof.codec.MalformedException;
+import muster.proof.file.Proof;
+import muster.proof.log.Frontier;
+import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads at one hub of a cluster for as long as it serves, and then at another, so that reads do not
+ * go back. journal/moving-readers.md has the reasons. Thread-safe.
+ */
+final class ClusterConnection implements ReadConnection {
+  static final Duration QUIET = Duration.ofSeconds(1);
+
+  /** For the first read at a hub, which is fresh, so that it has all that was saved. */
+  private static final Duration FIRST_WAIT = Duration.ofSeconds(3);
+
+  /** Less than a probe may take. */
+  private static final Duration PROBE_WAIT = Duration.ofMillis(750);
+
+  /** After no hub had a complete answer, provisional ones are taken as they are for this long. */
+  private static final Duration SEARCH_GAP = Duration.ofSeconds(10);
+
+  private static final int REMEMBERED = 4_096;
+
+  /** Where the page before was read, and at which frontier if that is known. */
+  private record Paging(HubConnection hub, @Nullable Frontier frontier) {
+    long weight() {
+      return 1L + (frontier == null ? 0 : frontier.entries().size() / 128);
+    }
+  }
+
+  private final KnownHubs hubs;
+  private final Duration timeout;
+  private final boolean fetchesProofs;
+  private final BoundedCache<String, HubConnection> makers = new BoundedCache<>(REMEMBERED);
+  private final BoundedCache<String, Paging> pagings =
+      new BoundedCache<>(REMEMBERED, Paging::weight);
+  private volatile ReadSoFar shown = ReadSoFar.NONE;
+  private volatile @Nullable HubConnection lastRead;
+  private volatile long movedNanos;
+  private volatile long nextSearchNanos = System.nanoTime();
+
+  /**
+   * Unless it {@code fetchesProofs}, it knows what a read had only if the caller wanted its proof.
+   */
+  ClusterConnection(KnownHubs hubs, Duration timeout, boolean fetchesProofs) {
+    this.hubs = hubs;
+    this.timeout = timeout;
+    this.fetchesProofs = fetchesProofs;
+  }
+
+  @Override
+  public InputStream open(
+      String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
+      throws IOException {
+    return anyAnswer(null, hub -> hub.open(path, parameters, body, wait)).answer();
+  }
+
+  @Override
+  public <T> T atMakerOf(String proofHash, Call<T> call) throws IOException {
+    return onlyAt(makerOf(proofHash), call).answer();
+  }
+
+  @Override
+  public Reading read(ReadOptions options, @Nullable String cursor, Read<Reading> read)
+      throws IOException {
+    if (options.proof() != null) {
+      return remember(onlyAt(makerOf(options.proof().hex()), hub -> read.at(hub, options)), null);
+    }
+    if (cursor != null) {
+      return nextPage(
+          pagings.get(cursor, () -> new Paging(present(), options.at())), options, read);
+    }
+    if (options.at() != null) {
+      var rules =
+          new HubRace.Rules<Reading>(
+              page -> !page.provisional(), ClusterConnection::serves, QUIET, timeout);
+      return remember(race(null, rules, hub -> read.at(hub, options)), options.at());
+    }
+    try {
+      return firstPage(options, read);
+    } catch (MalformedException e) {
+      throw new IOException("The hub's proof will not do: " + e.getMessage() + ".", e);
+    }
+  }
+
+  @Override
+  public Changes changes(ReadOptions options, Read<Changes> read) throws IOException {
+    return current(null, QUIET, options, read, Changes::reading).answer();
+  }
+
+  @Override
+  public ChangeStream follow(ChangeFilter filter, @Nullable FeedCursor since, ReadOptions options)
+      throws IOException {
+    return new MovingChangeStream(this, filter, since, options);
+  }
+
+  /** A read at the current frontier of the first hub that can call it complete. */
+  <T> HubRace.Won<T> current(
+      @Nullable HubConnection first,
+      Duration quiet,
+      ReadOptions options,
+      Read<T> read,
+      Function<T, Reading> label)
+      throws IOException {
+    long startNanos = System.nanoTime();
+    boolean searches = startNanos - nextSearchNanos >= 0 || options.fresh() != null;
+    Duration wait = Objects.requireNonNullElse(options.fresh(), FIRST_WAIT);
+    HubConnection known = first != null ? first : lastRead;
+    var rules =
+        new HubRace.Rules<T>(
+            answer -> !searches || label.apply(answer).complete(),
+            hub ->
+                (searches && (options.fresh() != null || !hub.equals(known)))
+                    ? proves(hub, options)
+                    : serves(hub),
+            quiet,
+            timeout.plus(wait));
+    HubRace.Won<T> won =
+        race(
+            first,
+            rules,
+            hub ->
+                read.at(
+                    hub,
+                    options.fresh() == null && hub.equals(known)
+                        ? options
+                        : options.withFresh(left(wait, startNanos))));
+    if (!won.hub().equals(lastRead) && !won.hub().equals(first)) {
+      movedNanos = System.nanoTime();
+      lastRead = won.hub();
+    }
+    if (searches && !label.apply(won.answer()).complete()) {
+      nextSearchNanos = System.nanoTime() + SEARCH_GAP.toNanos();
+    }
+    return won;
+  }
+
+  /** A hub that is asked late still gets the time that a proof takes. */
+  private static Duration left(Duration wait, long startNanos) {
+    Duration rest = wait.minusMillis((System.nanoTime() - startNanos) / 1_000_000);
+    return Collections.max(List.of(rest, Collections.min(List.of(wait, FIRST_WAIT))));
+  }
+
+  private Reading firstPage(ReadOptions options, Read<Reading> read) throws IOException {
+    ReadSoFar before = shown;
+    HubRace.Won<Reading> won =
+        current(
+            null,
+            QUIET,
+            fetchesProofs && !options.confirmable() ? options.withProof() : options,
+            (hub, asked) -> withProofIfPaged(hub, read.at(hub, asked)),
+            reading -> reading);
+    Evidence evidence = won.answer().evidence();
+    if (evidence == null || evidence.proof() == null) {
+      return remember(won, null);
+    }
+    Proof proof = Proof.fromBytes(evidence.proof());
+    Frontier frontier = proof.frontier();
+    synchronized (this) {
+      shown = shown.with(frontier);
+    }
+    Reading reading = remember(won, frontier);
+    List<Reading.Range> lacking =
+        options.confirmable()
+            ? List.of()
+            : before.beyond(
+                frontier,
+                () ->
+                    Roster.governing(
+                        proof.parse().rosterBranches().stream().map(Roster::of).toList(),
+                        frontier));
+    if (!lacking.isEmpty()) {
+      reading = ReadSoFar.label(reading, lacking, Duration.ofNanos(System.nanoTime() - movedNanos));
+    }
+    return options.includeProof() || evidence.query() == null ? reading : reading.withProof(null);
+  }
+
+  /** Another hub can give the later pages only to a reader that knows the frontier. */
+  private static Reading withProofIfPaged(HubConnection hub, Reading page) throws IOException {
+    Evidence evidence = page.evidence();
+    return page.cursor() == null || evidence == null || evidence.proof() != null
+        ? page
+        : page.withProof(HubClient.proofAt(hub, evidence.proofHash()));
+  }
+
+  private Reading nextPage(Paging last, ReadOptions options, Read<Reading> read)
+      throws IOException {
+    Frontier frontier = last.frontier();
+    if (frontier == null) {
+      return remember(onlyAt(last.hub(), hub -> read.at(hub, options)), null);
+    }
+    return remember(
+        anyAnswer(
+            last.hub(),
+            hub ->
+                hub.equals(last.hub())
+                    ? read.at(hub, options)
+                    : held(read.at(hub, ReadOptions.RECENT.at(frontier)))),
+        frontier);
+  }
+
+  /** Or else an empty page with no cursor would pass for the end of the answer. */
+  private static Reading held(Reading page) throws ApiException {
+    if (page.evidence() == null) {
+      throw new ApiException(
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "The hub that gave the first pages is gone, and no other holds all their records. Read again from the first page.");
+    }
+    return page;
+  }
+
+  private Reading remember(HubRace.Won<Reading> won, @Nullable Frontier frontier) {
+    Reading reading = won.answer();
+    if (reading.evidence() != null) {
+      makers.put(reading.evidence().proofHash(), won.hub());
+    }
+    if (reading.cursor() != null) {
+      pagings.put(reading.cursor(), new Paging(won.hub(), frontier));
+    }
+    return reading;
+  }
+
+  private HubConnection makerOf(String proofHash) {
+    return makers.get(proofHash, this::present);
+  }
+
+  private HubConnection present() {
+    return hubs.inOrder(null).getFirst();
+  }
+
+  /** Gives up on that hub once another is found to serve, as if it had dropped the proof. */
+  private <T> HubRace.Won<T> onlyAt(HubConnection only, Call<T> call) throws IOException {
+    Call<Optional<T>> orProbe =
+        hub -> {
+          if (hub.equals(only)) {
+            return Optional.of(call.at(hub));
+          }
+          serves(hub);
+          return Optional.empty();
+        };
+    return new HubRace.Won<>(
+        only,
+        anyAnswer(only, orProbe)
+            .answer()
+            .orElseThrow(() ->
+                new ApiException(
+                    HttpURLConnection.HTTP_GONE,
+                    "The hub that made the proof has stopped answering. Read again from the first page.")));
+  }
+
+  private <T> HubRace.Won<T> anyAnswer(@Nullable HubConnection first, Call<T> call)
+      throws IOException {
+    return race(
+        first, new HubRace.Rules<T>(_ -> true, ClusterConnection::serves, QUIET, timeout), call);
+  }
+
+  private <T> HubRace.Won<T> race(
+      @Nullable HubConnection first, HubRace.Rules<T> rules, Call<T> call) throws IOException {
+    HubRace<T> race = new HubRace<>(hubs.inOrder(first), rules, hub -> learningHubs(hub, call));
+    HubRace.Won<T> won = race.run();
+    if (race.asked().size() > 1) {
+      hubs.prefer(won.hub(), race.asked());
+    }
+    return won;
+  }
+
+  private <T> T learningHubs(HubConnection hub, Call<T> call) throws IOException {
+    T answer = call.at(hub);
+    if (hubs.shouldSeek(hub.hubsDigest())) {
+      try (var file = new TransferReader(hub.open("/v1/roster", Map.of(), null, Duration.ZERO))) {
+        hubs.learn(SignedRoster.readFrom(file));
+      } catch (IOException | MalformedException _) {
+        hubs.seekAgain();
+      }
+    }
+    return answer;
+  }
+
+  private static boolean serves(HubConnection hub) throws IOException {
+    HubClient.whole(hub.open("/health", Map.of(), null, Duration.ZERO));
+    return true;
+  }
+
+  /** The list of kinds is the least that a hub answers with a label and without its proof. */
+  private static boolean proves(HubConnection hub, ReadOptions wanted) throws IOException {
+    var fresh = new ReadOptions(null, PROBE_WAIT, wanted.covers(), null, null, null, false);
+    return HubClient.kindsAt(hub, null, fresh).complete();
+  }
+}

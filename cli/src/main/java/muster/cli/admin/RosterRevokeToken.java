@@ -1,0 +1,51 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import muster.cli.CommandFailure;
+import muster.cli.read.IssuedTokens;
+import muster.client.read.TokenGrant;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code muster roster revoke-token}. */
+@Command(name = "revoke-token", description = "Withdraw cluster tokens at every hub.")
+final class RosterRevokeToken extends SigningCommand {
+  @Parameters(
+      index = "1..*",
+      paramLabel = "NAME",
+      description = "A token's name, or NAME@ID from a hub's log if this folder did not make it.")
+  private List<String> names = new ArrayList<>();
+
+  @Option(names = "--all", description = "Every cluster token that has been made so far.")
+  private boolean all;
+
+  @Override
+  Draft draft(Roster own, List<Roster> tips) throws IOException {
+    if (all != names.isEmpty()) {
+      throw CommandFailure.badInput("It is not clear what to revoke.", "Give names, or --all.");
+    }
+    List<Long> ids = new ArrayList<>();
+    for (String name : names) {
+      Long id = TokenGrant.idIn(name);
+      ids.addAll(id != null ? List.of(id) : idsOf(name));
+    }
+    return new Draft(
+        own, new RosterChange.RevokeTokens(ids, all ? own.revokedTokens().generation() + 1 : 0));
+  }
+
+  private List<Long> idsOf(String name) throws IOException {
+    List<TokenGrant> grants = Objects.requireNonNull(IssuedTokens.in(dir)).named(name);
+    if (grants.isEmpty()) {
+      throw CommandFailure.badInput(
+          "No token in force is named " + name + ".",
+          "`muster token list " + dir + "` shows them.");
+    }
+    return grants.stream().map(TokenGrant::id).toList();
+  }
+}

@@ -1,0 +1,244 @@
+package muster.cli.read;
+
+import static muster.cli.read.RunningCluster.PATIENCE;
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import muster.client.read.ApiAccess;
+import muster.client.read.ChangeFilter;
+import muster.client.read.ChangeStream;
+import muster.client.read.ClusterHubs;
+import muster.client.read.HubClient;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.hub.read.Reads;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Readers with a cluster token, whose home is h0. */
+class MovingReadersTest {
+  private static final Question ROADS = Question.ofPrefix("road", "");
+
+  @TempDir private Path work;
+  private RunningCluster cluster;
+  private Path desk;
+  private final AtomicInteger queriesUntilFrozen = new AtomicInteger(Integer.MAX_VALUE);
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new RunningCluster(work);
+    desk = work.resolve("desk.json");
+    muster("token", "add", authority(), "--name", "desk", "--all-kinds", "--home", "h0", "-o", desk)
+        .exitedWith(0);
+    cluster.save(0, road(0));
+    for (int hub = 0; hub < 3; hub++) {
+      cluster.awaitCurrent(hub);
+    }
+  }
+
+  @AfterEach
+  void stopAll() {
+    cluster.close();
+  }
+
+  @Test
+  void theCommandsGoOnWithoutTheirHub() {
+    cluster.hub(0).close();
+    Path proof = work.resolve("roads.proof");
+
+    assertThat(muster("query", desk, "--kind", "road", "-o", proof).exitedWith(0).out())
+        .contains("R0");
+    muster("query", desk, "--kind", "road", "--at", proof).exitedWith(0);
+    muster("prove", desk, "-o", proof).exitedWith(0);
+    assertThat(muster("kinds", desk).exitedWith(0).out()).contains("road");
+    muster("status", desk).exitedWith(0);
+    decide().exitedWith(0);
+
+    cluster.close();
+    assertThat(muster("kinds", desk).exitedWith(1).err()).contains("Asked 3 hubs in vain");
+  }
+
+  @Test
+  void aDecisionStartsAgainElsewhereIfItsHubFreezesBetweenTwoReads() throws IOException {
+    freezeAfterQueries(1);
+
+    decide().exitedWith(0);
+
+    assertThat(queriesUntilFrozen).hasNegativeValue();
+  }
+
+  @Test
+  void theLaterPagesOfAnAnswerComeFromAnotherHubAtTheSameFrontier() throws IOException {
+    cluster.save(0, road(1), road(2));
+    HubClient client = HubClient.openBriefly(desk);
+    Reading first = client.query(ROADS.withLimit(2), ReadOptions.RECENT);
+    cluster.save(0, road(3));
+    stop(first.hub());
+
+    Reading second =
+        client.query(ROADS.withLimit(2).withCursor(first.cursor()), ReadOptions.RECENT);
+
+    assertThat(keys(second)).containsExactly("R2");
+    assertThat(second.root()).isEqualTo(first.root());
+  }
+
+  @Test
+  void theCommandPrintsEachRowOnceThoughItsHubFreezesAfterAPage() throws IOException {
+    cluster.save(
+        0, IntStream.range(1, 10_100).mapToObj(MovingReadersTest::road).toArray(String[]::new));
+    freezeAfterQueries(1);
+
+    var answer =
+        muster("query", desk, "--kind", "road", "--fresh", "60s", "--json").exitedWith(0).json();
+
+    assertThat(answer.path("results"))
+        .extracting(row -> row.path("key").asText())
+        .hasSize(10_100)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFeedNeitherSkipsNorRepeatsAsOneHubAfterAnotherStops() throws IOException {
+    List<String> seen = new ArrayList<>();
+    try (ChangeStream feed =
+        HubClient.open(desk).follow(ChangeFilter.ALL, null, ReadOptions.RECENT)) {
+      Reading page = feed.next().reading();
+      for (int round = 0; round < 3; round++) {
+        cluster.save(0, road(2 * round + 1));
+        int stopped = stop(page.hub());
+        cluster.save(0, road(2 * round + 2));
+        while (!seen.contains("R" + (2 * round + 2))) {
+          page = feed.next().reading();
+          seen.addAll(keys(page));
+        }
+        cluster.start(stopped, UnaryOperator.identity());
+        cluster.awaitCurrent(stopped);
+      }
+    }
+    assertThat(seen).containsExactly("R1", "R2", "R3", "R4", "R5", "R6");
+  }
+
+  @Test
+  void aReaderLeavesAHubThatIsCutOffAndIsToldOfRecordsThatOnlyThatHubHad() throws Exception {
+    HubClient client = HubClient.open(desk);
+    cluster.hub(1).close();
+    cluster.hub(2).close();
+    Path input = Files.writeString(work.resolve("one.jsonl"), road(1).replace('\'', '"'));
+    muster("append", cluster.folder.unit(1), input, "--wait", "1s");
+    Reading alone =
+        eventually(
+            () -> {
+              muster("flush", cluster.folder.unit(1), "--wait", "1s");
+              return client.query(ROADS, ReadOptions.RECENT.withFresh(Duration.ofMillis(100)));
+            },
+            reading -> keys(reading).contains("R1"));
+    assertThat(alone.hub()).isEqualTo("h0");
+    cluster.cutOff(0, true);
+    cluster.start(1, UnaryOperator.identity());
+    cluster.start(2, UnaryOperator.identity());
+    cluster.awaitCurrent(1);
+    cluster.awaitCurrent(2);
+
+    Reading moved = client.query(ROADS, ReadOptions.RECENT.withFresh(PATIENCE));
+
+    assertThat(moved.hub()).isNotEqualTo("h0");
+    assertThat(moved.provisional()).isTrue();
+    assertThat(moved.reasons())
+        .containsExactly("This hub lacks records that an earlier answer had: u1 #0.");
+    cluster.cutOff(0, false);
+    assertThat(
+            keys(
+                eventually(
+                    () -> client.query(ROADS, ReadOptions.RECENT),
+                    reading -> reading.complete() && reading.unoffered().isEmpty())))
+        .containsExactly("R0", "R1");
+  }
+
+  @Test
+  void aTokensFileFollowsTheRoster() throws IOException {
+    Path change = work.resolve("change");
+    muster("roster", "set", authority(), "h1", "--name", "harbour", "-o", change).exitedWith(0);
+    muster("roster", "submit", cluster.folder.hub(0), change).exitedWith(0);
+
+    muster("kinds", desk).exitedWith(0);
+
+    assertThat(Objects.requireNonNull(ApiAccess.read(desk).cluster()).hubs())
+        .extracting(ClusterHubs.Listed::name)
+        .containsExactly("h0", "harbour", "h2");
+    muster("kinds", desk).exitedWith(0);
+  }
+
+  private RunningCluster.Ran decide() {
+    return muster(
+        "decide",
+        cluster.folder.unit(2),
+        "--hub",
+        desk,
+        "--ref",
+        "truck-1",
+        "--require",
+        "road:R0:state=open",
+        "--fresh",
+        "60s");
+  }
+
+  /** From then on, h0 keeps its connections open and answers no read. */
+  private void freezeAfterQueries(int queries) throws IOException {
+    cluster.hub(0).close();
+    cluster.start(
+        0,
+        real ->
+            (Reads)
+                Proxy.newProxyInstance(
+                    Reads.class.getClassLoader(),
+                    real.getClass().getInterfaces(),
+                    (_, method, arguments) -> {
+                      if (queriesUntilFrozen.addAndGet(method.getName().equals("query") ? -1 : 0)
+                          < 0) {
+                        new CountDownLatch(1).await();
+                      }
+                      try {
+                        return method.invoke(real, arguments);
+                      } catch (InvocationTargetException e) {
+                        throw Objects.requireNonNull(e.getCause());
+                      }
+                    }));
+    cluster.awaitCurrent(0);
+    queriesUntilFrozen.set(queries);
+  }
+
+  private int stop(String hub) {
+    int index = Integer.parseInt(hub.substring(1));
+    cluster.hub(index).close();
+    return index;
+  }
+
+  private Path authority() {
+    return cluster.folder.path().resolve("authority");
+  }
+
+  private static String road(int number) {
+    return "{'kind':'road','key':'R" + number + "','op':'set','value':{'state':'open'}}";
+  }
+
+  private static List<String> keys(Reading reading) {
+    return reading.results().stream().map(row -> row.path("key").asText()).toList();
+  }
+}
